@@ -270,6 +270,11 @@ impl<F: FileSystem> Member<F> {
             || self.get_witnessed_position().index > self.initial_state.index
     }
 
+    /// Returns the index of the state that the generation's first voters start with.
+    pub fn get_initial_index(&self) -> u64 {
+        self.initial_state.index
+    }
+
     /// Chooses a Raft ID for `log` and participates under it.
     async fn join_group(&mut self, mut log: StoredLog) -> Interruption {
         let generation = self.config.generation.number;

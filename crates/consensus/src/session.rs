@@ -61,6 +61,10 @@ struct Session<'a, F> {
     timer: ElectionTimer,
     /// The term in which the timer's lease has replaced openraft's.
     released_lease_term: Option<u64>,
+    /// Whether the log had no entry at the previous update of the status.
+    was_log_empty: bool,
+    /// The temporary Raft IDs that first voters used up to the first entry. Followers may never see their later ones.
+    bootstrap_ids: BTreeSet<RaftId>,
     is_campaign_cancelled: Arc<AtomicBool>,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
     /// At most one membership change.
@@ -136,6 +140,8 @@ async fn run_raft<F: FileSystem>(
         floor,
         timer: ElectionTimer::new(own_id, voters, term, initial_ticks),
         released_lease_term: None,
+        was_log_empty: false,
+        bootstrap_ids: BTreeSet::new(),
         is_campaign_cancelled,
         replies: FuturesUnordered::new(),
         membership_changes: JoinSet::new(),
@@ -345,9 +351,7 @@ impl<F: FileSystem> Session<'_, F> {
         if self.floor.requires_witnesses(get_position(self.get_last_log_id()), tokio::time::Instant::now().into_std()) {
             self.member.request_witnesses();
         }
-        let is_replaced = |id: &RaftId| self.get_latest_id(id.peer).is_some_and(|latest_id| latest_id != *id);
-        let lost_voters =
-            metrics.committed_membership_config.voter_ids().filter(is_replaced).map(|id| id.peer).collect();
+        let lost_voters = self.find_lost_voters(metrics);
         self.member.status.send_modify(|status| {
             status.role = match (is_leader, is_committed_voter) {
                 (true, _) => Role::Leader,
@@ -360,6 +364,17 @@ impl<F: FileSystem> Session<'_, F> {
             status.lost_voters = lost_voters;
         });
         Ok(())
+    }
+
+    /// Returns the committed voters that have a new Raft ID, other than one that they used while they bootstrapped.
+    fn find_lost_voters(&mut self, metrics: &Metrics) -> BTreeSet<PeerId> {
+        let find_new_id = |id: RaftId| self.get_latest_id(id.peer).filter(|latest_id| *latest_id != id);
+        let new_ids = BTreeSet::from_iter(metrics.committed_membership_config.voter_ids().filter_map(find_new_id));
+        let is_log_empty = get_index(self.get_last_log_id()) <= self.member.get_initial_index();
+        if std::mem::replace(&mut self.was_log_empty, is_log_empty) || is_log_empty {
+            self.bootstrap_ids.clone_from(&new_ids);
+        }
+        new_ids.difference(&self.bootstrap_ids).map(|id| id.peer).collect()
     }
 
     /// openraft's lease has a fixed length. A transfer from the leader to itself ends it for the rest of the term.

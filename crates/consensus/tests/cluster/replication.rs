@@ -22,6 +22,24 @@ async fn commit_in_one_round_trip() {
     assert_eq!(cluster.lock_world().checker.leaders.len(), 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn report_no_lost_voter_while_first_voters_bootstrap() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(3, 3, seed);
+        for node in 0..3 {
+            cluster.start_nodes([node]);
+            for _ in 0..1010 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                let statuses = [0, 1, 2].map(|node| cluster.get_status(node));
+                let reports_loss =
+                    statuses.iter().any(|status| status.leader.is_none() && !status.lost_voters.is_empty());
+                assert!(!reports_loss, "seed={seed}: {statuses:?}");
+            }
+        }
+        cluster.wait_for_commit(0..3).await;
+    }
+}
+
 /// At these round trips the leader's lease expires before every heartbeat is acknowledged.
 #[tokio::test(start_paused = true)]
 async fn commit_every_proposal_at_long_round_trips() {

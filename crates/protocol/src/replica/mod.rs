@@ -381,7 +381,13 @@ impl Replica {
         } else if ledger.is_training() {
             format!("training step {} of {total_steps} in epoch {epoch}", saved_step + 1)
         } else {
-            let reason = if ledger.is_paused { "is paused" } else { "has ended" };
+            let reason = if ledger.checkpoints.rollback.is_some() {
+                "waits for a rollback"
+            } else if ledger.is_paused {
+                "is paused"
+            } else {
+                "has ended"
+            };
             format!("holding step {saved_step} of epoch {epoch}; training {reason}")
         };
     }

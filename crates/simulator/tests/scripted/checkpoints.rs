@@ -59,6 +59,21 @@ fn rollback_repeats_or_skips_batches_and_can_be_undone() {
 }
 
 #[test]
+fn pending_rollback_is_not_reported_as_the_end_of_training() {
+    let mut cluster = form_cluster();
+    cluster.wait_for_steps(6);
+    cluster.wait_until(|cluster| list_steps(cluster).contains(&4));
+    cluster.execute_action(0, FounderAction::RollBack { step: 4, skipped_step_count: 0 });
+    let mut activities = Vec::new();
+    cluster.wait_until(|cluster| {
+        activities.extend((0..cluster.nodes.len()).map(|index| cluster.get_status(index).activity));
+        cluster.ledger.checkpoints.rollback.is_none()
+    });
+    assert!(!activities.iter().any(|activity| activity.contains("has ended")), "{activities:?}");
+    assert!(activities.iter().any(|activity| activity.contains("waits for a rollback")), "{activities:?}");
+}
+
+#[test]
 fn rollback_waits_for_a_quorum_of_a_stage_that_holds_the_saved_version() {
     let mut cluster = form_cluster();
     cluster.wait_for_steps(6);
