@@ -13,3 +13,4 @@ one, as before, and provisional holders no longer spare them the download. A cra
 loses the stage, because no other copy exists.
 
 **Test:** `holders::former_provisional_members_pass_on_their_checkpoints`.
+The expected failure `holders::known_issue_upgraded_run_survives_the_loss_of_its_open_members` shows the crash.

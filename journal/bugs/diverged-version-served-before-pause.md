@@ -11,3 +11,4 @@
   to a much older model.
 - **Test:** `checkpoint_answers_while_spikes_keep_the_smoothed_loss_high` in
   `ledger/src/checkpoints/tests/divergence.rs`.
+  The expected failure `known_issue_diverged_version_never_answers` shows the remainder.

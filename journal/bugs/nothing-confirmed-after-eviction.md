@@ -12,3 +12,4 @@
 - **Rejected:** A timeout, which would confirm exactly the entries that [such a restart
   loses](restart-forgets-replaced-set.md).
 - **Test:** `removal_of_evicted_majorities_lets_the_survivors_confirm` in `simulator/tests/scripted/confirmation.rs`.
+  The expected failure `known_issue_survivors_of_an_evicted_majority_confirm_without_the_founders` shows the wait.

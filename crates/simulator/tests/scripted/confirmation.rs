@@ -57,8 +57,8 @@ fn restarted_node_needs_the_quorum_of_a_replaced_set() {
     assert!(confirm_ledger(&mut cluster, voters[1]));
 }
 
-#[test]
-fn removal_of_evicted_majorities_lets_the_survivors_confirm() {
+/// Returns a training run that has lost two of five voters and the last three of `witnesses`, the replicas of stage 1.
+fn form_cluster_with_evicted_majority() -> (TestCluster, Vec<usize>) {
     let mut cluster = TestCluster::form(create_config(2, 5));
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
@@ -66,6 +66,24 @@ fn removal_of_evicted_majorities_lets_the_survivors_confirm() {
     voters[3..].iter().chain(&witnesses[2..]).for_each(|index| cluster.stop_node(*index));
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(3);
+    (cluster, witnesses)
+}
+
+#[test]
+#[should_panic(expected = "known issue: confirmations wait until the founders remove an evicted majority")]
+fn known_issue_survivors_of_an_evicted_majority_confirm_without_the_founders() {
+    let (mut cluster, _) = form_cluster_with_evicted_majority();
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(300));
+    assert!(
+        confirm_ledger(&mut cluster, 0),
+        "known issue: confirmations wait until the founders remove an evicted majority"
+    );
+}
+
+#[test]
+fn removal_of_evicted_majorities_lets_the_survivors_confirm() {
+    let (mut cluster, witnesses) = form_cluster_with_evicted_majority();
     assert!(!confirm_ledger(&mut cluster, 0));
     let reasons = cluster.get_status(witnesses[0]).wait_reasons.join("; ");
     assert!(reasons.contains("propose remove") && reasons.contains(&cluster.nodes[witnesses[2]].identity.to_string()));

@@ -191,8 +191,8 @@ fn leavers_wait_for_copies_of_pinned_checkpoint() {
     roll_back(&mut cluster, 0, 0);
 }
 
-#[test]
-fn former_provisional_members_pass_on_their_checkpoints() {
+/// Returns an upgraded run of the first protocol version, and the open members that alone hold its stage 1.
+fn form_upgraded_cluster() -> (TestCluster, [usize; 3]) {
     let mut cluster = TestCluster::start_with_version(create_config(3, 3), BASE_PROTOCOL_VERSION);
     let open_members = [(); 3].map(|()| cluster.invite_node(false));
     cluster.wait_until(|cluster| open_members.iter().all(|index| cluster.is_serving(*index)));
@@ -203,17 +203,44 @@ fn former_provisional_members_pass_on_their_checkpoints() {
         cluster.restart_node(index);
     }
     cluster.wait_until(|cluster| cluster.ledger.get_protocol_version() == PROTOCOL_VERSION);
+    (cluster, open_members)
+}
+
+fn invite_upgraded_nodes(cluster: &mut TestCluster) {
+    for _ in 0..3 {
+        let index = cluster.invite_node(true);
+        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
+        cluster.restart_node(index);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: open members have the only copies of a stage of an upgraded run")]
+fn known_issue_upgraded_run_survives_the_loss_of_its_open_members() {
+    let (mut cluster, open_members) = form_upgraded_cluster();
+    cluster.wait_for_steps(3);
+    assert!(cluster.list_replicas(1).iter().all(|index| open_members.contains(index)));
+    stop_nodes(&mut cluster, &open_members);
+    cluster.run_for(Duration::from_secs(5));
+    let saved_step = cluster.ledger.get_saved_step();
+    invite_upgraded_nodes(&mut cluster);
+    let has_advanced = (0..120).any(|_| {
+        cluster.run_for(Duration::from_secs(1));
+        cluster.ledger.get_saved_step() > saved_step
+    });
+    assert!(has_advanced, "known issue: open members have the only copies of a stage of an upgraded run");
+}
+
+#[test]
+fn former_provisional_members_pass_on_their_checkpoints() {
+    let (mut cluster, open_members) = form_upgraded_cluster();
     cluster.execute_action(0, FounderAction::PinCheckpoint);
     let step = cluster.ledger.checkpoints.retained.last().unwrap().saved.position.step;
     cluster.wait_for_steps(3);
     pause_run(&mut cluster);
 
     set_checkpoint_transfers(&mut cluster, false);
-    for _ in 0..3 {
-        let index = cluster.invite_node(true);
-        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
-        cluster.restart_node(index);
-    }
+    invite_upgraded_nodes(&mut cluster);
     let member_id = cluster.get_member_id(open_members[0]).unwrap();
     cluster.wait_until(|cluster| !cluster.ledger.is_quorum_member(member_id));
     open_members.into_iter().for_each(|index| cluster.handle_input(index, Input::Leave));

@@ -116,6 +116,18 @@ fn checkpoint_answers_while_spikes_keep_the_smoothed_loss_high() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a version answers before its loss is known")]
+fn known_issue_diverged_version_never_answers() {
+    let mut run = TestRun::new(NEW_VERSION, 3);
+    run.train_until(11);
+    let answering_step = run.start_answer(MemberId(0)).unwrap().step;
+    // The loss of step 12 is that of version 11.
+    (0..5).for_each(|_| run.save_step(9.0));
+    assert!(run.describe_divergence().contains("diverged at step 12"), "{}", run.describe_divergence());
+    assert!(answering_step < 11, "known issue: a version answers before its loss is known");
+}
+
+#[test]
 fn refusals_of_a_step_outlast_the_saves_of_earlier_steps() {
     let mut run = TestRun::new(NEW_VERSION, 3);
     run.report_tensor(3, 0, 2);

@@ -1,0 +1,20 @@
+"""The settings that `init` writes into a genesis by default."""
+
+import json
+from pathlib import Path
+
+import pytest
+from running_cluster import run_command
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="stage 1 is open to unvetted identities")
+def test_known_issue_init_guards_every_stage(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    run_command("prepare", "--output=dataset")
+    keys = [run_command("keygen", "--output", f"{index}.key").stdout.strip() for index in range(3)]
+    members = [option for key in keys for option in [f"--founder={key}", f"--voter={key}@127.0.0.1:9"]]
+    run_command("init", *members, "--dataset=dataset")
+    config = json.loads(Path("genesis.json").read_text())["config"]
+    assert config["model"]["stage_count"] > 2
+    if (unguarded_stages := config["placement"].get("unguarded_stages")) != []:
+        pytest.fail(f"placement.unguarded_stages is {unguarded_stages}, expected []")
