@@ -375,7 +375,12 @@ impl World {
         match &mut process.paused_inputs {
             Some(inputs) => inputs.push(input),
             None => {
+                let previous_generation = process.node.get_ledger().map(|ledger| ledger.get_generation_number());
                 process.node.handle(self.origin + self.now, input);
+                let generation = process.node.get_ledger().map(|ledger| ledger.get_generation_number());
+                if previous_generation.is_some() && generation > previous_generation {
+                    self.checkers.generation_change_times.insert(index, self.now);
+                }
                 self.execute_outputs(index);
             }
         }

@@ -11,6 +11,7 @@ mod progress;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use shapeshift_model::StageState;
 use shapeshift_protocol::Event;
@@ -62,6 +63,8 @@ pub(crate) struct Checkers {
     save_indices: BTreeMap<u64, Position>,
     /// A restart has lost entries in a way that the consensus model cannot continue from.
     pub has_unmodeled_loss: bool,
+    /// When each machine's ledger moved to a later generation. A `HistorySetAside` at that time consumes the entry.
+    pub generation_change_times: BTreeMap<MachineIndex, Duration>,
     /// The saved versions of the history that a restart has lost.
     lost_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     /// Every stage of every saved version, as read back from the holders' disks.
@@ -138,6 +141,8 @@ impl World {
 
     pub(crate) fn check_event(&mut self, index: MachineIndex, event: &Event) {
         self.trace(index, format_args!("{event:?}"));
+        let has_changed_generation = matches!(event, Event::HistorySetAside { .. })
+            && self.checkers.generation_change_times.remove(&index) == Some(self.now);
         match event {
             Event::VersionComputed { record } if !self.checkers.computed_versions.add_record(record) => {
                 self.report_violation(Promise::Progress, format!("{record:?} has an unexpected checksum"));
@@ -158,7 +163,7 @@ impl World {
             Event::HistorySetAside { .. } if self.lost_history.is_some() && !self.holds_lost_entries(index) => {
                 self.statistics.resolved_fork_count += 1
             }
-            Event::HistorySetAside { .. } if self.faults.recovery.is_some() => {}
+            Event::HistorySetAside { .. } if self.faults.recovery.is_some() && has_changed_generation => {}
             Event::ForkDetected { .. } | Event::HistorySetAside { .. } => {
                 self.report_violation(Promise::Durability, format!("machine {index} reports a fork"))
             }
