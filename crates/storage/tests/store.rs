@@ -166,6 +166,9 @@ fn file_with_a_bad_sector_is_corrupt_and_a_transient_error_loses_nothing() {
     };
     assert_eq!(read_after_errors([3, 1]).unwrap(), intact);
     assert!(read_after_errors([usize::MAX; 2]).is_err());
+    let damaged = read_after_errors([usize::MAX, 0]).unwrap();
+    assert_eq!(damaged.files["state"], vec![0; intact.files["state"].len()]);
+    assert_eq!((&damaged.logs, &damaged.truncated_logs), (&intact.logs, &intact.truncated_logs));
     let damaged = read_after_errors([0, usize::MAX]).unwrap();
     assert_eq!(damaged.files, intact.files);
     assert!(damaged.logs[LOG].is_empty() && damaged.truncated_logs.contains(LOG), "{damaged:?}");
