@@ -62,8 +62,9 @@ impl StartedNode {
     /// Opens the node's state and sockets. The current Tokio runtime becomes the network thread.
     pub async fn start(options: StartOptions) -> Result<Self, NodeError> {
         let network_config = options.build_network_config()?;
-        let contact_addresses = list_addresses(options.get_run_contacts()?.1);
-        let contact_files = ContactFiles::new(options.list_contact_paths());
+        let (run_id, run_contacts) = options.get_run_contacts()?;
+        let contact_addresses = list_addresses(run_contacts);
+        let contact_files = ContactFiles::new(run_id, options.list_contact_paths());
         let StartOptions { directory, settings, secret_key, genesis, invitation, .. } = options;
         if let Some(genesis) = genesis.as_ref().filter(|_| invitation.is_none() && !directory.get_state_path().exists())
         {

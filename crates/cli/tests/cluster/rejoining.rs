@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
-use crate::harness::{Process, Workspace, send_signal};
+use crate::harness::{Process, Workspace, send_signal, wait_until};
 
 /// Writes the genesis of a run with two stages, and returns the first voters' command lines.
 fn create_run(workspace: &Workspace, init_options: &str) -> [String; 3] {
@@ -91,6 +91,24 @@ fn first_voters_that_publish_private_addresses_restart_and_return_from_a_backup(
     let mut voter = workspace.spawn_process("node --data-dir restored");
     voter.wait_for_output("Identity");
     workspace.wait_for_available_replica("restored");
+}
+
+#[test]
+fn contacts_of_another_run_do_not_prevent_formation() {
+    let [old_workspace, workspace] = [Workspace::new(), Workspace::new()];
+    let path = "voter-0/contacts.json";
+    let old_voters = create_run(&old_workspace, "").map(|command| old_workspace.spawn_process(&command));
+    wait_until(path, || old_workspace.get_path(path).exists());
+    drop(old_voters);
+
+    let commands = create_run(&workspace, "");
+    std::fs::create_dir(workspace.get_path("voter-0")).unwrap();
+    std::fs::copy(workspace.get_path("voter-0.key"), workspace.get_path("voter-0/identity.key")).unwrap();
+    std::fs::copy(old_workspace.get_path(path), workspace.get_path(path)).unwrap();
+    let _voters = commands.map(|command| workspace.spawn_process(&command));
+    (0..3).for_each(|index| _ = workspace.wait_for_available_replica(&format!("voter-{index}")));
+    let old_run_id = &old_workspace.read_json(path)["run_id"];
+    wait_until("the new run_id in contacts.json", || workspace.read_json(path)["run_id"] != *old_run_id);
 }
 
 #[test]
