@@ -57,7 +57,8 @@ impl Responder {
     /// a stream.
     pub(crate) async fn create_response(self, mut answers: Vec<Answer>) -> Result<Response, ApiError> {
         let deliveries: Vec<_> = answers.iter().map(|answer| answer.delivery.clone()).collect();
-        let first_deltas = try_join_all(answers.iter_mut().map(Answer::read_delta)).await?;
+        let fail_choices = |_: &ApiError| deliveries.iter().for_each(|delivery| delivery.record_failure(0));
+        let first_deltas = try_join_all(answers.iter_mut().map(Answer::read_delta)).await.inspect_err(fail_choices)?;
         let later_deltas =
             stream::select_all(answers.into_iter().zip(&first_deltas).map(|(answer, delta)| answer.into_stream(delta)));
         let mut deltas = stream::iter(first_deltas).map(Ok).chain(later_deltas).boxed();
@@ -65,7 +66,7 @@ impl Responder {
             return Ok(self.create_stream(deliveries, deltas));
         }
         let mut choices: Vec<Vec<Delta>> = deliveries.iter().map(|_| Vec::new()).collect();
-        while let Some(delta) = deltas.try_next().await? {
+        while let Some(delta) = deltas.try_next().await.inspect_err(fail_choices)? {
             choices[delta.choice_index].push(delta);
         }
         self.create_object(deliveries, choices).await

@@ -212,6 +212,18 @@ async fn failure_of_one_choice_makes_unfinished_choices_free() {
 }
 
 #[tokio::test]
+async fn error_status_fails_all_choices() {
+    for (text, is_streaming) in [("", true), ("", false), ("text", false)] {
+        let server = start_server(text).await;
+        let request = json!({"prompt": "a", "n": 3, "max_tokens": 5, "stream": is_streaming});
+        assert_eq!(server.post_json("/v1/completions", request).await.status, 503);
+        let mut receiver = server.backend.outcomes.subscribe();
+        let outcomes = receiver.wait_for(|outcomes| outcomes.len() == 3).await.unwrap().clone();
+        assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Failed { .. })), "{outcomes:?}");
+    }
+}
+
+#[tokio::test]
 async fn only_the_api_allows_other_origins() {
     let server = start_server("text").await;
     for (request_line, expected) in [

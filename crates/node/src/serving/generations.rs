@@ -56,13 +56,14 @@ struct Output {
 #[derive(Default)]
 struct Readers {
     attempt_count: usize,
-    /// The most tokens that were written to an attempt that has ended without an error.
-    delivered_tokens: usize,
+    /// The most tokens that were written to an attempt that has ended without an error, if any has.
+    delivered_tokens: Option<usize>,
 }
 
 enum Command {
     Stop,
     Settle { delivered_tokens: usize },
+    Abort,
 }
 
 /// The producer's ends of a [`Generation`]'s channels.
@@ -122,17 +123,19 @@ impl Generations {
         let record_outcome = |readers: &mut Readers| {
             readers.attempt_count -= 1;
             if let Outcome::Completed { token_count } | Outcome::Cancelled { token_count } = outcome {
-                readers.delivered_tokens = readers.delivered_tokens.max(token_count);
+                readers.delivered_tokens = readers.delivered_tokens.max(Some(token_count));
             }
             is_complete || readers.attempt_count == 0
         };
         let Some(Readers { delivered_tokens, .. }) = generation.readers.lock().take_if(record_outcome) else { return };
-        let _ = generation.commands.send(Command::Settle { delivered_tokens });
+        let _ = generation
+            .commands
+            .send(delivered_tokens.map_or(Command::Abort, |delivered_tokens| Command::Settle { delivered_tokens }));
         let Some(idempotency) = generation.idempotency else { return };
         if self.by_idempotency.get(&idempotency).is_some_and(|other| Arc::ptr_eq(other, &generation)) {
             self.by_idempotency.remove(&idempotency);
         }
-        if is_complete {
+        if is_complete && let Some(delivered_tokens) = delivered_tokens {
             let tokens = generation.output.borrow().tokens[..delivered_tokens].into();
             let answer = StoredAnswer { tokens, max_token_count: generation.max_token_count };
             self.replay_cache.insert_answer(idempotency, answer);
@@ -203,6 +206,7 @@ impl Inference {
                 command = commands.recv() => match command {
                     Some(Command::Stop) => pending.stop_generation(),
                     Some(Command::Settle { delivered_tokens }) => return pending.settle_charge(delivered_tokens).await,
+                    Some(Command::Abort) => return pending.send_last_request(ServingRequest::Abort),
                     None => return,
                 },
                 response = receive_response, if !has_failed => output.send_modify(|output| match response {

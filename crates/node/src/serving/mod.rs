@@ -217,7 +217,7 @@ impl PendingRequest {
 
     /// Ends the request and waits until the ledger has charged for `delivered_tokens`.
     async fn settle_charge(mut self, delivered_tokens: usize) {
-        self.send_finish(delivered_tokens);
+        self.send_last_request(ServingRequest::Finish { delivered_tokens });
         let inference = self.inference.clone();
         let _guard = inference.settlement_lock.read().await;
         let receive_settlement =
@@ -225,9 +225,8 @@ impl PendingRequest {
         let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, receive_settlement).await;
     }
 
-    fn send_finish(&mut self, delivered_tokens: usize) {
+    fn send_last_request(&mut self, request: ServingRequest) {
         if !std::mem::replace(&mut self.is_finished, true) {
-            let request = ServingRequest::Finish { delivered_tokens };
             self.inference.handle.send_input(Input::Serving { request_id: self.request_id, request });
         }
     }
@@ -236,6 +235,6 @@ impl PendingRequest {
 impl Drop for PendingRequest {
     fn drop(&mut self) {
         self.inference.subscribers.lock().remove(&self.request_id);
-        self.send_finish(0);
+        self.send_last_request(ServingRequest::Finish { delivered_tokens: 0 });
     }
 }

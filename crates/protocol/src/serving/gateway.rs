@@ -90,6 +90,7 @@ impl Gateway {
             ServingRequest::Finish { delivered_tokens } => {
                 return self.finish_request(context, request_id, delivered_tokens);
             }
+            ServingRequest::Abort => return self.end_request(context, request_id, ServingResponse::Settled),
             ServingRequest::Synchronize if !context.is_registered() => Err(ServingError::NotGateway),
             ServingRequest::Synchronize => {
                 self.lease.barrier_requests.insert(request_id);

@@ -117,6 +117,22 @@ fn refuse_account_until_its_cancelled_work_has_drained() {
 }
 
 #[test]
+fn exclude_aborted_choices_from_unpaid_work() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let choice = GenerationRequest { prompt: vec![1; 249], ..create_paid_choice("alice", 1, None) };
+    let request_ids = cluster.submit_choices(0, vec![choice; 36]);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    for request_id in request_ids {
+        cluster.send_request(0, request_id, ServingRequest::Abort);
+    }
+    cluster.run_until(|cluster| cluster.ledger.metering.create_report().members[0].reserved_tokens == 0);
+    assert_eq!(cluster.get_status(0).serving.request_count, 0);
+    assert_eq!(cluster.ledger.metering.create_report().members[0].completion_tokens, 0);
+    assert_eq!(cluster.find_refusal(create_paid_generation("alice", 1, None)), None);
+}
+
+#[test]
 fn bound_free_retries_by_charged_tokens() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);
