@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc;
 
-use shapeshift_protocol::io::{CHECKPOINT_PREFIX, Input, StorageRequest, StoredContents};
+use shapeshift_protocol::io::{Input, StorageRequest, StoredContents};
 use shapeshift_protocol::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
 use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
 
@@ -89,14 +89,14 @@ impl<F: FileSystem> LimitedStore<F> {
 
     fn execute_request(&mut self, request: StorageRequest) -> Result<(), String> {
         let (name, added_bytes, is_append) = match &request {
-            StorageRequest::WriteFile { name, parts } => (name, Some(count_bytes(parts)), false),
+            StorageRequest::WriteFile { name, parts, .. } => (name, Some(count_bytes(parts)), false),
             StorageRequest::ReplaceLog { name, records } => (name, Some(count_bytes(records)), false),
             StorageRequest::AppendLog { name, record, .. } => (name, Some(record.len() as u64), true),
             StorageRequest::Delete { name } => (name, None, false),
         };
         added_bytes.map(|added_bytes| self.check_limit(name, added_bytes)).transpose()?;
-        if let Some(checkpoint_bytes) = added_bytes.filter(|_| name.starts_with(CHECKPOINT_PREFIX)) {
-            self.check_working_space(name, checkpoint_bytes)?;
+        if let StorageRequest::WriteFile { parts, preserves_working_space: true, .. } = &request {
+            self.check_working_space(name, count_bytes(parts))?;
         }
         self.store.execute_request(&request).map_err(|error| error.to_string())?;
         let kept_bytes = self.byte_counts.remove(name).filter(|_| is_append).unwrap_or(0);
@@ -144,8 +144,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
         let mut store = LimitedStore::new(store, &contents.into(), 100);
-        let create_write =
-            |name: &str| StorageRequest::WriteFile { name: name.into(), parts: vec![vec![0; 30].into(); 2] };
+        let create_write = |name: &str| StorageRequest::WriteFile {
+            name: name.into(),
+            parts: vec![vec![0; 30].into(); 2],
+            preserves_working_space: false,
+        };
         store.execute_request(create_write("first")).unwrap();
         assert!(store.execute_request(create_write("second")).unwrap_err().contains("--max-disk"));
         store.execute_request(StorageRequest::Delete { name: "first".into() }).unwrap();
@@ -158,7 +161,8 @@ mod tests {
         let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
         let mut store = LimitedStore::new(store, &contents.into(), 500);
         let mut write_file = |name: String, byte_count| {
-            store.execute_request(StorageRequest::WriteFile { name, parts: vec![vec![0; byte_count].into()] })
+            let (parts, preserves_working_space) = (vec![vec![0; byte_count].into()], name.starts_with("checkpoint"));
+            store.execute_request(StorageRequest::WriteFile { name, parts, preserves_working_space })
         };
         write_file("stage-1".into(), 60).unwrap();
         let results = Vec::from_iter((0..8).map(|index| write_file(format!("checkpoint-{index}.archive"), 60)));

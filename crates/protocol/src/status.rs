@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::checkpoints::CheckpointStatus;
-use self::checkpoints::{describe_failed_rollback, describe_fallback, describe_rollback_wait, list_checkpoints};
+use self::checkpoints::{
+    describe_dropped_checkpoints, describe_failed_rollback, describe_fallback, describe_rollback_wait, list_checkpoints,
+};
 pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::{QuarantineCause, omit_zero_loss};
 use crate::identity::PublicKey;
@@ -187,6 +189,7 @@ impl Status {
                 .into_iter()
                 .chain(describe_failed_rollback(ledger))
                 .chain(describe_fallback(ledger))
+                .chain(describe_dropped_checkpoints(ledger))
                 .collect(),
             stages,
             verification: VerificationStatus::from_ledger(ledger),

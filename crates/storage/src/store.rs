@@ -34,8 +34,9 @@ pub struct Contents {
 
 /// A change to a directory. Names that end in `.log` are logs of checksummed records.
 pub enum StorageRequest {
-    /// See [`Store::write_file`]. The file is the concatenation of `parts`.
-    WriteFile { name: String, parts: Vec<Bytes> },
+    /// See [`Store::write_file`]. The file is the concatenation of `parts`. With `preserves_working_space`, a node
+    /// refuses the file unless its stage's segments still fit.
+    WriteFile { name: String, parts: Vec<Bytes>, preserves_working_space: bool },
     /// See [`Store::replace_log`].
     ReplaceLog { name: String, records: Vec<Bytes> },
     /// See [`Store::append_log`].
@@ -199,7 +200,7 @@ impl<F: FileSystem> Store<F> {
     /// Calls the method that `request` names.
     pub fn execute_request(&mut self, request: &StorageRequest) -> Result<(), StorageError> {
         match request {
-            StorageRequest::WriteFile { name, parts } => self.write_parts(name, parts),
+            StorageRequest::WriteFile { name, parts, .. } => self.write_parts(name, parts),
             StorageRequest::ReplaceLog { name, records } => self.replace_log(name, records),
             StorageRequest::AppendLog { name, record, sync } => self.append_log(name, record, *sync),
             StorageRequest::Delete { name } => self.delete(name),

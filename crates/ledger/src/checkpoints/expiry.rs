@@ -3,6 +3,7 @@
 use super::{Checkpoint, CheckpointKind, CheckpointState};
 use crate::Ledger;
 use crate::feature::Feature;
+use crate::version::Position;
 
 impl CheckpointState {
     /// Whether `successor` is later than `checkpoint`. An abandoned checkpoint replaces no ancestor of the saved
@@ -17,6 +18,19 @@ impl CheckpointState {
 }
 
 impl Ledger {
+    /// Whether the periodic checkpoint at `position` takes disk space only until an earlier one expires: the node has
+    /// `periodic_count` earlier ones, and no incomplete one.
+    pub fn replaces_held_checkpoint(&self, position: Position, has_file: impl Fn(&Checkpoint) -> bool) -> bool {
+        let state = &self.checkpoints;
+        let periodic = state.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Periodic);
+        let mut held = periodic.clone().filter(|checkpoint| has_file(checkpoint));
+        let successor = periodic.clone().find(|checkpoint| checkpoint.saved.position == position);
+        successor.is_some_and(|successor| {
+            let earlier_count = held.clone().filter(|checkpoint| state.is_successor(successor, checkpoint)).count();
+            earlier_count >= self.get_config().checkpoints.periodic_count && held.all(|other| other.is_complete)
+        })
+    }
+
     /// Drops a checkpoint only once enough later ones are complete.
     pub(super) fn expire_checkpoints(&mut self) {
         for index in 0..self.checkpoints.retained.len() {

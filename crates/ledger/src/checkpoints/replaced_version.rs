@@ -3,6 +3,7 @@
 use super::{Checkpoint, CheckpointKind};
 use crate::Ledger;
 use crate::feature::Feature;
+use crate::version::Position;
 
 impl Ledger {
     fn find_replaced_checkpoint(&self) -> Option<&Checkpoint> {
@@ -17,12 +18,21 @@ impl Ledger {
                 && self.get_available_replicas(stage_index).any(|member_id| self.is_quorum_member(member_id)))
     }
 
+    /// Returns the checkpoint of the saved version while fewer than two members of the stage have written it.
+    pub fn find_unwritten_replaced_checkpoint(&self, stage_index: usize) -> Option<&Checkpoint> {
+        self.find_replaced_checkpoint()
+            .filter(|checkpoint| self.count_quorum_members(self.get_checkpoint_holders(checkpoint, stage_index)) < 2)
+    }
+
     /// Whether the stage holds the saved version, but fewer than two of its members have written that checkpoint.
     pub fn lacks_replaced_checkpoint(&self, stage_index: usize) -> bool {
-        let count_holders =
-            |checkpoint| self.count_quorum_members(self.get_checkpoint_holders(checkpoint, stage_index));
-        self.holds_saved_version(stage_index)
-            && self.find_replaced_checkpoint().is_some_and(|checkpoint| count_holders(checkpoint) < 2)
+        self.holds_saved_version(stage_index) && self.find_unwritten_replaced_checkpoint(stage_index).is_some()
+    }
+
+    /// Whether `position` is the target of the pending rollback, or a checkpoint of the step that it replaces.
+    pub fn is_rollback_checkpoint(&self, position: Position) -> bool {
+        let rollback = self.checkpoints.rollback.as_ref();
+        rollback.is_some_and(|rollback| rollback.position == position || position.step == self.get_saved_step())
     }
 
     /// Takes the checkpoint again once a fold has replaced its version, and some stage can no longer write or fetch it.

@@ -15,6 +15,7 @@ use super::disk_format::{get_stem, parse_segment_name};
 use crate::context::Context;
 use crate::event::Event;
 use crate::io::{CHECKPOINT_PREFIX, JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::ledger::checkpoints::Checkpoint;
 use crate::version::{Digest, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -185,8 +186,16 @@ impl Archive {
         match result {
             ArchiveJobResult::Encoded(Ok(parts)) => {
                 let Some((key, request_id)) = &mut self.write else { return };
-                let name = key.get_file_name();
-                *request_id = Some(context.environment.store(StorageRequest::WriteFile { name, parts }));
+                let Context { ledger, stage_index, .. } = *context;
+                let position = key.version.position;
+                let has_file = |checkpoint: &Checkpoint| {
+                    self.files.contains_key(&ArchiveKey { version: checkpoint.get_version(stage_index), ..*key })
+                };
+                let is_exempt = ledger.is_rollback_checkpoint(position)
+                    || (self.unused_files.is_empty() && ledger.replaces_held_checkpoint(position, has_file));
+                let preserves_working_space = key.generation_number.is_none() && !is_exempt;
+                let request = StorageRequest::WriteFile { name: key.get_file_name(), parts, preserves_working_space };
+                *request_id = Some(context.environment.store(request));
             }
             ArchiveJobResult::Encoded(Err(error)) => self.finish_write(context, Err(error.to_string())),
             ArchiveJobResult::Decoded(result) => match (self.load.take(), result) {

@@ -57,7 +57,11 @@ impl BasisFiles {
             return None;
         }
         self.files.insert(digest, FileState::Unverified);
-        let request = StorageRequest::WriteFile { name: get_file_name(digest), parts: vec![bases.bytes.clone()] };
+        let request = StorageRequest::WriteFile {
+            name: get_file_name(digest),
+            parts: vec![bases.bytes.clone()],
+            preserves_working_space: false,
+        };
         Some((context.environment.store(request), digest))
     }
 

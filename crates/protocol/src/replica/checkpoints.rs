@@ -95,10 +95,10 @@ impl Replica {
         self.checkpoint_transfer.advance_transfers(context, &mut self.archive, missing);
 
         let is_prepared = target.map(|target| get_key(context, target)).is_some_and(|key| {
-            // The version that the rollback supersedes is written first, unless the disk refuses it.
             self.archive.is_verified(key)
                 && self.archive.find_state(key.version.digest).is_some()
                 && !self.archive.is_writing()
+                && !self.must_write_replaced_checkpoint(context)
         });
         let Some(command) = self.decide_checkpoint_command(context, is_prepared) else { return };
         let is_recent =
@@ -107,6 +107,15 @@ impl Replica {
             self.last_checkpoint_report = Some((command.clone(), context.now));
             context.propose(Command::Checkpoint(command));
         }
+    }
+
+    /// A failed write makes a replica unavailable, so the ledger cannot tell whether it still holds the saved version.
+    fn must_write_replaced_checkpoint(&self, context: &Context) -> bool {
+        let Context { ledger, stage_index, .. } = *context;
+        let key = ledger.find_unwritten_replaced_checkpoint(stage_index).map(|replaced| get_key(context, replaced));
+        key.filter(|key| !self.archive.has_file(*key)).is_some_and(|key| {
+            self.archive.contains_version(key) || self.list_held_copies(ledger, stage_index).may_hold_saved_version
+        })
     }
 
     /// Returns the command that corrects the ledger's record of this member, or else one that completes the rollback.

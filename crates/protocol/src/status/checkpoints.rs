@@ -52,8 +52,24 @@ pub(super) fn describe_rollback_wait(ledger: &Ledger) -> Option<String> {
     let rollback = ledger.checkpoints.rollback.as_ref()?;
     let (step, stage_index) = (rollback.position.step, ledger.find_unprepared_stage(rollback)?);
     let write = format!(" and to write a checkpoint of step {}", ledger.get_saved_step());
-    let write = if ledger.lacks_replaced_checkpoint(stage_index) { write.as_str() } else { "" };
+    let write = if ledger.find_unwritten_replaced_checkpoint(stage_index).is_some() { write.as_str() } else { "" };
     Some(format!("the rollback waits for stage {stage_index} to load step {step}{write}; `propose resume` cancels it"))
+}
+
+/// The ledger keeps the last two incomplete periodic checkpoints, so a larger gap before them shows a dropped one.
+pub(super) fn describe_dropped_checkpoints(ledger: &Ledger) -> Option<String> {
+    let periodic = ledger.checkpoints.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Periodic);
+    let periodic = Vec::from_iter(periodic);
+    let checkpoints @ [complete, first, second] = periodic.last_chunk()?;
+    let [step, first_step, second_step] = checkpoints.map(|checkpoint| checkpoint.saved.position.step);
+    let has_gap = first_step.saturating_sub(step) > second_step.saturating_sub(first_step);
+    (has_gap && complete.is_complete && !first.is_complete && !second.is_complete).then(|| {
+        let (_, stage_index) = ledger.find_min_holder_count(first);
+        format!(
+            "no periodic checkpoint after step {step} is complete, because fewer than two members of stage {stage_index} \
+             write them; check their disk space, or lower checkpoints.periodic_count"
+        )
+    })
 }
 
 pub(super) fn describe_fallback(ledger: &Ledger) -> Option<String> {

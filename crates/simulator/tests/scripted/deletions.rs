@@ -7,7 +7,7 @@ use std::time::Duration;
 use shapeshift_protocol::io::ConsensusEvent;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, Entry};
-use shapeshift_protocol::message::{FeedMessage, Message};
+use shapeshift_protocol::message::{ControlMessage, FeedMessage, Message};
 use shapeshift_protocol::{Input, Ledger, read_stored_ledger, restore_stored_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -166,4 +166,120 @@ fn last_holder_supplies_the_confirmed_version_after_its_save_is_set_aside() {
         cluster.execute_action(0, FounderAction::Resume);
         cluster.wait_for_steps(2);
     }
+}
+
+/// Rolls back to step 0 after full disks have made stage 1 unavailable. Returns the cluster and the replaced step.
+fn begin_rollback_on_full_disks(has_stale_replica: bool) -> (TestCluster, u64) {
+    let mut cluster = form_paused_cluster();
+    let replicas = cluster.list_replicas(1);
+    if has_stale_replica {
+        cluster.stop_node(replicas[2]);
+    }
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(2);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let full_replicas = &replicas[..if has_stale_replica { 2 } else { 3 }];
+    let member_ids = Vec::from_iter(full_replicas.iter().map(|index| cluster.get_member_id(*index).unwrap()));
+    for index in full_replicas {
+        let disk = cluster.get_file_system(*index);
+        disk.set_capacity(Some(disk.get_byte_count()));
+    }
+    // The storage failures persist, and a stale replica loads the target before it has downloaded the saved version.
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Control(ControlMessage::Report(report)) = message {
+            let members = report.members.iter_mut().filter(|member| member_ids.contains(&member.member_id));
+            members.for_each(|member| member.health.has_storage_failed = true);
+        }
+        !matches!(message, Message::Transfer(_))
+    });
+    cluster.wait_until(|cluster| cluster.ledger.get_available_replicas(1).next().is_none());
+    let saved_step = cluster.ledger.get_saved_step();
+    cluster.execute_action(0, FounderAction::RollBack { step: 0, skipped_step_count: 0 });
+    if has_stale_replica {
+        cluster.restart_node(replicas[2]);
+    }
+    cluster.run_for(Duration::from_secs(10));
+    (cluster, saved_step)
+}
+
+#[test]
+fn rollback_waits_for_the_replaced_version_of_unavailable_replicas() {
+    let (mut cluster, saved_step) = begin_rollback_on_full_disks(false);
+    assert_eq!(cluster.ledger.get_available_replicas(1).count(), 0);
+    assert_eq!(cluster.ledger.get_saved_step(), saved_step);
+    let reasons = cluster.get_status(0).wait_reasons.concat();
+    assert!(reasons.contains(&format!("to write a checkpoint of step {saved_step}")), "{reasons}");
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.list_replicas(1).into_iter().for_each(|index| cluster.get_file_system(index).set_capacity(None));
+    cluster.wait_until(|cluster| cluster.get_status(0).checkpoints.iter().any(|status| status.step == saved_step));
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == 0);
+    crate::checkpoints::roll_back(&mut cluster, saved_step, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stale replica completes the rollback")]
+fn known_issue_rollback_waits_for_full_disks_despite_a_stale_replica() {
+    let (cluster, saved_step) = begin_rollback_on_full_disks(true);
+    let replaced = cluster.ledger.checkpoints.retained.iter().find(|other| other.saved.position.step == saved_step);
+    let is_written = cluster.ledger.find_min_holder_count(replaced.unwrap()).0 > 0;
+    let is_pending = cluster.ledger.checkpoints.rollback.is_some();
+    assert!(is_written || is_pending, "known issue: a stale replica completes the rollback");
+}
+
+#[test]
+fn rollback_and_replacement_checkpoints_may_use_the_working_space() {
+    let mut config = create_config(2, 3);
+    (config.checkpoints.interval_steps, config.checkpoints.periodic_count) = (Some(4), 2);
+    let mut cluster = TestCluster::form(config);
+    for (step, is_replacement) in [(4, false), (8, true)] {
+        cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == step);
+        let position = cluster.ledger.checkpoints.retained.last().unwrap().saved.position;
+        assert_eq!(cluster.ledger.replaces_held_checkpoint(position, |other| other.is_complete), is_replacement);
+        assert!(!cluster.ledger.replaces_held_checkpoint(position, |_| true), "an incomplete file takes the space");
+        assert!(!cluster.ledger.is_rollback_checkpoint(position));
+    }
+    cluster.wait_for_steps(1);
+    cluster.execute_action(0, FounderAction::RollBack { step: 4, skipped_step_count: 0 });
+    let positions = cluster.ledger.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position);
+    let exempt = positions.filter(|position| cluster.ledger.is_rollback_checkpoint(*position));
+    assert_eq!(Vec::from_iter(exempt.map(|position| position.step)), [4, cluster.ledger.get_saved_step()]);
+}
+
+#[test]
+fn every_node_warns_of_dropped_periodic_checkpoints() {
+    let mut config = create_config(2, 3);
+    config.checkpoints.interval_steps = Some(4);
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == 18);
+    assert!(!cluster.get_status(0).warnings.concat().contains("no periodic checkpoint"));
+    cluster.forge_ledger(|ledger| {
+        let retained = &mut ledger.checkpoints.retained;
+        retained[0].saved.position.step = 4;
+        for checkpoint in &mut retained[1..] {
+            checkpoint.is_complete = false;
+            checkpoint.saved.stages[1].holders.clear();
+        }
+    });
+    let warnings = cluster.get_status(0).warnings.concat();
+    assert!(warnings.contains("after step 4 is complete, because fewer than two members of stage 1"), "{warnings}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: each restart retains more segments")]
+fn known_issue_restarts_in_an_unconfirmed_run_retain_no_further_segments() {
+    let mut cluster = TestCluster::form(create_config(2, 5));
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let (voters, replicas) = (cluster.list_replicas(0), cluster.list_replicas(1));
+    voters[3..].iter().chain(&replicas[2..]).for_each(|index| cluster.stop_node(*index));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(20);
+    for _ in 0..4 {
+        cluster.restart_node(replicas[0]);
+        cluster.wait_for_steps(20);
+    }
+    let [restarted_count, peer_count] = [0, 1].map(|offset| count_snapshots(&cluster, replicas[offset]));
+    assert!(restarted_count <= peer_count + 1, "known issue: each restart retains more segments");
 }
