@@ -35,4 +35,26 @@ impl World {
         self.faults.recovery = Some(Recovery::after_loss(witnessed_position));
         Some(lost_machines)
     }
+
+    /// Called when a save commits. Lost voters that return may commit a save that was proposed before the loss. If only
+    /// lost machines have one of its stages, a holder returns too, because the fault must leave one in each stage.
+    pub(crate) fn revive_last_holders(&mut self) {
+        let ledger = &self.consensus.ledger;
+        let Some(dead_machines) = &self.faults.dead_machines else { return };
+        if self.faults.recovery.is_none() || ledger.get_generation_number() > 0 {
+            return;
+        }
+        // Reading a disk draws random numbers, which must not change the rest of the seed.
+        let (mut dead_machines, rng) = (dead_machines.clone(), self.rng.clone());
+        for stage_index in 0..ledger.get_stage_count() {
+            let Some(version) = self.consensus.ledger.get_saved_version(stage_index) else { continue };
+            let mut holders = self.list_vetted_replicas(stage_index);
+            holders.retain(|index| self.restore_after_power_loss(*index, version).is_some());
+            if let Some(index) = holders.first().filter(|_| holders.iter().all(|index| dead_machines.contains(index))) {
+                dead_machines.remove(index);
+                self.trace(*index, format_args!("the last holder returns"));
+            }
+        }
+        (self.faults.dead_machines, self.rng) = (Some(dead_machines), rng);
+    }
 }

@@ -132,6 +132,7 @@ impl World {
                         self.checkers.saved_models.insert(save.position, stages);
                         self.checkers.save_indices.insert(self.consensus.ledger.index, save.position);
                     }
+                    self.revive_last_holders();
                 }
                 Command::Save(_) => drop(schedules.pop_front()),
                 _ => {}
