@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes
 the code of its time; [docs/](../docs) describes the present.
 
+[bugs/](bugs) has one entry for each bug: who found it, its cause, the fix or the failed attempts, and its test.
+
 ## Benchmarks
 
 - [Benchmark runs, goals and misses](benchmark-runs.md)

@@ -46,5 +46,5 @@ replaced version, so the check causes no other abort.
 
 A run in an older protocol version has no checksums. Seed 58 with operators' machines computed such a step before the
 activation and saved it afterwards, so the activation now aborts the attempt. Seed 7405 saves one before the activation, with a
-gradient error of 0.25, and still fails. Only an abort at every repair could prevent that, and a coordinator of 0.2.0 would
-not do it. The tolerance was not raised for such steps.
+gradient error of 0.25. Only an [abort at every repair](bugs/replaced-version-without-checksums.md) prevents that, and a coordinator of 0.2.0
+does not do it. The tolerance was not raised for such steps.

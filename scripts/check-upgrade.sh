@@ -5,7 +5,7 @@
 #
 # Without an argument it builds that release from the repository's history, which takes too long for CI.
 set -euo pipefail
-previous_commit=2aba305
+previous_commit=61933e7
 previous_binary=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
 

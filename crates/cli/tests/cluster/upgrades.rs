@@ -44,9 +44,9 @@ fn upgrade_nodes(workspace: &Workspace, local: &mut Process, nodes: &[NodeEntry]
 }
 
 #[test]
-#[ignore = "needs a build of release 0.2.0; scripts/check-upgrade.sh runs it"]
+#[ignore = "needs a build of release 0.3.0; scripts/check-upgrade.sh runs it"]
 fn cluster_of_the_previous_release_is_upgraded_node_by_node() {
-    const PREVIOUS_PROTOCOL_VERSION: u32 = 11;
+    const PREVIOUS_PROTOCOL_VERSION: u32 = 33;
     let workspace = Workspace::new();
     let spawn_previous_release = |arguments: &str| {
         let mut command = Command::new(std::env::var_os("SHAPESHIFT_PREVIOUS_BINARY").unwrap());
