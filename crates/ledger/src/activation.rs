@@ -64,6 +64,7 @@ impl Ledger {
                 // All replicas must sign the same record of an update, with or without its count of ignored targets.
                 self.abort_attempt();
             }
+            Feature::LongRunRules => {}
         }
     }
 }
