@@ -4,11 +4,10 @@ import json
 from pathlib import Path
 
 import pytest
-from running_cluster import run_command
+from running_cluster import run_command, try_command
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="stage 1 is open to unvetted identities")
-def test_known_issue_init_guards_every_stage(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_init_guards_every_stage(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     run_command("prepare", "--output=dataset")
     keys = [run_command("keygen", "--output", f"{index}.key").stdout.strip() for index in range(3)]
@@ -16,5 +15,10 @@ def test_known_issue_init_guards_every_stage(tmp_path: Path, monkeypatch: pytest
     run_command("init", *members, "--dataset=dataset")
     config = json.loads(Path("genesis.json").read_text())["config"]
     assert config["model"]["stage_count"] > 2
-    if (unguarded_stages := config["placement"].get("unguarded_stages")) != []:
-        pytest.fail(f"placement.unguarded_stages is {unguarded_stages}, expected []")
+    assert config["placement"].get("unguarded_stages") == []
+    command = ["invite", "--genesis=genesis.json", "--key=0.key"]
+    result = try_command(*command)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "placement.unguarded_stages is []" in result.stderr
+    run_command(*command, "--vetted", keys[0])
+    run_command("invite", "--genesis=genesis.json", "--operator-key=0.key")

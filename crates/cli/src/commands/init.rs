@@ -46,6 +46,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     let mut config = run.build_config()?;
+    // An unset value means stage 1 in stored runs, so the genesis states the default explicitly.
+    config.placement.unguarded_stages.get_or_insert_default();
     fit_config_to_dataset(&mut config, &manifest, "--dataset")?;
     if !config.imported_digests.is_empty() {
         let tokenizer = Tokenizer::load_from_dataset(&dataset, &manifest)?;
@@ -63,6 +65,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         genesis.voters.len(),
         (0..stage_count).map(count_volunteers).sum::<usize>()
     );
+    if placement.guards_every_stage(stage_count) {
+        println!("placement.unguarded_stages is [], so the run will never admit open volunteers.");
+    }
     print_dataset_use(&genesis.config, &manifest);
     if !genesis.voters.iter().flat_map(|voter| &voter.addresses).any(|address| is_relay_url(address)) {
         eprintln!(

@@ -63,7 +63,14 @@ impl InvitationSigner {
     ) -> anyhow::Result<InvitationToken> {
         let expires_at = compute_expiry_time(validity);
         let mut token = match self {
-            Self::Founders(founders) => return founders.invite_until(genesis, invitee, contacts, expires_at),
+            Self::Founders(founders) => {
+                ensure!(
+                    invitee.is_some() || !genesis.config.placement.guards_every_stage(genesis.config.model.stage_count),
+                    "the run admits no open volunteers, because placement.unguarded_stages is [] in its genesis; \
+                     pass --vetted or --vetted-file"
+                );
+                return founders.invite_until(genesis, invitee, contacts, expires_at);
+            }
             Self::Vetter(key) => {
                 let operator = invitee.context("--vetter-key needs --vetted or --vetted-file")?;
                 InvitationToken::from_vetter(genesis, key, operator, expires_at)

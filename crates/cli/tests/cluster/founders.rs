@@ -41,6 +41,7 @@ fn get_saved_step(status: &Value) -> u64 {
 #[test]
 fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
     let workspace = Workspace::new();
+    workspace.append_config("[placement]\nunguarded_stages = [1]");
     workspace.run_successfully("prepare --output dataset");
     let (options, voters) = generate_genesis_keys(&workspace);
     let run_options = "--config config.toml --dataset dataset --replicas 2 --steps 1000000";

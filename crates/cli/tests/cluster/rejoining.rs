@@ -128,6 +128,7 @@ fn default_port_survives_a_restart_unless_it_is_in_use() {
 #[test]
 fn token_with_a_given_contact_names_the_relay() {
     let workspace = Workspace::new();
+    workspace.append_config("[placement]\nunguarded_stages = [1]");
     let relay_url = "http://127.0.0.1:3340";
     create_run(&workspace, &format!("--relay {relay_url}"));
     let contact = format!("{}@127.0.0.1:7000", workspace.run_successfully("keygen --show voter-0.key").trim());

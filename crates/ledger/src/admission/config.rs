@@ -11,6 +11,7 @@ pub const MINIMUM_VOTER_COUNT: usize = 3;
 pub struct PlacementConfig {
     /// The indices of the stages that open identities may receive. All others go only to vetted identities. `None` is
     /// stage 1 if there are at least three stages, which gave away the least in `journal/extraction-audit.md`.
+    /// `init` replaces `None` with an empty list.
     pub unguarded_stages: Option<Vec<usize>>,
     /// The most open members that one stage has at a time. Further open identities wait for a vacancy.
     pub max_open_members_per_stage: usize,
@@ -99,6 +100,11 @@ impl PlacementConfig {
     /// Returns whether only vetted identities receive `stage_index`.
     pub fn is_guarded(&self, stage_index: usize, stage_count: usize) -> bool {
         !self.disable_defenses && !self.get_unguarded_stages(stage_count).contains(&stage_index)
+    }
+
+    /// Returns whether no stage admits open identities.
+    pub fn guards_every_stage(&self, stage_count: usize) -> bool {
+        (0..stage_count).all(|stage_index| self.is_guarded(stage_index, stage_count))
     }
 
     /// Returns the number of replicas that `stage_index` needs before training starts.

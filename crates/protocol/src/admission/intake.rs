@@ -84,9 +84,7 @@ impl Intake {
         let unix_time = context.environment.get_unix_time().as_secs();
         terms.check_expiry(unix_time)?;
         ledger.check_operator(identity, &terms, unix_time)?;
-        let stage_count = ledger.get_stage_count();
-        let is_fully_guarded =
-            (0..stage_count).all(|index| ledger.get_config().placement.is_guarded(index, stage_count));
+        let is_fully_guarded = ledger.get_config().placement.guards_every_stage(ledger.get_stage_count());
         if !terms.is_vetted && (is_fully_guarded || ledger.requires_vetted_terms(identity)) {
             return Err(InvitationError::VettingRequired);
         }
