@@ -6,7 +6,9 @@
 - **Cause:** MiniJinja 2 and its Python compatibility layer follow Rust's rules there.
 - **Fix:** MiniJinja 3 has tuples and prints containers as Python does, and the other functions are replaced. A dataset
   of 0.3.0 whose template hit a difference that the new version removed still opens, but `prepare` and `local --corpus`
-  no longer recognize it. Still open: `~` and `format` write a float below 1e-4 or from 1e16 without an exponent, and
-  escape only control characters in a list or dict. The engine has no hook for them.
-- **Test:** `test_expressions_render_as_in_transformers` and the expected failure
-  `test_known_issue_concatenation_prints_exponents_and_escapes` in `test_chat_templates.py`.
+  no longer recognize it. `~` and `format` remained: they wrote floats without an exponent, and escaped only
+  control characters in a list or dict. The engine has no hook for `~`, so its lexer now finds the operands, and each gets
+  the `string` filter. `format` receives lists and dicts in a wrapper that prints them.
+- **Cost:** The lexer is in MiniJinja's `unstable_machinery`, so an update of that crate may need changes here.
+- **Test:** `test_expressions_render_as_in_transformers` and `test_concatenation_prints_exponents_and_escapes` in
+  `test_chat_templates.py`.

@@ -3,7 +3,6 @@
 import json
 from pathlib import Path
 
-import pytest
 from imported_models import TRANSFORMERS, read_tokens, save_byte_level_tokenizer, write_files
 from running_cluster import run_command
 
@@ -35,6 +34,11 @@ EXPRESSIONS = [
     "'x' ~ function.arguments ~ none ~ (1, 2) ~ 2.0",
     "'%s %s' | format(function.arguments, none)",
     "'{} {}'.format(function.arguments, true)",
+    "'%s %s %.6f' | format([text, 1e-5], 1e-5, 1e-5) ~ '%(a)s' | format(a={'b': 1e16})",
+    "'{0} {0[1]} {a} {a[b]:.1f}'.format([text, [1e-5]], a={'b': 1e16})",
+    "-1e-5 ~ 2 * -1e16 ~ 'é~' ~ (1e-5 ~ [1 ~ 1e16]) ~ 7 // 2 ~ missing ~ text[1:3] | upper",
+    "'a' + 1e-5~1 + 'b' if not 1 ~ 2 == '1' and 1 ~ 2 not in ['a' ~ 1] else 'c' ~ 1",
+    "{'a' ~ 1e16: 1 is not none ~ 1e-5, 'b': 1 is in [1] ~ 'c' 'd' ~ dict(e=1 ~ 1e16).e}",
 ]
 
 
@@ -57,7 +61,6 @@ def test_expressions_render_as_in_transformers(tmp_path: Path) -> None:
     assert dict(zip(EXPRESSIONS, actual[:-1], strict=True)) == dict(zip(EXPRESSIONS, expected[:-1], strict=True))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the template engine formats the operands of `~` itself")
-def test_known_issue_concatenation_prints_exponents_and_escapes(tmp_path: Path) -> None:
+def test_concatenation_prints_exponents_and_escapes(tmp_path: Path) -> None:
     actual, expected = render_expressions(tmp_path, ["'x' ~ 0.00001 ~ [text]"])
     assert actual == expected

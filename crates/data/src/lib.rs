@@ -26,6 +26,7 @@ mod source;
 mod split;
 mod stream_decoder;
 mod summary;
+mod template_concatenation;
 mod template_environment;
 mod template_time;
 mod tokenizer;

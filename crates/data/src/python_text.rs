@@ -1,8 +1,9 @@
 //! Text conversions and filters whose results in Python differ from minijinja's.
 
-use std::sync::LazyLock;
+use std::fmt;
+use std::sync::{Arc, LazyLock};
 
-use minijinja::value::{Kwargs, ValueKind, from_args};
+use minijinja::value::{Kwargs, Object, Rest, ValueKind, ValueOrKwargs, from_args};
 use minijinja::{Environment, Error, ErrorKind, State, Value};
 use minijinja_contrib::pycompat::unknown_method_callback;
 use regex::{Captures, Regex};
@@ -28,6 +29,10 @@ pub(crate) fn install_python_text(environment: &mut Environment, rules: Rules) {
     environment.set_unknown_method_callback(call_method);
     environment.add_filter("trim", |value: &Value, characters: Option<&str>| {
         format_text(value).map(|text| strip_text(&text, "strip", characters).to_owned())
+    });
+    environment.add_filter("format", |state: &mut State, format: &Value, arguments: Rest<ValueOrKwargs>| {
+        let arguments = arguments.iter().map(|argument| wrap_format_argument(argument).map(ValueOrKwargs::from));
+        minijinja::filters::format(state, format, Rest(arguments.collect::<Result<_, _>>()?))
     });
     environment.add_filter("escape", escape_html);
     environment.add_filter("e", escape_html);
@@ -66,6 +71,36 @@ fn format_representation(value: &Value, depth: usize) -> Result<String, Error> {
         ValueKind::Seq | ValueKind::Iterable => format!("[{}]", join_all(&format_item)?),
         ValueKind::Map => format!("{{{}}}", join_all(&format_entry)?),
         _ => value.to_string(),
+    })
+}
+
+/// A list or dict that `format` prints as Python does.
+#[derive(Debug)]
+struct FormattedContainer {
+    container: Value,
+    text: String,
+}
+
+impl Object for FormattedContainer {
+    fn get_value(self: &Arc<Self>, key: &Value) -> Option<Value> {
+        wrap_format_argument(&self.container.get_item(key).ok()?).ok().filter(|item| !item.is_undefined())
+    }
+
+    fn render(self: &Arc<Self>, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.text)
+    }
+}
+
+fn wrap_format_argument(argument: &Value) -> Result<Value, Error> {
+    Ok(match argument.kind() {
+        _ if argument.is_kwargs() => {
+            let wrap_entry = |key: Value| Ok((key.to_string(), wrap_format_argument(&argument.get_item(&key)?)?));
+            argument.try_iter()?.map(wrap_entry).collect::<Result<Kwargs, Error>>()?.into()
+        }
+        ValueKind::Seq | ValueKind::Iterable | ValueKind::Map => {
+            Value::from_object(FormattedContainer { container: argument.clone(), text: format_text(argument)? })
+        }
+        _ => argument.clone(),
     })
 }
 
@@ -146,6 +181,10 @@ fn call_method(state: &mut State, value: &Value, method: &str, arguments: &[Valu
         ("splitlines", _) => split_lines(text, from_args::<(Option<bool>,)>(arguments)?.0.unwrap_or(false)),
         ("split", _) if arguments.first().is_none_or(Value::is_none) => {
             split_words(text, from_args::<(Option<&str>, Option<i64>)>(arguments)?.1.unwrap_or(-1))
+        }
+        ("format", _) => {
+            let arguments = arguments.iter().map(wrap_format_argument).collect::<Result<Vec<_>, _>>()?;
+            unknown_method_callback(state, value, method, &arguments)?
         }
         ("isspace", []) => (!text.is_empty() && text.chars().all(is_whitespace)).into(),
         ("isdigit", []) => DIGITS.is_match(text).into(),

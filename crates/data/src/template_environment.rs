@@ -9,6 +9,7 @@ use minijinja::{Environment, Error, ErrorKind, Value};
 use regex::Regex;
 
 use crate::python_text::{format_float, install_python_text};
+use crate::template_concatenation::convert_concatenated_operands;
 use crate::template_time::{TemplateTime, get_current_time};
 use crate::version_1::Rules;
 
@@ -36,7 +37,8 @@ pub(crate) fn render_template(template: &str, variables: Value, options: RenderO
     static GENERATION_TAG: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"(\{%[-+]?\s*(?:end)?)generation(\s*[-+]?%\})").expect("the pattern is valid"));
     let mut environment = Environment::new();
-    environment.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
+    let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
+    environment.set_syntax(syntax.clone());
     environment.set_fuel(Some(MAX_INSTRUCTION_COUNT));
     install_python_text(&mut environment, options.rules);
     environment.add_function("raise_exception", |message: String| Err::<(), _>(create_error(message)));
@@ -47,7 +49,10 @@ pub(crate) fn render_template(template: &str, variables: Value, options: RenderO
     // Python cannot iterate over `None`, and templates test `tools` in this way.
     environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     // `generation` only marks the assistant's tokens; like `with`, it renders its body in a new scope.
-    let template = GENERATION_TAG.replace_all(template, "${1}with${2}").replace("\r\n", "\n");
+    let mut template = GENERATION_TAG.replace_all(template, "${1}with${2}").replace("\r\n", "\n");
+    if options.rules == Rules::Current && template.contains('~') {
+        template = convert_concatenated_operands(&template, syntax)?;
+    }
     environment.render_str(&template, variables)
 }
 
