@@ -2,9 +2,11 @@
 
 import json
 import os
+import random
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from string import ascii_letters
 
 import pytest
 from imported_models import (
@@ -74,6 +76,7 @@ TOKENIZER_WRITERS: dict[str, Callable[[Path], object]] = {
     "gpt2": partial(save_byte_level_tokenizer, tokenizer_class="GPT2Tokenizer"),
     "gpt2_by_model_type": save_tokenizer_without_class,
     "gpt_neox": partial(save_byte_level_tokenizer, tokenizer_class="GPTNeoXTokenizer"),
+    "cohere": partial(save_byte_level_tokenizer, tokenizer_class="CohereTokenizer"),
     "qwen2": partial(save_byte_level_tokenizer, tokenizer_class="Qwen2Tokenizer"),
     "roberta": partial(save_byte_level_tokenizer, tokenizer_class="RobertaTokenizer", pad_token=None),
     "code_llama": partial(save_llama_tokenizer, tokenizer_class="CodeLlamaTokenizer", legacy=True),
@@ -179,8 +182,7 @@ def test_cuts_in_text_without_spaces_keep_the_tokens(tmp_path: Path, separator: 
     assert tokens == tokenizer.encode(text).ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transformers normalizes with older Unicode tables")
-def test_known_issue_recent_combining_marks_are_normalized_as_in_transformers(tmp_path: Path) -> None:
+def test_recent_combining_marks_are_normalized_as_in_transformers(tmp_path: Path) -> None:
     save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="Qwen2Tokenizer")
     text = "a\u1ab0\u1abf\n"
     write_files(tmp_path, {"a.txt": text})
@@ -188,8 +190,7 @@ def test_known_issue_recent_combining_marks_are_normalized_as_in_transformers(tm
     assert tokens[:-1] == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode(text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tokenizer library rounds scores differently")
-def test_known_issue_unigram_ties_are_broken_as_in_transformers(tmp_path: Path) -> None:
+def test_unigram_ties_are_broken_as_in_transformers(tmp_path: Path) -> None:
     scores = {"<pad>": 0.0, "</s>": 0.0, "<unk>": 0.0, "▁": -2.0122928619384766, "-": -5.129043102264404}
     model = TOKENIZERS.models.Unigram([*scores.items(), ("---", -12.130167007446289)], 2)
     tokenizer = TOKENIZERS.Tokenizer(model)
@@ -200,8 +201,7 @@ def test_known_issue_unigram_ties_are_broken_as_in_transformers(tmp_path: Path) 
     assert tokens == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode("-" * 7)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each part of a document fuses its own unknown tokens")
-def test_known_issue_unknown_characters_around_a_cut_give_one_token(tmp_path: Path) -> None:
+def test_unknown_characters_around_a_cut_give_one_token(tmp_path: Path) -> None:
     save_unigram_tokenizer(tmp_path / "model", tokenizer_class="T5Tokenizer", extra_ids=0)
     text = "训练、" * 5000
     write_files(tmp_path, {"a.txt": text})
@@ -209,23 +209,76 @@ def test_known_issue_unknown_characters_around_a_cut_give_one_token(tmp_path: Pa
     assert tokens == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode(text)
 
 
-def test_unknown_tokenizer_class_is_named(tmp_path: Path) -> None:
-    save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
-    write_files(tmp_path, {"a.txt": PARAGRAPH})
-    _, summary = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
-    assert 'tokenizer_class is "CohereTokenizer"' in summary
+def test_unknown_tokenizer_class_is_refused(tmp_path: Path) -> None:
+    save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CLIPTokenizerFast")
+    result = try_command("prepare", "--tokenizer", tmp_path / "model", "--output", tmp_path / "dataset")
+    assert result.returncode == 1
+    assert 'tokenizer_class is "CLIPTokenizer"' in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only nine tokenizer classes are reproduced")
-def test_known_issue_unknown_tokenizer_class_gives_the_tokens_of_transformers(tmp_path: Path) -> None:
+def test_cohere_class_gives_the_tokens_of_transformers(tmp_path: Path) -> None:
     save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
     # The class normalizes to NFC, and tokenizer.json does not.
     text = "e\u0301\n"
     write_files(tmp_path, {"a.txt": text})
     tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
     expected = TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode(text)
-    if tokens[:-1] != expected:
-        pytest.fail(f"the tokens are {tokens[:-1]}, expected {expected}")
+    assert tokens[:-1] == expected
+
+
+def compare_documents(directory: Path, documents: list[str]) -> None:
+    """Asserts that the tokenizer in `directory / "model"` gives each document the tokens of transformers."""
+    write_files(directory, {"a.jsonl": "".join(json.dumps({"text": text}) + "\n" for text in documents)})
+    tokens, _ = prepare_corpus(directory / "a.jsonl", "--tokenizer", directory / "model")
+    tokenizer, start = TRANSFORMERS.AutoTokenizer.from_pretrained(directory / "model"), 0
+    for text in documents:
+        expected = [*tokenizer.encode(text, add_special_tokens=False), tokenizer.eos_token_id]
+        assert tokens[start : start + len(expected)] == expected, ascii(text[:80])
+        start += len(expected)
+
+
+@pytest.mark.parametrize("class_name", ["T5Tokenizer", "PreTrainedTokenizerFast"])
+def test_random_unigram_ties_are_broken_as_in_transformers(tmp_path: Path, class_name: str) -> None:
+    generator, names = random.Random(0), ["<pad>", "</s>", "<unk>"]
+    # "?" has no piece of its own, so the penalty for unknown characters matters.
+    pieces = ["▁", *(piece for letter in ascii_letters for piece in [letter, letter * 3, "?" + letter])]
+    scores = [*((name, 0.0) for name in names), *((piece, generator.uniform(-14, -2)) for piece in pieces)]
+    tokenizer = TOKENIZERS.Tokenizer(TOKENIZERS.models.Unigram(scores, 2))
+    tokenizer.add_special_tokens(names)
+    save_tokenizer(tmp_path / "model", tokenizer, {"tokenizer_class": class_name, "extra_ids": 0, "eos_token": "</s>"})
+    runs = [letter * length for letter in ascii_letters for length in range(4, 20)]
+    compare_documents(tmp_path, [prefix + run for prefix in ["", "?", "!", "<unk>"] for run in runs])
+
+
+def save_normalizing_tokenizer(directory: Path, form: str) -> None:
+    save_byte_level_tokenizer(directory, tokenizer_class="PreTrainedTokenizerFast", eos_token="</s>")
+    update_json(directory / "tokenizer.json", normalizer={"type": form})
+
+
+@pytest.mark.parametrize("form", ["NFC", "NFD", "NFKC"])
+def test_random_combining_marks_are_normalized_as_in_transformers(tmp_path: Path, form: str) -> None:
+    save_normalizing_tokenizer(tmp_path / "model", form)
+    generator = random.Random(0)
+    parts = [*"aé\u0301\u0323\u0338\u1ab0\u1abf\u1df6\u1dfb\U00011930\U00011935\U0001f970", "</s>"]
+    compare_documents(tmp_path, ["".join(generator.choices(parts, k=6)) for _ in range(2000)])
+
+
+def test_recent_decomposition_is_refused(tmp_path: Path) -> None:
+    save_normalizing_tokenizer(tmp_path / "model", "NFKC")
+    assert "\\u{32ff}, whose decomposition" in read_refusal(tmp_path, "\u32ff")
+
+
+def test_unknown_token_as_ordinary_text_is_refused(tmp_path: Path) -> None:
+    save_unigram_tokenizer(tmp_path / "model", tokenizer_class="T5Tokenizer", extra_ids=0, split_special_tokens=True)
+    assert 'the unknown token "<unk>"' in read_refusal(tmp_path, "a<unk>")
+
+
+def read_refusal(directory: Path, text: str) -> str:
+    write_files(directory, {"a.txt": text})
+    options = ["--corpus", directory / "a.txt", "--tokenizer", directory / "model", "--output", directory / "dataset"]
+    result = try_command("prepare", *options)
+    assert result.returncode == 1
+    return result.stderr
 
 
 @pytest.mark.parametrize(

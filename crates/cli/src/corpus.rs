@@ -178,12 +178,6 @@ pub fn print_dataset_use(config: &RunConfig, manifest: &DatasetManifest) {
 
 /// Prints to standard error, so that standard output can be JSON.
 fn print_summary(summary: &CorpusSummary) {
-    if let Some(class) = &summary.unknown_tokenizer_class {
-        eprintln!(
-            "warning: tokenizer_class is {class:?}, so tokenizer.json is applied as it is, and the tokens may differ \
-             from those of that class in transformers"
-        );
-    }
     let mut groups: BTreeMap<String, Vec<&Path>> = BTreeMap::new();
     for (split, files) in [("training", &summary.training_files), ("validation", &summary.validation_files)] {
         for (path, format) in files {

@@ -186,7 +186,7 @@ fn load_tokenizer(model: &ImportedModel) -> anyhow::Result<Option<Tokenizer>> {
         }
         return Ok(None);
     }
-    Tokenizer::check_declared_tokens(&path)?;
+    Tokenizer::check_settings(&path)?;
     let tokenizer = Tokenizer::load(&path)?;
     let messages = ["system", "user"].map(|role| ChatMessage::from_text(role, "Hello"));
     // Some templates require a system message, and others refuse one.

@@ -16,6 +16,7 @@ use crate::prefetch::{Prefetcher, THREAD_COUNT, Window};
 use crate::split::Split;
 use crate::tokenizer::Tokenizer;
 use crate::verified_reader::VerifiedReader;
+use crate::version_1::Rules;
 
 /// Whole sequences, row-major. Each target is the token that follows its input.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,9 +56,12 @@ impl Dataset {
     /// Creates a dataset whose files come from `reader`. Only the tokenizer is read at once.
     pub fn from_reader(manifest: Arc<DatasetManifest>, reader: &Arc<VerifiedReader>) -> Result<Self, DataError> {
         let tokenizer = match manifest.get_tokenizer_file().zip(manifest.tokenizer.as_ref()) {
-            Some((file, identity)) => {
-                Tokenizer::parse_definition(file.name.as_ref(), &reader.read_file(&file)?, identity.config.clone())?
-            }
+            Some((file, identity)) => Tokenizer::parse_definition(
+                file.name.as_ref(),
+                &reader.read_file(&file)?,
+                identity.config.clone(),
+                Rules::Current,
+            )?,
             None => Tokenizer::for_bytes(),
         };
         let [training, validation] = [&manifest.training, &manifest.validation]

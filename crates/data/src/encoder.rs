@@ -136,14 +136,16 @@ impl Encoder<'_> {
 
     /// Returns a record's packed tokens. A document ends with the end-of-sequence token, or else with a newline.
     fn encode_record(&self, record: &Record) -> Result<Vec<u8>, DataError> {
-        let (mut text, is_first, is_last) = match record.kind {
-            RecordKind::Text { is_first, is_last } => (Cow::Borrowed(record.bytes.as_slice()), is_first, is_last),
+        let (mut text, mut previous_character, is_last) = match record.kind {
+            RecordKind::Text { previous_character, is_last } => {
+                (Cow::Borrowed(record.bytes.as_slice()), previous_character, is_last)
+            }
             RecordKind::Json => match reader::parse_json_record(record, &self.options.text_field, self.rules)? {
-                Document::Text(text) => (text.into_bytes().into(), true, true),
+                Document::Text(text) => (text.into_bytes().into(), None, true),
                 Document::Conversation(messages) => return self.encode_messages(record, &messages),
             },
         };
-        if is_first && is_last && text.trim_ascii().is_empty() {
+        if previous_character.is_none() && is_last && text.trim_ascii().is_empty() {
             self.statistics.empty_document_count.fetch_add(1, Ordering::Relaxed);
             return Ok(Vec::new());
         }
@@ -157,7 +159,7 @@ impl Encoder<'_> {
             return Ok(text.into_owned());
         }
         let [prefix, suffix] = self.tokenizer.get_enclosing_tokens();
-        let (mut tokens, mut remainder, mut is_start) = (Vec::new(), &text[..], is_first);
+        let (mut tokens, mut remainder) = (Vec::new(), &text[..]);
         while !remainder.is_empty() {
             let find_cut_index = |text| reader::find_cut_index(text, self.rules);
             let cut_index = remainder.get(..MAX_ENCODE_BYTES).map_or(remainder.len(), find_cut_index);
@@ -165,14 +167,16 @@ impl Encoder<'_> {
             if matches!(part, Cow::Owned(_)) {
                 self.statistics.invalid_utf8_path.get_or_init(|| record.path.to_owned());
             }
-            let result = match (self.rules, mem::take(&mut is_start)) {
-                (Rules::Current | Rules::Version3, true) => {
+            let result = match (self.rules, previous_character) {
+                (Rules::Current | Rules::Version3, None) => {
                     self.tokenizer.encode_text(&part, false).map(|body| [&prefix[..], &body].concat())
                 }
-                (Rules::Current | Rules::Version3, false) => self.tokenizer.encode_continuation(&part),
-                (Rules::Version1, is_start) => self.tokenizer.encode_text(&part, is_start),
+                (Rules::Current, Some(character)) => self.tokenizer.encode_after_cut(character, &part),
+                (Rules::Version3, Some(_)) => self.tokenizer.encode_continuation(&part),
+                (Rules::Version1, _) => self.tokenizer.encode_text(&part, previous_character.is_none()),
             };
             tokens.extend(result.map_err(|error| DataError::from_invalid_record(record.path, record.number, error))?);
+            previous_character = part.chars().next_back();
             remainder = &remainder[cut_index..];
         }
         let suffix = if is_last && self.rules != Rules::Version1 { &suffix[..] } else { &[] };

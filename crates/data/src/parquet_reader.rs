@@ -64,7 +64,12 @@ pub(crate) fn read_parquet<'a>(
                 return Err(DataError::from_invalid_record(path, row_count, describe_wrong_type(text_field, &value)));
             }
         };
-        sink(Record { path, number: row_count, kind: RecordKind::Text { is_first: true, is_last: true }, bytes })?;
+        sink(Record {
+            path,
+            number: row_count,
+            kind: RecordKind::Text { previous_character: None, is_last: true },
+            bytes,
+        })?;
     }
     if i128::from(row_count) < metadata.num_rows().into() {
         let reason = format!("found {row_count} rows, but the footer declares {}", metadata.num_rows());

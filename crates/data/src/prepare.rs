@@ -143,7 +143,6 @@ struct Preparation<'a> {
     tokenizer: Tokenizer,
     /// The contents of the dataset's `tokenizer.json`.
     tokenizer_definition: Option<String>,
-    unknown_tokenizer_class: Option<String>,
     template_time: TemplateTime,
     uses_released_format: bool,
     report_progress: &'a (dyn Fn(Progress) + Sync),
@@ -158,7 +157,7 @@ impl<'a> Preparation<'a> {
         stored_manifest: Option<&DatasetManifest>,
         report_progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Self, DataError> {
-        let (tokenizer, tokenizer_definition, unknown_tokenizer_class) = match &options.tokenizer {
+        let (tokenizer, tokenizer_definition) = match &options.tokenizer {
             Some(path) => {
                 let path = resolve_tokenizer_path(path);
                 let files = if rules == Rules::Version1 {
@@ -168,14 +167,14 @@ impl<'a> Preparation<'a> {
                 } else {
                     read_tokenizer_files(&path, rules)?
                 };
-                // The releases ignored missing tokens, and their datasets must still be recognized.
+                // The releases ignored missing tokens and unknown classes, and their datasets must still be recognized.
                 if stored_manifest.is_none() {
-                    files.check_declared_tokens(&path)?;
+                    files.check_settings(&path)?;
                 }
-                let TokenizerFiles { definition, config, unknown_class, .. } = files;
-                (Tokenizer::parse_definition(&path, definition.as_bytes(), config)?, Some(definition), unknown_class)
+                let TokenizerFiles { definition, config, .. } = files;
+                (Tokenizer::parse_definition(&path, definition.as_bytes(), config, rules)?, Some(definition))
             }
-            None => (Tokenizer::for_bytes(), None, None),
+            None => (Tokenizer::for_bytes(), None),
         };
         let tokenizer = tokenizer.with_render_options(RenderOptions { rules, time: Some(template_time) });
         Ok(Self {
@@ -183,7 +182,6 @@ impl<'a> Preparation<'a> {
             rules,
             tokenizer,
             tokenizer_definition,
-            unknown_tokenizer_class,
             template_time,
             uses_released_format: stored_manifest.map_or(options.uses_released_format, |manifest| {
                 manifest.format_version == CONVERSATION_FORMAT_VERSION
@@ -207,8 +205,7 @@ impl<'a> Preparation<'a> {
     /// Tokenizes both splits, and writes their shards if there is a `shard_directory`.
     fn encode_corpus(&self, shard_directory: Option<&Path>) -> Result<(DatasetManifest, CorpusSummary), DataError> {
         let Self { options, rules, ref tokenizer, report_progress, .. } = *self;
-        let mut summary =
-            CorpusSummary { unknown_tokenizer_class: self.unknown_tokenizer_class.clone(), ..Default::default() };
+        let mut summary = CorpusSummary::default();
         let files = match rules {
             Rules::Current | Rules::Version3 => select_files(options, rules, &mut summary)?,
             Rules::Version1 => version_1::select_files(options)?,

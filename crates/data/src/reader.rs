@@ -37,8 +37,8 @@ pub(crate) struct Record<'a> {
 
 #[derive(Clone, Copy)]
 pub(crate) enum RecordKind {
-    /// A part of a document.
-    Text { is_first: bool, is_last: bool },
+    /// A part of a document. The first part has no `previous_character`.
+    Text { previous_character: Option<char>, is_last: bool },
     /// A JSON object that holds a whole document.
     Json,
 }
@@ -169,7 +169,7 @@ pub(crate) fn read_text<'a>(
 ) -> Result<(), DataError> {
     let mut lines = LineReader::new(reader);
     let (mut text, mut line_end) = (Vec::new(), LineEnd::Newline);
-    let (mut line_number, mut record_line_number, mut is_first) = (1, 1, true);
+    let (mut line_number, mut record_line_number, mut previous_character) = (1, 1, None);
     while line_end != LineEnd::EndOfFile {
         let (line_start, is_continuation) = (text.len(), line_end == LineEnd::LengthLimit);
         line_end = lines.read_line(&mut text, TEXT_RECORD_BYTES).with_path(path)?;
@@ -190,7 +190,8 @@ pub(crate) fn read_text<'a>(
         }
         while text.len() > TEXT_RECORD_BYTES {
             let remainder = text.split_off(find_cut_index(&text[..=TEXT_RECORD_BYTES], rules));
-            let kind = RecordKind::Text { is_first: mem::take(&mut is_first), is_last: false };
+            let kind = RecordKind::Text { previous_character, is_last: false };
+            previous_character = decode_last_character(&text);
             let number = mem::replace(&mut record_line_number, line_number);
             sink(Record { path, number, kind, bytes: mem::replace(&mut text, remainder) })?;
         }
@@ -198,7 +199,17 @@ pub(crate) fn read_text<'a>(
     if text.is_empty() {
         return Ok(());
     }
-    sink(Record { path, number: record_line_number, kind: RecordKind::Text { is_first, is_last: true }, bytes: text })
+    sink(Record {
+        path,
+        number: record_line_number,
+        kind: RecordKind::Text { previous_character, is_last: true },
+        bytes: text,
+    })
+}
+
+/// Returns `None` only if `text` is empty.
+pub(crate) fn decode_last_character(text: &[u8]) -> Option<char> {
+    String::from_utf8_lossy(&text[text.len().saturating_sub(char::MAX_LEN_UTF8)..]).chars().next_back()
 }
 
 /// Returns an index in `1..text.len()` that no token is likely to span: before the last space between two words, after
@@ -212,10 +223,9 @@ pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
     // A run of whitespace may continue with a character outside ASCII, such as U+3000. A part that starts with
     // punctuation is encoded as if it followed a letter.
     let is_isolated = |index: usize| {
-        let before = String::from_utf8_lossy(&text[index.saturating_sub(char::MAX_LEN_UTF8)..index]);
         let after = text[index + 1..text.len().min(index + 1 + char::MAX_LEN_UTF8)].utf8_chunks().next();
         let after = after.map_or("", |chunk| chunk.valid());
-        !before.ends_with(char::is_whitespace)
+        !decode_last_character(&text[..index]).is_some_and(char::is_whitespace)
             && after.starts_with(|character: char| !character.is_whitespace())
             && !starts_with_punctuation(after)
     };

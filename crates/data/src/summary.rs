@@ -20,8 +20,6 @@ pub struct CorpusSummary {
     pub empty_document_count: u64,
     /// Whether both corpora name the same files, so that the validation split is trained on.
     pub has_identical_splits: bool,
-    /// A `tokenizer_class` whose behavior in `transformers` is not reproduced, so that `tokenizer.json` applies as it is.
-    pub unknown_tokenizer_class: Option<String>,
 }
 
 /// Why a path was left out of a split.

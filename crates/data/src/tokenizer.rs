@@ -13,6 +13,8 @@ use crate::manifest::DatasetManifest;
 use crate::reader::starts_with_punctuation;
 use crate::template_environment::RenderOptions;
 use crate::tokenizer_files::{TokenizerFiles, read_tokenizer_files, resolve_tokenizer_path};
+use crate::tokenizer_input::InputAdapter;
+use crate::unigram_scores::serialize_with_source_scores;
 use crate::version_1::Rules;
 
 /// The settings that Hugging Face stores beside `tokenizer.json`.
@@ -39,6 +41,7 @@ pub struct TokenizerConfig {
 pub struct Tokenizer {
     /// `None` selects byte tokens.
     model: Option<tokenizers::Tokenizer>,
+    input_adapter: InputAdapter,
     config: TokenizerConfig,
     vocabulary_size: usize,
     render_options: RenderOptions,
@@ -49,6 +52,7 @@ impl Tokenizer {
     pub fn for_bytes() -> Self {
         Self {
             model: None,
+            input_adapter: InputAdapter::default(),
             config: TokenizerConfig::default(),
             vocabulary_size: 256,
             render_options: RenderOptions::default(),
@@ -60,12 +64,13 @@ impl Tokenizer {
     pub fn load(path: &Path) -> Result<Self, DataError> {
         let path = resolve_tokenizer_path(path);
         let TokenizerFiles { definition, config, .. } = read_tokenizer_files(&path, Rules::Current)?;
-        Self::parse_definition(&path, definition.as_bytes(), config)
+        Self::parse_definition(&path, definition.as_bytes(), config, Rules::Current)
     }
 
-    /// Refuses the `tokenizer.json` at `path` if it lacks a token that the files beside it declare.
-    pub fn check_declared_tokens(path: &Path) -> Result<(), DataError> {
-        read_tokenizer_files(path, Rules::Current)?.check_declared_tokens(path)
+    /// Refuses the `tokenizer.json` at `path` if it lacks a token that the files beside it declare, or if they select
+    /// an unsupported class.
+    pub fn check_settings(path: &Path) -> Result<(), DataError> {
+        read_tokenizer_files(path, Rules::Current)?.check_settings(path)
     }
 
     /// Loads the tokenizer of the dataset in `directory`, and verifies its hash.
@@ -75,15 +80,35 @@ impl Tokenizer {
         };
         file.verify(directory)?;
         let path = directory.join(file.name);
-        Self::parse_definition(&path, &std::fs::read(&path).with_path(&path)?, identity.config.clone())
+        Self::parse_definition(&path, &std::fs::read(&path).with_path(&path)?, identity.config.clone(), Rules::Current)
     }
 
     /// Parses the contents of a `tokenizer.json`. Errors name `path`.
-    pub(crate) fn parse_definition(path: &Path, definition: &[u8], config: TokenizerConfig) -> Result<Self, DataError> {
-        let model = tokenizers::from_bytes(definition)
-            .map_err(|error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}")))?;
+    pub(crate) fn parse_definition(
+        path: &Path,
+        definition: &[u8],
+        config: TokenizerConfig,
+        rules: Rules,
+    ) -> Result<Self, DataError> {
+        let parse_model = || -> tokenizers::Result<_> {
+            if rules != Rules::Current {
+                return Ok((tokenizers::from_bytes(definition)?, InputAdapter::default()));
+            }
+            let mut parsed = serde_json::from_slice(definition)?;
+            tokenizers::canonicalize_value(&mut parsed)?;
+            let input_adapter = InputAdapter::new(&mut parsed, config.split_special_tokens);
+            Ok((tokenizers::from_json(&serialize_with_source_scores(parsed, definition)?)?, input_adapter))
+        };
+        let (model, input_adapter) =
+            parse_model().map_err(|error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}")))?;
         let vocabulary_size = model.get_vocab(true).map(|(_, token)| token as usize + 1).max().unwrap_or(0);
-        Ok(Self { model: Some(model), config, vocabulary_size, render_options: RenderOptions::default() })
+        Ok(Self {
+            model: Some(model),
+            input_adapter,
+            config,
+            vocabulary_size,
+            render_options: RenderOptions::default(),
+        })
     }
 
     pub(crate) fn with_render_options(self, render_options: RenderOptions) -> Self {
@@ -136,7 +161,10 @@ impl Tokenizer {
             .with_encode_special_tokens(self.config.split_special_tokens)
             .without_truncation()
             .without_padding();
-        let encodings = model.encode(text, &options).wait().map_err(|error| DataError::Tokenizer(error.to_string()))?;
+        let text = self.input_adapter.adapt_text(model.get_normalizers(), text);
+        let encodings = text
+            .and_then(|text| model.encode(&*text, &options).wait())
+            .map_err(|error| DataError::Tokenizer(error.to_string()))?;
         Ok(encodings.iter().flat_map(|encoding| encoding.ids()).copied().collect())
     }
 
@@ -155,6 +183,20 @@ impl Tokenizer {
             }
         }
         self.encode_text(text, false)
+    }
+
+    /// Like [`Self::encode_continuation`], for the text after `previous_character`. Omits an unknown token that only
+    /// continues that character's.
+    pub(crate) fn encode_after_cut(&self, previous_character: char, text: &str) -> Result<Vec<u32>, DataError> {
+        let mut tokens = self.encode_continuation(text)?;
+        let context = self.encode_text(&previous_character.to_string(), false).unwrap_or_default();
+        if let Some((first_token, remainder)) = tokens.split_first()
+            && context.last() == Some(first_token)
+            && self.encode_text(&format!("{previous_character}{text}"), false)? == [&context, remainder].concat()
+        {
+            tokens.remove(0);
+        }
+        Ok(tokens)
     }
 
     /// Returns the special tokens that [`Self::encode`] adds before and after a text.

@@ -9,8 +9,9 @@ use crate::version_1::Rules;
 /// The classes that apply `tokenizer.json` as it is.
 const GENERIC_CLASS_NAMES: [&str; 3] = ["PreTrainedTokenizer", "TokenizersBackend", "PythonBackend"];
 /// The `model_type`s of text models for which `AutoTokenizer` selects each class by default.
-const MODEL_TYPES: [(&str, &[&str]); 10] = [
+const MODEL_TYPES: [(&str, &[&str]); 11] = [
     ("CodeLlamaTokenizer", &["code_llama"]),
+    ("CohereTokenizer", &["cohere", "cohere2"]),
     ("GPT2Tokenizer", &["codegen", "dbrx", "gpt2", "gpt_neo", "gptj", "opt", "phi", "starcoder2"]),
     ("GPTNeoXTokenizer", &["falcon_mamba", "gpt_neox", "mamba", "mamba2", "mpt", "olmo", "olmoe", "rwkv"]),
     ("GemmaTokenizer", &["gemma", "gemma2", "gemma3", "gemma3_text", "recurrent_gemma"]),
@@ -36,6 +37,7 @@ pub(crate) const SPECIAL_TOKEN_NAMES: [&str; 7] =
 pub(crate) enum TokenizerClass {
     Llama,
     CodeLlama,
+    Cohere,
     Gemma,
     Gpt2,
     GptNeoX,
@@ -94,6 +96,7 @@ impl TokenizerClass {
             "GPT2Tokenizer" => Self::Gpt2,
             _ if rules != Rules::Current => return None,
             "CodeLlamaTokenizer" => Self::CodeLlama,
+            "CohereTokenizer" => Self::Cohere,
             "GemmaTokenizer" => Self::Gemma,
             "GPTNeoXTokenizer" => Self::GptNeoX,
             "Qwen2Tokenizer" => Self::Qwen2,
@@ -108,7 +111,7 @@ impl TokenizerClass {
         has_class_model.then_some(class)
     }
 
-    fn is_unigram(self) -> bool {
+    pub(crate) fn is_unigram(self) -> bool {
         matches!(self, Self::T5 | Self::XlmRoberta)
     }
 
@@ -121,6 +124,9 @@ impl TokenizerClass {
         ];
         let texts: &[&str] = match self {
             Self::Llama | Self::CodeLlama => &["<s>", "</s>", "<unk>"],
+            Self::Cohere => {
+                &["<BOS_TOKEN>", "<|END_OF_TURN_TOKEN|>", "<UNK>", "<PAD>", "<MASK_TOKEN>", "<SEP>", "<CLS>"]
+            }
             Self::Gemma => &["<bos>", "<eos>", "<unk>", "<pad>", "<mask>"],
             Self::Gpt2 => &[END_OF_TEXT; 3],
             Self::GptNeoX => &[END_OF_TEXT, END_OF_TEXT, END_OF_TEXT, "<|padding|>"],
@@ -162,6 +168,10 @@ impl TokenizerClass {
             ),
             Self::Gpt2 | Self::Roberta => (Value::Null, byte_level.clone(), byte_level),
             Self::GptNeoX => (nfc, byte_level.clone(), byte_level),
+            Self::Cohere => {
+                let digits = json!({"type": "Digits", "individual_digits": true});
+                (nfc, create_sequence(digits, byte_level.clone()), byte_level)
+            }
             Self::Qwen2 => {
                 let split = create_split(json!({"Regex": QWEN2_PATTERN}), "Isolated");
                 (nfc, create_sequence(split, create_byte_level(add_prefix_space, false)), byte_level)

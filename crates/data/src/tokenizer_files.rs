@@ -10,6 +10,7 @@ use crate::manifest::{DatasetManifest, TOKENIZER_FILE_NAME};
 use crate::source::read_text_file;
 use crate::tokenizer::TokenizerConfig;
 use crate::tokenizer_class::{SPECIAL_TOKEN_NAMES, TokenizerClass, find_class_name};
+use crate::unigram_scores::{scale_scores, serialize_with_source_scores};
 use crate::version_1::Rules;
 
 /// The optional files beside `tokenizer.json` that affect prompts and answers.
@@ -40,8 +41,16 @@ impl TokenizerFiles {
         Self { definition, config, unknown_class: None, missing_tokens: BTreeSet::new() }
     }
 
-    /// Refuses a tokenizer with `missing_tokens`. The error names `path`.
-    pub(crate) fn check_declared_tokens(&self, path: &Path) -> Result<(), DataError> {
+    /// Refuses a tokenizer with an `unknown_class` or `missing_tokens`. The error names `path`.
+    pub(crate) fn check_settings(&self, path: &Path) -> Result<(), DataError> {
+        if let Some(class) = &self.unknown_class {
+            let reason = format!(
+                "tokenizer_class is {class:?}, which is unsupported for this file and may give other tokens; write the \
+                 tokenizer with `save_pretrained` of `AutoTokenizer`, then set tokenizer_class to \
+                 \"PreTrainedTokenizerFast\" in tokenizer_config.json"
+            );
+            return Err(DataError::from_invalid_file(path, reason));
+        }
         if self.missing_tokens.is_empty() {
             return Ok(());
         }
@@ -116,7 +125,16 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         special_tokens,
         split_special_tokens: settings["split_special_tokens"] == true && rules == Rules::Current,
     };
-    let definition = if definition == original { text } else { definition.to_string() };
+    let definition = if class.is_some_and(TokenizerClass::is_unigram) {
+        scale_scores(&mut definition, &text).map(|()| definition.to_string())
+    } else if definition == original {
+        Ok(text)
+    } else if rules == Rules::Current {
+        serialize_with_source_scores(definition, text.as_bytes())
+    } else {
+        Ok(definition.to_string())
+    };
+    let definition = definition.map_err(|error| DataError::from_invalid_file(path, error))?;
     Ok(TokenizerFiles { definition, config, unknown_class, missing_tokens })
 }
 
