@@ -7,7 +7,7 @@ use openraft::raft::AppendError;
 use crate::message::{Request, Response, SnapshotChunk};
 use crate::types::{LogId, Raft, RaftSnapshot, SnapshotData, Vote};
 
-const MAX_SNAPSHOT_BYTE_COUNT: usize = 256 << 20;
+const MAX_SNAPSHOT_BYTE_COUNT: usize = 1 << 30;
 
 /// Passes requests to openraft and reassembles snapshots.
 pub(crate) struct RaftServer {

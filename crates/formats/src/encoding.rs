@@ -51,7 +51,7 @@ pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 }
 
 /// Appends the tagged encoding of `value` to `bytes`. Byte arrays, such as keys and digests, become byte strings.
-pub fn append_tagged<T: Serialize + ?Sized>(mut bytes: Vec<u8>, value: &T) -> Vec<u8> {
+pub fn append_tagged<T: Serialize + ?Sized, W: io::Write>(mut bytes: W, value: &T) -> W {
     let mut serializer = rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_bytes(BytesMode::ForceAll);
     value.serialize(&mut serializer).expect("protocol types are serializable");
     bytes

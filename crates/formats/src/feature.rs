@@ -79,7 +79,8 @@ pub enum Feature {
     WithheldWork,
     /// Stricter rules for recoveries, confirmations, departures, proposals, checkpoints, credit and divergence.
     SafetyRules,
-    /// Rules for long runs: the ledger's size is bounded, and restarts, rollbacks and admissions survive lost members.
+    /// Rules for long runs: a large ledger is hashed in segments and copied in chunks, and restarts, rollbacks and
+    /// admissions survive lost members.
     LongRunRules,
 }
 

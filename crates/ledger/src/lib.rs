@@ -21,6 +21,7 @@ mod overlap;
 mod plan;
 mod quarantine;
 mod quorum;
+mod segments;
 pub mod serving;
 pub mod size_limits;
 #[cfg(test)]
@@ -51,11 +52,12 @@ pub use self::witness_sets::{ConfirmationQuorum, SetSelection, WitnessSets};
 use crate::admission::AdmissionState;
 use crate::amendments::Amendments;
 use crate::checkpoints::CheckpointState;
-use crate::encoding::{DecodeError, decode_known_fields, encode_versioned};
+use crate::encoding::{DecodeError, decode_known_fields};
 use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
 use crate::identity::PublicKey;
 use crate::metering::Metering;
 use crate::migration::decode_snapshot;
+use crate::segments::Segmented;
 use crate::serving::ServingLedger;
 use crate::version::{Digest, Position, Version};
 
@@ -141,7 +143,7 @@ pub struct Ledger {
     pub history_digest: Digest,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     lineage: Lineage,
-    pub members: BTreeMap<MemberId, Member>,
+    pub members: Segmented<BTreeMap<MemberId, Member>>,
     #[serde(skip)]
     member_ids: BTreeMap<PublicKey, MemberId>,
     next_member_id: u32,
@@ -204,7 +206,7 @@ impl Ledger {
             index: 0,
             history_digest: Digest([0; 32]),
             lineage: Lineage::default(),
-            members: BTreeMap::new(),
+            members: Segmented::default(),
             member_ids: BTreeMap::new(),
             next_member_id: 0,
             replicas: vec![BTreeSet::new(); config.model.stage_count],
@@ -241,10 +243,6 @@ impl Ledger {
         }
         ledger.update_witness_sets();
         ledger
-    }
-
-    pub fn to_bytes(&self) -> Vec<u8> {
-        encode_versioned(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -301,6 +299,15 @@ impl Ledger {
 
     pub fn find_member_id(&self, public_key: &PublicKey) -> Option<MemberId> {
         self.member_ids.get(public_key).copied()
+    }
+
+    /// Returns the replicas and the waiting and active members, in ascending order, without visiting departed ones.
+    pub fn list_present_members(&self) -> impl Iterator<Item = (&MemberId, &Member)> {
+        let mut member_ids = Vec::from_iter(self.admission.records.list_present_ids());
+        let replicas = self.replicas.iter().flatten();
+        member_ids.extend(Vec::from_iter(replicas.filter(|member_id| member_ids.binary_search(member_id).is_err())));
+        member_ids.sort();
+        member_ids.into_iter().filter_map(|member_id| self.members.get_key_value(&member_id))
     }
 
     pub fn get_member_stage(&self, member_id: MemberId) -> Option<usize> {

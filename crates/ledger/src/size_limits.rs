@@ -12,7 +12,9 @@ pub const MAX_TRANSFER_MESSAGE_BYTES: usize = 8 << 20;
 pub(crate) const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The part of an entry for members' registrations and proposals. The rest is for the save and the plan.
 pub const MAX_QUEUED_BYTES_PER_ENTRY: usize = MAX_ENTRY_BYTES / 2;
-/// The transport's address table has this many entries, and a ledger snapshot of 2 KiB a member fits one message.
+/// No node copies a larger ledger.
+pub const MAX_LEDGER_BYTES: usize = 1 << 30;
+/// The transport's address table has this many entries.
 const MAX_MEMBER_COUNT: usize = 1 << 14;
 /// A batch of 32 rows of f32 activations then takes half of a serving message.
 const MAX_BOUNDARY_WIDTH: usize = 1 << 17;
@@ -20,6 +22,11 @@ const MAX_BOUNDARY_WIDTH: usize = 1 << 17;
 const MAX_GRADIENT_PART_COUNT: usize = 1 << 22;
 /// A snapshot's offer has 34 bytes for each 256 KiB, and a parameter takes at most 12 bytes. An update is smaller.
 const MAX_STAGE_PARAMETER_COUNT: usize = MAX_TRANSFER_MESSAGE_BYTES / 34 * (256 << 10) / 12;
+
+/// Returns the factor by which a ledger of `byte_count` bytes stretches the number of entries between stored snapshots.
+pub fn get_snapshot_interval_factor(byte_count: usize) -> usize {
+    (byte_count >> 20).clamp(1, 16)
+}
 
 /// A configuration with which a run could not train.
 #[derive(Debug, thiserror::Error)]

@@ -3,6 +3,7 @@
 use shapeshift_model::ModelConfig;
 
 use super::*;
+use crate::encoding::encode_versioned;
 use crate::genesis::Contact;
 use crate::identity::SecretKey;
 

@@ -7,6 +7,7 @@ use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, PeerId
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input, SettledVoters};
+use shapeshift_protocol::ledger::size_limits::get_snapshot_interval_factor;
 use shapeshift_protocol::ledger::{Entry, Ledger};
 use shapeshift_storage::OsFileSystem;
 
@@ -52,7 +53,9 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
     // A first voter that has lost its ledger must not help to form the run a second time.
     let min_index = u64::from(driver.contact_files.has_run_begun());
     let witnessed_index = driver.node.get_ledger().map_or(0, |ledger| ledger.index).max(min_index);
-    let config = ConsensusConfig { witnessed_index, ..ConsensusConfig::new(driver.identity.0, generation) };
+    let mut config = ConsensusConfig { witnessed_index, ..ConsensusConfig::new(driver.identity.0, generation) };
+    let ledger_byte_count = driver.node.get_ledger().map_or(0, Ledger::count_bytes);
+    config.snapshot_interval *= get_snapshot_interval_factor(ledger_byte_count) as u64;
     let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(directory)?);
     let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
     let handle_event = move |event| {

@@ -13,7 +13,7 @@ use crate::context::Environment;
 use crate::control::read_stored_announcement;
 use crate::encoding::DecodeError;
 use crate::feature::UnsupportedProtocolVersion;
-use crate::feed::read_endorsed_ledger;
+use crate::feed::{SnapshotDownloads, SnapshotUploads, read_endorsed_ledger};
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::io::{
@@ -21,7 +21,7 @@ use crate::io::{
 };
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
-use crate::message::Message;
+use crate::message::{AdmissionMessage, Message, SnapshotKind, SnapshotTransfer};
 use crate::participant::{Participant, read_stored_fork};
 use crate::replica::{check_download_records, check_update_records};
 use crate::status::Status;
@@ -63,9 +63,19 @@ pub struct Node {
     applicant: Option<(Applicant, StoredContents)>,
     /// Present once a ledger names this node's identity.
     participant: Option<Participant>,
+    downloads: SnapshotDownloads,
+    uploads: SnapshotUploads,
 }
 
 impl Node {
+    fn from_role(
+        environment: Environment,
+        applicant: Option<(Applicant, StoredContents)>,
+        participant: Option<Participant>,
+    ) -> Self {
+        Self { environment, applicant, participant, downloads: Default::default(), uploads: Default::default() }
+    }
+
     pub fn new(options: NodeOptions, contents: StoredContents, now: Instant) -> Result<Self, StartError> {
         let mut environment = Environment::new(&options, now);
         let ledger =
@@ -79,7 +89,7 @@ impl Node {
         let Some(invitation) = options.invitation.or(stored_invitation) else {
             let participant = ledger.and_then(|ledger| Participant::new(&mut environment, ledger, contents, None));
             let participant = Some(participant.ok_or(StartError::MissingInvitation(identity))?);
-            return Ok(Self { environment, applicant: None, participant });
+            return Ok(Self::from_role(environment, None, participant));
         };
         if let Some(run_id) =
             ledger.as_ref().map(|stored| stored.ledger.genesis.get_run_id()).filter(|id| *id != invitation.run_id)
@@ -99,11 +109,11 @@ impl Node {
             Some(ledger) => {
                 let mut participant = Participant::new(&mut environment, ledger, contents, Some(redemption));
                 participant.iter_mut().for_each(|participant| participant.add_fallback_contacts(&invitation.contacts));
-                Ok(Self { environment, applicant: None, participant })
+                Ok(Self::from_role(environment, None, participant))
             }
             None => {
                 let applicant = Applicant::new(&mut environment, &invitation, redemption);
-                Ok(Self { environment, applicant: Some((applicant, contents)), participant: None })
+                Ok(Self::from_role(environment, Some((applicant, contents)), None))
             }
         }
     }
@@ -146,6 +156,11 @@ impl Node {
             Input::JobFinished(JobResult { id: Some(id), .. }) => {
                 self.environment.job_submission_times.remove(id);
             }
+            Input::Tick => {
+                self.uploads.remove_idle_uploads(now);
+                self.downloads
+                    .handle_tick(&mut self.environment, self.participant.as_ref().map(Participant::get_ledger));
+            }
             Input::SendCredit(credit) => self.environment.return_credit(*credit),
             _ => {}
         }
@@ -156,10 +171,36 @@ impl Node {
             }
             Input::AddressesChanged(addresses) => self.environment.addresses = addresses,
             Input::MemoryLimits(limits) => self.environment.memory_limits = limits,
+            Input::Message { peer, message: Message::Admission(AdmissionMessage::SnapshotTransfer(kind, message)) } => {
+                self.handle_snapshot_transfer(peer, kind, message)
+            }
             input => self.dispatch_input(input),
         }
         while let Some(message) = self.environment.outbox.poll_loopback() {
             self.dispatch_input(Input::Message { peer: self.environment.public_key, message });
+        }
+    }
+
+    fn handle_snapshot_transfer(&mut self, peer: PublicKey, kind: SnapshotKind, message: SnapshotTransfer) {
+        let is_member =
+            |ledger: &Ledger| ledger.find_member_id(&peer).is_some_and(|id| !ledger.admission.is_removed(id));
+        let is_source = self.applicant.as_ref().is_some_and(|(applicant, _)| applicant.is_ledger_source(&peer));
+        if !is_source && !self.get_ledger().is_some_and(is_member) {
+            return;
+        }
+        let (environment, key) = (&mut self.environment, (peer, kind));
+        if let SnapshotTransfer::ChunkRequest { transfer_id, offset } = message {
+            if let Some(participant) = &mut self.participant
+                && self.uploads.accepts_upload(participant.get_ledger(), key, transfer_id)
+                && let Some(snapshot) = participant.encode_snapshot(environment, kind)
+            {
+                self.uploads.begin_upload(environment.now, key, transfer_id, snapshot);
+            }
+            return self.uploads.send_chunk(environment, key, transfer_id, offset);
+        }
+        let ledger = self.participant.as_ref().map(Participant::get_ledger);
+        if let Some(message) = self.downloads.handle_message(environment, ledger, key, message) {
+            self.dispatch_input(Input::Message { peer, message });
         }
     }
 
@@ -230,6 +271,9 @@ impl Node {
     pub fn get_status(&self) -> Status {
         let status = self.participant.as_ref().map(|participant| participant.get_status(&self.environment));
         let status = status.or_else(|| self.applicant.as_ref().map(|(applicant, _)| applicant.get_status()));
-        Status { rejected_message_count: self.environment.rejected_message_count, ..status.unwrap_or_default() }
+        let mut status = status.unwrap_or_default();
+        let byte_count = self.downloads.get_received_byte_count();
+        status.wait_reasons.extend(byte_count.map(|count| format!("copying the ledger: {} MiB received", count >> 20)));
+        Status { rejected_message_count: self.environment.rejected_message_count, ..status }
     }
 }

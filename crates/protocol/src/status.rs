@@ -200,6 +200,9 @@ impl Status {
     }
 }
 
+/// A status omits the departed members that are not among this many newest ones.
+const LISTED_NEWEST_MEMBER_COUNT: usize = 1024;
+
 /// Returns each stage's members, in one pass over them.
 fn list_member_statuses(ledger: &Ledger) -> Vec<Vec<MemberStatus>> {
     let mut microbatch_counts = BTreeMap::<_, u32>::new();
@@ -209,7 +212,8 @@ fn list_member_statuses(ledger: &Ledger) -> Vec<Vec<MemberStatus>> {
         }
     }
     let mut stages = vec![Vec::new(); ledger.get_stage_count()];
-    for (member_id, member) in &ledger.members {
+    let newest_members = ledger.members.iter().rev().take(LISTED_NEWEST_MEMBER_COUNT);
+    for (member_id, member) in BTreeMap::from_iter(ledger.list_present_members().chain(newest_members)) {
         stages[member.stage_index].push(MemberStatus {
             identity: member.public_key,
             is_replica: ledger.replicas[member.stage_index].contains(member_id),

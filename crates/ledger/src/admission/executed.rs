@@ -44,7 +44,7 @@ impl Ledger {
     }
 
     /// Records `proposal` after its action, which may have created its account.
-    pub(super) fn record_execution(&mut self, proposal: &Proposal) {
+    pub fn record_execution(&mut self, proposal: &Proposal) {
         if self.is_active(Feature::SafetyRules) {
             let digests = self.compute_action_digests(&proposal.terms.action);
             self.admission.executed_actions.insert(proposal.terms.id.into(), digests);

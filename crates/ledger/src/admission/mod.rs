@@ -12,6 +12,7 @@ mod execute;
 mod executed;
 mod generation;
 mod invitation;
+mod member_records;
 mod operators;
 mod placement;
 mod proposal;

@@ -18,9 +18,10 @@ use crate::{Ledger, MemberId};
 const MAX_MACHINE_COUNT: usize = 1024;
 
 impl AdmissionState {
-    pub(super) fn list_delegations(&self) -> impl Iterator<Item = Delegation> {
-        let terms = self.records.values().filter_map(|record| record.invitation.as_ref());
-        terms.chain(self.candidates.iter().map(|candidate| &candidate.terms)).filter_map(|terms| terms.delegation)
+    /// Returns a superset of the members' and candidates' delegations whose operator or vetter is `key`.
+    pub(super) fn list_delegations(&self, key: PublicKey) -> impl Iterator<Item = Delegation> {
+        let terms = self.records.list_ids_by_key(key).into_iter().filter_map(|id| self.get_invitation(id));
+        terms.chain(self.candidates.iter().map(|candidate| candidate.terms)).filter_map(|terms| terms.delegation)
     }
 }
 
@@ -32,7 +33,9 @@ impl Ledger {
 
     /// Returns every member that `operator` has ever had, oldest first.
     pub fn list_machines(&self, operator: PublicKey) -> impl Iterator<Item = MemberId> + '_ {
-        self.members.keys().copied().filter(move |member_id| self.get_operator(*member_id) == Some(operator))
+        let mut member_ids = self.admission.records.list_ids_by_key(operator);
+        member_ids.extend(self.find_member_id(&operator));
+        member_ids.into_iter().filter(move |member_id| self.get_operator(*member_id) == Some(operator))
     }
 
     /// Returns the machines of the operator of `member_id`, which include it.
@@ -94,7 +97,7 @@ impl Ledger {
             return Err(InvitationError::Revoked(terms.key));
         }
         let Some(delegation) = terms.delegation else { return Ok(()) };
-        let machine_count = admission.list_delegations().filter(|other| other.operator == operator).count();
+        let machine_count = admission.list_delegations(operator).filter(|other| other.operator == operator).count();
         if machine_count + admission.revoked_machines.get(&operator).map_or(0, BTreeSet::len) >= MAX_MACHINE_COUNT {
             return Err(InvitationError::MachineLimitReached { operator, limit: MAX_MACHINE_COUNT });
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::draw::DrawInputs;
 use super::stage_capacities::StageCapacities;
-use super::state::AdmissionStatus;
+use super::state::MemberRecord;
 use crate::feature::Feature;
 use crate::{Ledger, MemberId};
 
@@ -14,10 +14,14 @@ pub fn describe_vacancy_wait(open_limit: usize) -> String {
 }
 
 impl Ledger {
-    /// Counts all machines of an operator as one member.
+    /// Counts all machines of an operator as one member. Departed members can count only while the run forms.
     pub(super) fn count_stage_members(&self, is_counted: impl Fn(MemberId) -> bool) -> Vec<usize> {
         let (mut sizes, mut operators) = (vec![0; self.get_stage_count()], BTreeSet::new());
-        for (member_id, member) in self.members.iter().filter(|(member_id, _)| is_counted(**member_id)) {
+        let members = match self.saved {
+            Some(_) => Vec::from_iter(self.list_present_members()),
+            None => Vec::from_iter(&self.members),
+        };
+        for (member_id, member) in members.into_iter().filter(|(member_id, _)| is_counted(**member_id)) {
             sizes[member.stage_index] += usize::from(operators.insert(self.get_operator(*member_id)));
         }
         sizes
@@ -31,7 +35,7 @@ impl Ledger {
     }
 
     pub(super) fn is_present(&self, member_id: MemberId) -> bool {
-        matches!(self.admission.get_status(member_id), Some(AdmissionStatus::Waiting | AdmissionStatus::Active))
+        self.admission.records.get(&member_id).is_some_and(MemberRecord::is_present)
     }
 
     /// Counts the waiting and active vetted members, without unavailable replicas.
@@ -125,7 +129,7 @@ impl Ledger {
 
     /// Open identities cost nothing, so their claims do not count.
     fn get_stage_capacities(&self) -> StageCapacities {
-        let members = self.members.iter().filter(|(member_id, _)| self.is_working_vetted_member(**member_id));
+        let members = self.list_present_members().filter(|(member_id, _)| self.is_working_vetted_member(**member_id));
         let members: Vec<_> =
             members.map(|(id, member)| (member.stage_index, self.admission.records[id].claim)).collect();
         let candidates = self.admission.candidates.iter().filter(|candidate| candidate.terms.is_vetted);

@@ -9,12 +9,14 @@ use super::claim::MachineClaim;
 use super::containment::Containment;
 use super::draw::{Candidate, Draw};
 use super::invitation::{InvitationError, InvitationTerms};
+use super::member_records::MemberRecords;
 use super::proposal::Proposal;
 use super::signatures::SignatureSet;
 use super::voter_chain::{VoterSet, VoterSetChange};
 use crate::feature::Feature;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
+use crate::segments::Segmented;
 use crate::{Ledger, MemberId};
 
 /// Beyond this count, the two oldest exposure intervals of a member are merged, which can only overstate exposure.
@@ -81,7 +83,7 @@ pub struct Exposure {
 /// The part of the ledger that admission owns. It holds no certificates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdmissionState {
-    pub records: BTreeMap<MemberId, MemberRecord>,
+    pub records: MemberRecords,
     /// Identities that have spent an invitation and have no stage yet, oldest first.
     pub candidates: Vec<Candidate>,
     pub draw: Draw,
@@ -91,16 +93,16 @@ pub struct AdmissionState {
     /// The stages that newcomers have received in `newcomer_epoch`.
     newcomer_stages: BTreeSet<usize>,
     newcomer_epoch: u64,
-    pub revoked_invitations: BTreeSet<PublicKey>,
+    pub revoked_invitations: Segmented<BTreeSet<PublicKey>>,
     /// The IDs that were executed without a record of their action.
-    pub(super) executed_proposals: BTreeSet<[u8; 16]>,
+    pub(super) executed_proposals: Segmented<BTreeSet<[u8; 16]>>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-    pub(super) executed_actions: super::executed::ExecutedActions,
+    pub(super) executed_actions: Segmented<super::executed::ExecutedActions>,
     /// The proposal that removed each removed member, which proves the removal to that member.
-    pub removals: BTreeMap<MemberId, Proposal>,
+    pub removals: Segmented<BTreeMap<MemberId, Proposal>>,
     /// The last set of the voter chain. It follows stage 0's replica set.
     pub voter_set: VoterSet,
-    pub voter_set_changes: Vec<VoterSetChange>,
+    pub voter_set_changes: Segmented<Vec<VoterSetChange>>,
     /// A replica set of stage 0, and the one that is to replace it once the voters have signed that.
     pub proposed_voters: Option<(BTreeSet<MemberId>, BTreeSet<MemberId>)>,
     /// The identities that the next change toggles, and the signatures collected for it.
@@ -135,19 +137,19 @@ impl AdmissionState {
             checkpoint_epochs: BTreeSet::new(),
         };
         Self {
-            records: (0..).map(MemberId).zip(vec![record; genesis.voters.len()]).collect(),
+            records: (0..).map(MemberId).zip(vec![record; genesis.voters.len()]).collect::<BTreeMap<_, _>>().into(),
             candidates: Vec::new(),
             draw: Draw::default(),
             containment: Containment::default(),
             queue: Vec::new(),
             newcomer_stages: BTreeSet::new(),
             newcomer_epoch: 0,
-            revoked_invitations: BTreeSet::new(),
-            executed_proposals: BTreeSet::new(),
-            executed_actions: BTreeMap::new(),
-            removals: BTreeMap::new(),
+            revoked_invitations: Segmented::default(),
+            executed_proposals: Segmented::default(),
+            executed_actions: Segmented::default(),
+            removals: Segmented::default(),
             voter_set: VoterSet::from_genesis(genesis),
-            voter_set_changes: Vec::new(),
+            voter_set_changes: Segmented::default(),
             proposed_voters: None,
             pending_change: Default::default(),
             provisional_members: BTreeSet::new(),
@@ -193,8 +195,8 @@ impl AdmissionState {
 
     /// Returns the member that spent `invitation`.
     pub fn find_invitee(&self, invitation: PublicKey) -> Option<MemberId> {
-        let has_spent = |record: &MemberRecord| record.invitation.is_some_and(|terms| terms.key == invitation);
-        self.records.iter().find(|(_, record)| has_spent(record)).map(|(member_id, _)| *member_id)
+        let has_spent = |id: &MemberId| self.get_invitation(*id).is_some_and(|terms| terms.key == invitation);
+        self.records.list_ids_by_key(invitation).into_iter().find(has_spent)
     }
 
     /// Checks that `invitation` is neither revoked, nor spent, nor held by a candidate.
@@ -317,8 +319,8 @@ impl Ledger {
             return;
         }
         // A further machine exposes nothing to an operator that already receives its stage.
-        let active_members = self.members.keys().filter(|member_id| self.admission.is_active(**member_id));
-        let active_operators: BTreeSet<_> = active_members.map(|member_id| self.get_operator(*member_id)).collect();
+        let active_members = self.admission.records.list_present_ids().filter(|id| self.admission.is_active(*id));
+        let active_operators: BTreeSet<_> = active_members.map(|member_id| self.get_operator(member_id)).collect();
         for member_id in std::mem::take(&mut self.admission.queue) {
             let Some(stage_index) = self.get_member_stage(member_id) else { continue };
             if !self.is_exempt_from_pacing(stage_index) && !active_operators.contains(&self.get_operator(member_id)) {

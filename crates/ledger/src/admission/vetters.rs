@@ -37,7 +37,7 @@ impl AdmissionState {
 
     /// Returns the operators of the members and candidates that `vetter` has vetted.
     pub fn list_vetted_operators(&self, vetter: PublicKey) -> BTreeSet<PublicKey> {
-        let delegations = self.list_delegations().filter(|delegation| delegation.vetter == Some(vetter));
+        let delegations = self.list_delegations(vetter).filter(|delegation| delegation.vetter == Some(vetter));
         delegations.map(|delegation| delegation.operator).collect()
     }
 

@@ -11,6 +11,7 @@ use super::{Metering, MeteringError};
 use crate::Plan;
 use crate::feature::Feature;
 use crate::identity::PublicKey;
+use crate::segments::Segmented;
 use crate::view::RunView;
 
 /// A trained token costs a forward and a backward pass, about three times the work of a served token.
@@ -46,7 +47,7 @@ impl Credit {
 
 /// Credit by operator. An entry outlives the eviction of its machines.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Credits(pub BTreeMap<PublicKey, Credit>);
+pub(super) struct Credits(pub Segmented<BTreeMap<PublicKey, Credit>>);
 
 impl Metering {
     /// Applies to later work. Earlier credit keeps its value.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Account, Metering, MeteringError, format_unix_time};
 use crate::identity::PublicKey;
+use crate::segments::Segmented;
 
 /// The oldest closings are dropped while there are more, or while they have more rows in all.
 const MAX_CLOCK_SKEW_SECONDS: u64 = 600;
@@ -22,7 +23,7 @@ pub(super) struct Closing {
     /// Requests, prompt tokens, completion tokens, charges and balance, by account ID.
     accounts: BTreeMap<String, [u64; 5]>,
     /// Training tokens, served tokens, earnings and payouts.
-    volunteers: BTreeMap<PublicKey, [u64; 4]>,
+    volunteers: Segmented<BTreeMap<PublicKey, [u64; 4]>>,
 }
 
 /// What happened in one accounting period.
@@ -187,7 +188,7 @@ impl Metering {
             period: self.get_open_period(),
             unix_time,
             accounts: accounts.collect(),
-            volunteers: volunteers.collect(),
+            volunteers: BTreeMap::from_iter(volunteers).into(),
         }
     }
 }

@@ -175,6 +175,10 @@ impl Applicant {
         }
     }
 
+    pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {
+        self.ledger_sources.contains(peer)
+    }
+
     fn is_trusted(&self, peer: &PublicKey) -> bool {
         self.contacts.contains(peer) && !self.untrusted_contacts.contains(peer)
     }
@@ -218,7 +222,7 @@ impl Applicant {
         match message {
             _ if matches!(self.progress, Progress::Exited) => {}
             // A joiner cannot tell a former voter from a present one, so it accepts no unsolicited snapshot.
-            AdmissionMessage::Ledger(snapshot) if self.ledger_sources.contains(&peer) => {
+            AdmissionMessage::Ledger(snapshot) if self.is_ledger_source(&peer) => {
                 let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
                 ledger.find_member_id(&environment.public_key)?;
                 match snapshot.verify(&ledger, self.run_id, None, &mut environment.gate) {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
+use crate::feed::create_offer;
 use crate::ledger::MemberId;
+use crate::message::SnapshotKind;
 
 /// A requester gets no second copy within this time.
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
@@ -27,14 +29,20 @@ impl LedgerRequests {
     }
 
     /// Returns the next member to receive a copy. The earliest member goes first, because later ones copy from it.
-    pub fn take_recipient(&mut self, context: &Context) -> Option<MemberId> {
+    /// A large ledger is only offered, because its recipient paces the chunks.
+    pub fn take_recipient(&mut self, context: &mut Context) -> Option<MemberId> {
         self.copies.retain(|_, (time, _)| context.now - *time < RESEND_INTERVAL);
         self.request_times.retain(|_, time| context.now - *time < REQUEST_TIMEOUT);
         if self.copies.values().map(|(_, byte_count)| byte_count).sum::<usize>() >= MAX_RECENT_BYTES {
             return None;
         }
         let (recipient, _) = self.request_times.pop_first()?;
-        let byte_count = context.ledger.to_bytes().len();
+        if let Some(offer) = create_offer(context.ledger, SnapshotKind::Admission) {
+            self.copies.insert(recipient, (context.now, 0));
+            context.send(recipient, offer.into());
+            return None;
+        }
+        let byte_count = context.ledger.count_bytes();
         self.copies.insert(recipient, (context.now, byte_count));
         Some(recipient)
     }

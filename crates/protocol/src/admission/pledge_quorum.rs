@@ -56,7 +56,7 @@ fn get_strict_quorum_size(voter_count: usize) -> usize {
 /// Returns the quorum replicas of all stages but the first. While the run forms, their vetted members count too, because
 /// none of them can become a replica without a certificate.
 pub(super) fn list_witnesses(ledger: &Ledger) -> impl Iterator<Item = MemberId> + '_ {
-    let member_ids = ledger.members.iter().filter(|(_, member)| member.stage_index > 0).map(|(id, _)| *id);
+    let member_ids = ledger.list_present_members().filter(|(_, member)| member.stage_index > 0).map(|(id, _)| *id);
     member_ids.filter(|id| {
         ledger.is_quorum_replica(*id)
             || (ledger.saved.is_none() && ledger.admission.is_vetted(*id) && ledger.admission.is_active(*id))

@@ -228,7 +228,8 @@ impl Membership {
         let is_silent = |id: &MemberId| {
             !ledger.is_replica(*id) && self.contact_times.get(id).is_none_or(|time| now - *time > REPORT_PRECEDENCE)
         };
-        let learners = ledger.members.keys().copied().filter(|id| ledger.admission.is_active(*id) && is_silent(id));
+        let learners =
+            ledger.admission.records.list_present_ids().filter(|id| ledger.admission.is_active(*id) && is_silent(id));
         self.learner_silence_times =
             learners.map(|id| (id, self.learner_silence_times.get(&id).copied().unwrap_or(now))).collect();
         let expired = self.learner_silence_times.iter().filter(|(_, time)| now - self.start_time.max(**time) > timeout);

@@ -5,6 +5,7 @@
 
 use crate::context::Gate;
 use crate::encoding::DecodeError;
+use crate::feature::Feature;
 use crate::identity::{PublicKey, Signer};
 use crate::ledger::{Ledger, MemberId, extend_history};
 use crate::message::{Endorsement, EntryBatch, Snapshot};
@@ -34,7 +35,7 @@ pub(crate) enum EndorsementError {
 impl Endorsement {
     /// Signs the present state of `ledger` as the member `signer_id`.
     pub fn new(ledger: &Ledger, signer_id: MemberId, signer: &Signer) -> Self {
-        let state_digest = Digest::from_content(&ledger.to_bytes());
+        let state_digest = ledger.compute_state_digest();
         let content = (ledger.get_run_id(), ledger.index, ledger.history_digest, state_digest);
         Self {
             signer: signer_id,
@@ -87,7 +88,7 @@ impl Snapshot {
     /// upgrade from that version.
     pub(crate) fn new(ledger: &Ledger, endorsement: Endorsement) -> Self {
         let mut bytes = ledger.to_bytes();
-        if Digest::from_content(&bytes) != endorsement.state_digest {
+        if ledger.compute_state_digest() != endorsement.state_digest {
             bytes = encode_version1_snapshot(ledger.genesis.get_json(), ledger).unwrap_or(bytes);
         }
         Self { bytes: bytes.into(), endorsement }
@@ -107,7 +108,11 @@ impl Snapshot {
             return Err(EndorsementError::WrongRun { received: decoded.genesis.get_run_id(), expected: run_id });
         }
         let identity = decoded.members.get(&signer).ok_or(EndorsementError::NotVoter { index, signer })?.public_key;
-        if Digest::from_content(&self.bytes) != state_digest {
+        let received_digest = match decoded.is_active(Feature::LongRunRules) {
+            true => decoded.compute_state_digest(),
+            false => Digest::from_content(&self.bytes),
+        };
+        if received_digest != state_digest {
             return Err(EndorsementError::InvalidSignature { index, signer });
         }
         self.endorsement.verify_signature(identity, run_id, index, decoded.history_digest)?;

@@ -9,14 +9,17 @@ mod endorsement;
 #[cfg(test)]
 mod format_tests;
 mod stored;
+mod transfer;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
 pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
+pub(crate) use self::transfer::{SnapshotDownloads, SnapshotUploads, create_offer};
 use self::writer::LedgerWriter;
 pub(crate) use self::writer::MAX_UNSYNCED_ENTRY_COUNT;
 use crate::context::Environment;
@@ -24,11 +27,15 @@ use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, StorageRequest};
 use crate::ledger::{Command, Entry, Ledger, MemberId};
-use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot};
+use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, SnapshotKind};
 
 const MAX_RECENT_STATE_COUNT: usize = 1024;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
+/// The tail must cover the time in which a peer copies the ledger, so it grows to an eighth of that, up to this size.
+const MAX_EXTENDED_TAIL_BYTES: usize = 12 << 20;
+/// An answer from an extended tail is not repeated before a link of this rate could have delivered it.
+const MIN_LINK_BYTES_PER_SECOND: usize = 256 << 10;
 
 /// A ledger, with an endorsement of its present state unless that state came from consensus or from the genesis.
 pub(crate) struct EndorsedLedger {
@@ -54,6 +61,8 @@ pub(crate) struct LedgerFeed {
     recent_states: VecDeque<LedgerStateId>,
     pub writer: LedgerWriter,
     claims: IndexClaims,
+    /// When each recipient of an extended tail may get another.
+    resend_times: BTreeMap<PublicKey, Instant>,
 }
 
 impl LedgerFeed {
@@ -68,6 +77,7 @@ impl LedgerFeed {
             tail_byte_count: 0,
             writer: LedgerWriter::default(),
             claims: IndexClaims::default(),
+            resend_times: BTreeMap::new(),
         };
         feed.flush_log(environment, false);
         feed
@@ -124,7 +134,8 @@ impl LedgerFeed {
             self.recent_states.push_back(LedgerStateId::from_ledger(&self.ledger));
         }
         self.recent_states.drain(..self.recent_states.len().saturating_sub(MAX_RECENT_STATE_COUNT));
-        while self.tail_byte_count > MAX_TAIL_BYTES {
+        let max_tail_bytes = (self.writer.snapshot_byte_count / 8).clamp(MAX_TAIL_BYTES, MAX_EXTENDED_TAIL_BYTES);
+        while self.tail_byte_count > max_tail_bytes {
             self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
         }
         self.claims.remove_fulfilled(self.ledger.index);
@@ -222,14 +233,29 @@ impl LedgerFeed {
         }
     }
 
+    /// Returns whether `peer` may get the tail from `start_index` now.
+    fn reserve_tail_answer(&mut self, now: Instant, peer: PublicKey, start_index: usize) -> bool {
+        let byte_count: usize = self.tail.range(start_index..).map(|entry| entry.bytes.len()).sum();
+        self.resend_times.retain(|_, time| *time > now);
+        let is_repeated = self.resend_times.contains_key(&peer);
+        if byte_count > MAX_TAIL_BYTES && !is_repeated {
+            self.resend_times.insert(peer, now + Duration::from_secs((byte_count / MIN_LINK_BYTES_PER_SECOND) as u64));
+        }
+        byte_count <= MAX_TAIL_BYTES || !is_repeated
+    }
+
     /// Sends the entries after `peer_index`, or a snapshot if they are not retained or `peer_index` is `None`.
     pub fn answer_request(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: Option<u64>) {
         let answer = match self.tail.iter().position(|entry| Some(entry.previous_index) == peer_index) {
+            Some(start) if !self.reserve_tail_answer(environment.now, peer, start) => None,
             Some(start) => self.get_endorsement(environment).map(|endorsement| {
                 let entries = self.tail.range(start..).cloned().collect();
                 FeedMessage::Entries(Box::new(EntryBatch { entries, endorsement }))
             }),
             None if peer_index < Some(self.ledger.index) => {
+                if let Some(offer) = create_offer(&self.ledger, SnapshotKind::Feed) {
+                    return environment.send_public_message(peer, offer);
+                }
                 self.create_snapshot(environment).map(FeedMessage::Snapshot)
             }
             None => None,

@@ -9,6 +9,7 @@ use crate::encoding::encode_versioned;
 use crate::io::StorageRequest;
 use crate::ledger::{Entry, Ledger};
 use crate::message::Endorsement;
+use crate::size_limits::get_snapshot_interval_factor;
 
 const MAX_STORED_ENTRY_COUNT: usize = 256;
 /// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
@@ -22,6 +23,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct LedgerWriter {
     /// The entries after the log's snapshot. `None` if the log lacks entries, so that the next write must replace it.
     stored_entry_count: Option<usize>,
+    /// The size of the ledger at the last snapshot.
+    pub snapshot_byte_count: usize,
     /// When the oldest unsynced entry was written, and the number of unsynced entries.
     unsynced: Option<(Instant, usize)>,
     /// The index that the newest requested sync covers.
@@ -45,7 +48,8 @@ impl LedgerWriter {
     ) {
         let has_capacity = environment.get_storage_backlog() <= MAX_STORAGE_BACKLOG;
         let entry_count = self.stored_entry_count.map(|count| count + entries.len());
-        self.stored_entry_count = entry_count.filter(|count| has_capacity && *count <= MAX_STORED_ENTRY_COUNT);
+        let max_count = MAX_STORED_ENTRY_COUNT * get_snapshot_interval_factor(self.snapshot_byte_count);
+        self.stored_entry_count = entry_count.filter(|count| has_capacity && *count <= max_count);
         let Some(last) = entries.last().filter(|_| self.stored_entry_count.is_some()) else { return };
         let (_, unsynced_count) = self.unsynced.get_or_insert((environment.now, 0));
         *unsynced_count += entries.len();
@@ -65,7 +69,9 @@ impl LedgerWriter {
         if self.stored_entry_count.is_none() {
             if backlog <= MAX_STORAGE_BACKLOG && self.retry_time.is_none_or(|time| now >= time) {
                 self.stored_entry_count = Some(0);
-                let record = StoredRecord::Snapshot(ledger.to_bytes().into(), endorsement.clone());
+                let bytes = ledger.to_bytes();
+                self.snapshot_byte_count = bytes.len();
+                let record = StoredRecord::Snapshot(bytes.into(), endorsement.clone());
                 self.write_record(environment, &record, Some(ledger.index));
             }
         } else if let Some((write_time, _)) = self.unsynced

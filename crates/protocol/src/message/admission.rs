@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Priority, Snapshot};
+use super::{Priority, Snapshot, SnapshotKind, SnapshotTransfer};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
 use crate::introduction::IntroductionDetails;
@@ -87,6 +87,7 @@ pub enum AdmissionMessage {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         promised_index: Option<u64>,
     },
+    SnapshotTransfer(SnapshotKind, SnapshotTransfer),
 }
 
 /// A message between voters. Pledges also go to witnesses.
@@ -126,6 +127,7 @@ impl AdmissionMessage {
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
             Self::Ledger(_) => Priority::Serving,
+            Self::SnapshotTransfer(_, SnapshotTransfer::Chunk { .. }) => Priority::Bulk,
             Self::Voter(VoterMessage::Pledge { round: 0, .. }) => Priority::Bulk,
             _ => Priority::Control,
         }

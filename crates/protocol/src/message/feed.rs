@@ -53,7 +53,7 @@ impl LedgerStateId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Endorsement {
     pub signer: MemberId,
-    /// The digest of `Ledger::to_bytes`.
+    /// The result of `Ledger::compute_state_digest`.
     pub state_digest: Digest,
     pub signature: Signature,
     /// Present only if `signer` votes but is not in the voter chain yet, which happens while a run forms.
@@ -72,6 +72,39 @@ pub struct EntryBatch {
 pub struct Snapshot {
     pub bytes: Bytes,
     pub endorsement: Endorsement,
+}
+
+/// The transfer of a snapshot that is too large for one message. Needs `Feature::LongRunRules`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotTransfer {
+    /// Replaces the snapshot of a ledger with this index and lineage.
+    Offer {
+        index: u64,
+        lineage: Lineage,
+    },
+    /// The first request with a `transfer_id` fixes the state, which may be later than the offered one.
+    ChunkRequest {
+        transfer_id: u64,
+        offset: usize,
+    },
+    Chunk {
+        transfer_id: u64,
+        offset: usize,
+        bytes: Bytes,
+        total_byte_count: usize,
+        endorsement: Box<Endorsement>,
+    },
+}
+
+/// The message that a [`SnapshotTransfer`] replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SnapshotKind {
+    /// `AdmissionMessage::Ledger`.
+    Admission,
+    /// `FeedMessage::Snapshot` with the sender's ledger.
+    Feed,
+    /// `FeedMessage::Snapshot` with the other ledger of a recorded fork.
+    Fork,
 }
 
 /// What a member knew to be committed when it received the request of the survey `survey_id`.

@@ -21,7 +21,9 @@ pub use self::control::{
     AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport,
     MemberSummary, MissingInput, Performance, SeedName, StageReport, VersionCertificate,
 };
-pub use self::feed::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, WitnessReport};
+pub use self::feed::{
+    Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, SnapshotKind, SnapshotTransfer, WitnessReport,
+};
 pub use self::monitoring::{PassCounts, StageMetrics};
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};

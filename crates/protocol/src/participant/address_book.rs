@@ -23,7 +23,7 @@ struct MemberState {
 
 #[derive(Default)]
 pub(super) struct AddressBook {
-    /// The state of every member at the last ledger change.
+    /// The state of the present, announced and newest members at the last ledger change.
     member_states: BTreeMap<MemberId, MemberState>,
     /// The members whose addresses the transport has.
     announced_members: BTreeSet<MemberId>,
@@ -51,7 +51,15 @@ impl AddressBook {
     /// absent for longest.
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
         let ledger = context.ledger;
-        let states = ledger.members.iter().map(|(id, member)| (*id, get_member_state(ledger, *id, member)));
+        let newest_count = if self.member_states.is_empty() { usize::MAX } else { MAX_ABSENT_MEMBER_COUNT };
+        let mut members = Vec::from_iter(ledger.members.iter().rev().take(newest_count));
+        if members.len() < ledger.members.len() {
+            members.extend(self.announced_members.iter().filter_map(|id| ledger.members.get_key_value(id)));
+            members.extend(ledger.list_present_members());
+        }
+        members.sort_by_key(|(member_id, _)| **member_id);
+        members.dedup_by_key(|(member_id, _)| **member_id);
+        let states = members.iter().copied().map(|(id, member)| (*id, get_member_state(ledger, *id, member)));
         if states.clone().eq(self.member_states.iter().map(|(member_id, state)| (*member_id, *state))) {
             return;
         }

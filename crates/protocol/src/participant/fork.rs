@@ -4,10 +4,12 @@
 //! have, which takes more old disks than a restart tolerates, a node keeps its ledger and its stage, stops training and
 //! serving, and shows the proof to its peers, who then stop too. Only a founders' recovery ends that state.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -16,11 +18,11 @@ use super::fork_survey::{ForkSurvey, Verdict};
 use crate::context::{Context, Environment};
 use crate::event::Event;
 use crate::feature::Feature;
-use crate::feed::EndorsedLedger;
+use crate::feed::{EndorsedLedger, create_offer};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, ExitReason, StorageRequest, StoredContents};
 use crate::ledger::{DeliveredHistory, Ledger, Lineage, MemberId};
-use crate::message::{FeedMessage, Message, Snapshot};
+use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapshot, SnapshotKind};
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
@@ -48,6 +50,8 @@ pub(crate) fn read_stored_fork(contents: &StoredContents) -> Result<Option<ForkR
 pub(super) struct Fork {
     /// Present once the whole run has to stop. Until then this node may still set its history aside.
     record: Option<ForkRecord>,
+    /// The message that replaces the snapshot of `record`, if that is large.
+    offer: OnceCell<Option<AdmissionMessage>>,
     /// The members that have sent a control message since the last notice, and so have not stopped.
     running_peers: BTreeSet<MemberId>,
     notice_time: Option<Instant>,
@@ -55,7 +59,7 @@ pub(super) struct Fork {
 
 impl Fork {
     fn new(record: Option<ForkRecord>) -> Self {
-        Self { record, running_peers: BTreeSet::new(), notice_time: None }
+        Self { record, offer: OnceCell::new(), running_peers: BTreeSet::new(), notice_time: None }
     }
 
     /// Returns the fork that an earlier process found, unless `ledger` follows a later recovery.
@@ -275,7 +279,11 @@ impl Participant {
             Message::Feed(FeedMessage::SnapshotRequest) => {
                 self.process.feed.answer_request(environment, peer, None);
                 if let Some(snapshot) = fork.record.as_ref().and_then(|record| record.snapshot.clone()) {
-                    environment.send_public_message(peer, FeedMessage::Snapshot(Box::new(snapshot)));
+                    let decode_offer = || create_offer(&Ledger::from_bytes(&snapshot.bytes).ok()?, SnapshotKind::Fork);
+                    match fork.offer.get_or_init(decode_offer).clone() {
+                        Some(offer) => environment.send_public_message(peer, offer),
+                        None => environment.send_public_message(peer, FeedMessage::Snapshot(Box::new(snapshot))),
+                    }
                 }
             }
             Message::Feed(
@@ -288,6 +296,19 @@ impl Participant {
             }
             _ => {}
         }
+    }
+
+    /// Returns the segments and the endorsement of this node's ledger, or of the other one of its fork.
+    pub fn encode_snapshot(
+        &mut self,
+        environment: &Environment,
+        kind: SnapshotKind,
+    ) -> Option<(Vec<Bytes>, Endorsement)> {
+        if kind == SnapshotKind::Fork {
+            let Snapshot { bytes, endorsement } = self.fork.as_ref()?.record.as_ref()?.snapshot.clone()?;
+            return Some((vec![bytes], endorsement));
+        }
+        Some((self.get_ledger().to_segments(), self.process.feed.get_endorsement(environment)?))
     }
 
     /// Asks for the proof, or sends the ledger of the recovery that has resolved the fork.

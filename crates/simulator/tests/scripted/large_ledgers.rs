@@ -1,38 +1,58 @@
-//! One voter with the generated ledger of a run that has had weeks of churn.
+//! Runs with the generated ledger of weeks of churn.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use rand::Rng;
+use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::feature::PROTOCOL_VERSION;
-use shapeshift_protocol::io::ConsensusEvent;
-use shapeshift_protocol::ledger::MemberId;
-use shapeshift_protocol::ledger::admission::{AdmissionStatus, InvitationTerms};
-use shapeshift_protocol::message::AdmissionMessage;
+use shapeshift_protocol::identity::{SecretKey, compute_digest};
+use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
+use shapeshift_protocol::ledger::admission::{AdmissionStatus, FounderAction, InvitationError, InvitationTerms};
+use shapeshift_protocol::message::{AdmissionMessage, SnapshotTransfer};
+use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, StoredContents};
-use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, create_config};
+use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
 
 use crate::ledger_driver::LedgerDriver;
 
 /// The capacity of the transport's peer table.
 const MAX_PEER_COUNT: usize = 16_384;
 
+/// Adds inactive members with credit. They alternate between the stages.
+fn add_departed_members(ledger: &mut Ledger, departed_count: u32) {
+    let mut record = ledger.admission.records.values().last().unwrap().clone();
+    record.status = AdmissionStatus::Inactive;
+    for index in 0..departed_count {
+        let (identity, stage_index) =
+            (PublicKey(compute_digest("identity", &index)), index as usize % ledger.get_stage_count());
+        let member_id = ledger.add_member(identity, stage_index, vec!["127.0.0.1:7000".to_owned()]);
+        record.invitation = Some(InvitationTerms::new(identity, true, DEFAULT_EXPIRY));
+        ledger.admission.records.insert(member_id, record.clone());
+        ledger.metering.add_training_tokens(identity, stage_index, 1_000_000);
+    }
+}
+
+fn form_aged_cluster(departed_count: u32) -> TestCluster {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.forge_ledger(|ledger| add_departed_members(ledger, departed_count));
+    cluster
+}
+
+fn get_chunk_bytes(message: &mut Message) -> Option<&mut bytes::Bytes> {
+    let Message::Admission(AdmissionMessage::SnapshotTransfer(_, transfer)) = message else { return None };
+    if let SnapshotTransfer::Chunk { bytes, .. } = transfer { Some(bytes) } else { None }
+}
+
 /// Returns a run with `departed_count` inactive members, and the node of its first voter.
 fn create_aged_run(departed_count: u32) -> (Ledger, Node) {
-    let LedgerDriver { mut run, mut ledger } = LedgerDriver::form(create_config(3, 3), 0);
+    let LedgerDriver { run, mut ledger } = LedgerDriver::form(create_config(3, 3), 0);
     for member in ledger.members.values_mut() {
         // Only a registration changes a member's addresses.
         (member.addresses, member.registration_count) = (vec!["127.0.0.1:7000".to_owned()], 1);
     }
-    let last_id = *ledger.members.keys().last().unwrap();
-    let (mut member, mut record) = (ledger.members[&last_id].clone(), ledger.admission.records[&last_id].clone());
-    (member.is_available, record.status) = (false, AdmissionStatus::Inactive);
-    for member_id in (1..=departed_count).map(|offset| MemberId(last_id.0 + offset)) {
-        member.public_key = PublicKey(run.rng.random());
-        record.invitation = Some(InvitationTerms::new(member.public_key, true, DEFAULT_EXPIRY));
-        ledger.members.insert(member_id, member.clone());
-        ledger.admission.records.insert(member_id, record.clone());
-    }
+    add_departed_members(&mut ledger, departed_count);
     let options = NodeOptions {
         secret_key: run.voters[0].clone(),
         genesis: Some(run.genesis),
@@ -72,18 +92,103 @@ fn departed_members_leave_room_for_the_addresses_of_active_ones() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a joiner refuses the ledger")]
-fn known_issue_joiner_accepts_the_ledger_of_200_000_identities() {
-    let (mut ledger, mut node) = create_aged_run(200_000);
-    install_ledger(&mut node, &mut ledger);
-    let joiner = ledger.members.values().last().unwrap().public_key;
-    node.handle(Instant::now(), Input::Message { peer: joiner, message: AdmissionMessage::LedgerRequest.into() });
-    let outputs = std::iter::from_fn(|| node.poll_output());
-    let replies = outputs.filter_map(|output| match output {
-        Output::Send { peer, message } if peer == joiner => Some(Message::decode(&message.encode()).err()),
-        _ => None,
+fn joiner_accepts_the_ledger_of_200_000_identities() {
+    let mut config = create_config(2, 3);
+    config.placement.unguarded_stages = Some([1].into());
+    let mut cluster = TestCluster::form(config);
+    let executed = cluster.run.create_proposal(FounderAction::Pause, 2);
+    let (key, invitation) = (cluster.run.create_key(), cluster.run.create_invitation(None, DEFAULT_EXPIRY, 2));
+    cluster.forge_ledger(|ledger| {
+        // The oldest departed member has a stage that no open invitation can draw.
+        let mut record = ledger.admission.records.values().last().unwrap().clone();
+        (record.status, record.invitation) = (AdmissionStatus::Inactive, Some(invitation.get_terms()));
+        let member_id = ledger.add_member(key.get_public_key(), 0, Vec::new());
+        ledger.admission.records.insert(member_id, record);
+        add_departed_members(ledger, 200_000);
+        let mut proposal = executed.clone();
+        for index in 0..1_000_000 {
+            ledger.record_execution(&proposal);
+            proposal.terms.id.copy_from_slice(&compute_digest("proposal", &index)[..16]);
+        }
     });
-    let errors: Vec<_> = replies.collect();
-    assert!(!errors.is_empty());
-    assert!(errors.iter().all(Option::is_none), "known issue: a joiner refuses the ledger: {errors:?}");
+    let chunk_byte_count = Rc::new(Cell::new(0));
+    let counter = chunk_byte_count.clone();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        *message = Message::decode(&message.encode()).unwrap();
+        counter.set(counter.get() + get_chunk_bytes(message).map_or(0, |bytes| bytes.len()));
+        true
+    });
+    let joiner = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    assert_eq!((chunk_byte_count.get() as f64 / cluster.ledger.count_bytes() as f64).round(), 1.0);
+    cluster.stop_node(joiner);
+
+    let bearer = cluster.add_node(SecretKey::from_bytes([7; 32]), Some(invitation.clone()));
+    assert_eq!(cluster.wait_for_exit(bearer), ExitReason::Refused(InvitationError::Spent(invitation.get_terms().key)));
+    let invitation = cluster.run.create_invitation(None, DEFAULT_EXPIRY, 2);
+    let returner = cluster.add_node(key, Some(invitation));
+    cluster.wait_until(|cluster| cluster.nodes[returner].stage_index.is_some());
+    assert_eq!(cluster.nodes[returner].stage_index, Some(0));
+    cluster.stop_node(returner);
+
+    (0..joiner).for_each(|index| cluster.restart_node(index));
+    cluster.wait_for_steps(3);
+    assert!(cluster.ledger.check_proposal(&executed, 0).unwrap_err().to_string().contains("already executed"));
+
+    (1..3).for_each(|index| cluster.stop_node(index));
+    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] });
+    cluster.restart_node(1);
+    cluster.wait_for_steps(3);
+    assert!(cluster.ledger.to_bytes() == encode_versioned(&cluster.ledger), "a cached segment is outdated");
+}
+
+#[test]
+fn joiner_copies_a_large_ledger_despite_lost_and_altered_chunks() {
+    let mut cluster = form_aged_cluster(10_000);
+    let mut chunk_count = 0;
+    cluster.interceptor = Box::new(move |_, _, message| {
+        let Some(bytes) = get_chunk_bytes(message) else { return true };
+        chunk_count += 1;
+        if chunk_count == 2 {
+            let index = bytes.windows(5).position(|window| window == b":7000").unwrap();
+            *bytes = [&bytes[..index], b":7001", &bytes[index + 5..]].concat().into();
+        }
+        chunk_count % 7 != 0
+    });
+    let joiner = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    assert!(cluster.nodes[joiner].rejections.concat().contains("no valid signature"));
+}
+
+#[test]
+fn joiner_copies_a_large_ledger_after_its_source_has_stalled() {
+    let mut cluster = form_aged_cluster(10_000);
+    let (mut first_source, mut chunk_count) = (None, 0);
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        get_chunk_bytes(message).is_none_or(|_| {
+            chunk_count += 1;
+            *first_source.get_or_insert(sender) != sender || chunk_count < 4
+        })
+    });
+    let joiner = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+}
+
+#[test]
+fn run_with_a_large_ledger_upgrades_node_by_node() {
+    let mut cluster = TestCluster::start_with_version(create_config(2, 3), 33);
+    cluster.complete_formation();
+    cluster.forge_ledger(|ledger| add_departed_members(ledger, 10_000));
+    assert_eq!(cluster.ledger.compute_state_digest(), Digest::from_content(&encode_versioned(&cluster.ledger)));
+    for index in 0..cluster.nodes.len() {
+        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
+        cluster.restart_node(index);
+        cluster.wait_until(|cluster| cluster.is_serving(index));
+    }
+    cluster.wait_until(|cluster| cluster.ledger.get_protocol_version() == PROTOCOL_VERSION);
+    let index = cluster.list_replicas(1)[0];
+    cluster.stop_node(index);
+    cluster.wipe_disk(index);
+    cluster.restart_node(index);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
 }

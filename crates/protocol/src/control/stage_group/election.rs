@@ -46,8 +46,9 @@ impl StageGroup {
         }
         // Members that start together are unavailable until they have registered and caught up.
         let is_starting = context.now - self.start_time < MAX_REPORT_DELAY;
-        let unheard_members = ledger.members.range(..context.member_id).filter(|(member_id, member)| {
-            member.stage_index == context.stage_index
+        let unheard_members = ledger.list_present_members().filter(|(member_id, member)| {
+            **member_id < context.member_id
+                && member.stage_index == context.stage_index
                 && (member.is_available || (is_starting && ledger.admission.is_active(**member_id)))
                 && !self.peers.contains_key(member_id)
                 && ledger.is_quorum_member(**member_id)
@@ -96,7 +97,7 @@ pub(super) fn find_lead_candidates(context: &Context) -> BTreeSet<MemberId> {
     let mut candidates = ledger.replicas[context.stage_index].clone();
     candidates.retain(|member_id| ledger.is_quorum_member(*member_id));
     if !candidates.iter().any(|member_id| ledger.is_live(*member_id)) {
-        let members = ledger.members.iter().filter(|(_, member)| member.stage_index == context.stage_index);
+        let members = ledger.list_present_members().filter(|(_, member)| member.stage_index == context.stage_index);
         let learners = members.map(|(member_id, _)| *member_id).filter(|member_id| {
             !ledger.is_replica(*member_id)
                 && ledger.is_quorum_member(*member_id)

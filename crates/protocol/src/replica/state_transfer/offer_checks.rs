@@ -38,7 +38,7 @@ pub(super) fn list_source_candidates(context: &Context) -> Vec<MemberId> {
     let Context { ledger, stage_index, .. } = *context;
     let mut candidates = ledger.replicas[stage_index].clone();
     if ledger.get_available_replicas(stage_index).all(|member_id| member_id == context.member_id) {
-        let members = ledger.members.iter().filter(|(_, member)| member.stage_index == stage_index);
+        let members = ledger.list_present_members().filter(|(_, member)| member.stage_index == stage_index);
         candidates.extend(members.map(|(member_id, _)| *member_id).filter(|id| ledger.is_active_quorum_member(*id)));
     }
     Vec::from_iter(candidates)
