@@ -10,7 +10,7 @@ use crate::status::Status;
 const OUTAGE_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// Adds the reasons for an outage that has lasted for `duration`.
-pub(crate) fn describe_outage(status: &mut Status, duration: Duration) {
+pub(crate) fn describe_outage(status: &mut Status, ledger: &Ledger, duration: Duration) {
     let reason = "no coordinator is reachable; it needs a majority of the replicas of stage 0";
     status.wait_reasons.insert(0, reason.to_owned());
     status.is_availability_unknown = true;
@@ -26,9 +26,15 @@ pub(crate) fn describe_outage(status: &mut Status, duration: Duration) {
             .wait_reasons
             .push(format!("the run has not confirmed this node's ledger, so it may have saved steps after {step}"));
     }
-    let advice = "the run resumes when the missing voters return; if they or their disks are lost for good, the \
-                  founders can continue it with `shapeshift propose recover`";
-    status.wait_reasons.push(advice.to_owned());
+    let condition = if ledger.get_voter_ids().count() == 1 {
+        "its sole voter runs and has a quorum of witnesses, in which the replicas that a recovery has found lost do not \
+         count; otherwise"
+    } else {
+        "the missing voters return; if they or their disks are lost for good,"
+    };
+    status.wait_reasons.push(format!(
+        "the run resumes when {condition} the founders can continue it with `shapeshift propose recover`"
+    ));
 }
 
 /// Names the `peers` that the member `own_id` cannot reach. A link that a step needs is a reason for waiting.

@@ -31,7 +31,7 @@ impl Participant {
         if !self.group.has_coordinator_contact(environment.now) {
             status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
             status.wait_reasons.extend(self.describe_lost_ledger());
-            describe_outage(&mut status, environment.now - self.contact_time);
+            describe_outage(&mut status, ledger, environment.now - self.contact_time);
         }
         status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));
         status.wait_reasons.extend(self.fork_survey.as_ref().and_then(|survey| survey.describe_refusal()));
