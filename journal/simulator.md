@@ -63,8 +63,10 @@ The tolerance is 0.05.
 
 One of 20,000 seeds then exceeded it: seed 15816 had 0.056 at one stage, with whitened reductions and no fault near. The
 reference used exact rows, so the error included the 8-bit rounding of rows of eight values. It now rounds rows as the
-cluster does, and the same step has 0.042, with 0.018 to 0.022 at its other stages. The tolerance is unchanged. The
-remainder is probably the reduction's rounding and the previous step's residual; it was not separated.
+cluster does, and the same step has 0.042, with 0.018 to 0.022 at its other stages. The tolerance is unchanged. That step no
+longer replays, but its kind of error is the reduction's rounding: in 1,989 stage updates of seeds 15800 to 15919, repeating
+each update with the unrounded sums lowered the largest error from 0.033 to 0.0004. The four largest, all with whitened
+reductions, became exactly 0.
 
 ## The default codecs of a large model
 
