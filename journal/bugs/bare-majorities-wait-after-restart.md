@@ -8,4 +8,5 @@
 has missed nothing, so resuming could lose a confirmed entry. The alternative is to confirm with more than a majority, and then a run with one absent replica in each stage could
 report nothing. One of the two must wait, and a restart of everything is the rarer case.
 
-**Test.** `known_issues::known_issue_bare_majorities_resume_after_a_restart_of_every_node`.
+**Test.** In `simulator/tests/scripted/restarts.rs`, `known_issue_bare_majorities_resume_after_a_restart_of_every_node` and its
+counterexample `bare_majorities_with_old_disks_do_not_resume_without_a_confirmed_entry`.

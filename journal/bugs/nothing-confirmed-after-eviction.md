@@ -10,6 +10,9 @@
   every stage, which has to be able to continue. The reproduction's adapted copy therefore requires the reason in
   `status`, removes the two lost voters, and then probes.
 - **Rejected:** A timeout, which would confirm exactly the entries that [such a restart
-  loses](restart-forgets-replaced-set.md).
+  loses](restart-forgets-replaced-set.md). Forbidding that restart, which would stop a running majority of every stage
+  whenever one voter restarts. Confirming with all voters but one, as 0.3.0 did with five: a restart keeps such an entry,
+  but a recovery by the absent voter and the evicted majority loses it.
 - **Test:** `removal_of_evicted_majorities_lets_the_survivors_confirm` in `simulator/tests/scripted/confirmation.rs`.
-  The expected failure `known_issue_survivors_of_an_evicted_majority_confirm_without_the_founders` shows the wait.
+  The expected failure `known_issue_survivors_of_an_evicted_majority_confirm_without_the_founders` shows the wait, and
+  `restarts::evicted_majority_and_one_old_disk_restart_without_the_entries_of_the_survivors` the restart that requires it.

@@ -10,8 +10,16 @@ when the missing voters return. Release 0.3.0 resumes. If only the voter restart
 disk in each stage, so a single restarted witness proves nothing. `get_witnesses` omits the replicas that the recovery has
 deactivated, and only a coordinator can activate them again.
 
-**Fix:** None was tried. Counting the returned replicas would be unsafe: entries after the recovery are confirmed
-without them, so they cannot show that the survivors' disks are current. The wait loses nothing, and another recovery ends
-it. The advice in `status` is still wrong for this case.
+**Why it stays:** The two survivors confirm entries alone, or no recovery from them could serve. If they confirm one
+and each then gets an old disk, which is one a stage, all six disks equal those of the harmless restart. Later
+joiners do not help, because the old ledgers do not name them. Any rule that resumes in one case loses a confirmed entry
+in the other. The wait loses nothing, and another recovery ends it, which `status` now advises.
 
-**Test:** `known_issues::known_issue_sole_survivors_resume_after_a_restart_of_every_node`, an expected failure.
+**Failed attempt:** Accepting a stage's only witness although it has restarted. The expected failure passed, and the run
+with two old disks resumed without its confirmed entry. Requiring the returned replicas as well would change nothing, because
+they run in both cases.
+
+**Test:** In `simulator/tests/scripted/restarts.rs`, the expected failure
+`known_issue_sole_survivors_resume_after_a_restart_of_every_node`, its counterexample
+`sole_survivors_with_old_disks_do_not_resume_without_a_confirmed_entry`, and
+`restarted_sole_survivors_advise_the_recovery_that_resumes_them`.

@@ -25,8 +25,8 @@ use self::voter_search::VoterSearch;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, ReportMonitor, StageGroup,
-    StandbyLinks, StandbyReports, Subscribers, WitnessSurvey, send_proposals,
+    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, PendingReports,
+    ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, WitnessSurvey, send_proposals,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
@@ -83,6 +83,7 @@ pub(crate) struct Participant {
     voter_search: VoterSearch,
     witnessed_index: u64,
     witness_survey: Option<WitnessSurvey>,
+    pending_reports: PendingReports,
     confirmer: LedgerConfirmer,
     delivered_history: DeliveredHistory,
     fork: Option<Fork>,
@@ -143,6 +144,7 @@ impl Participant {
             voter_search: VoterSearch::default(),
             witnessed_index: 0,
             witness_survey: None,
+            pending_reports: PendingReports::default(),
             confirmer: LedgerConfirmer::default(),
             delivered_history: DeliveredHistory::EMPTY,
             contact_time: environment.now,
@@ -267,8 +269,9 @@ impl Participant {
         if !self.has_exited {
             let context = &mut self.process.get_context(environment);
             self.confirmer.send_requests(context);
+            let max_index = self.pending_reports.get_confirmable_index(context);
             let is_sync_requested = !self.admission.is_generation_suspended(context.ledger, context.now)
-                && self.confirmer.answer_requests(context, &self.process.feed);
+                && max_index.is_some_and(|index| self.confirmer.answer_requests(context, &self.process.feed, index));
             self.process.feed.flush_log(environment, is_sync_requested);
         }
     }
@@ -387,7 +390,8 @@ impl Participant {
         let recorded_count = self.get_ledger().members.get(&self.process.member_id)?.registration_count;
         // A registration that is already signed may have committed long ago.
         let signed_count = self.registration.as_ref().map_or(0, |registration| registration.registration_count);
-        self.required_registration_count = recorded_count.max(signed_count) + 1;
+        // A replaced history can lower both counts while an earlier barrier is pending.
+        self.required_registration_count = self.required_registration_count.max(recorded_count.max(signed_count) + 1);
         Some(self.required_registration_count)
     }
 

@@ -124,9 +124,9 @@ impl LedgerConfirmer {
         }
     }
 
-    /// Answers the requests for states that are durable. Returns whether another request waits only for a sync.
-    pub fn answer_requests(&mut self, context: &mut Context, feed: &LedgerFeed) -> bool {
-        let durable_index = context.environment.ledger_log.durable_index;
+    /// Answers the requests for durable states up to `max_index`. Returns whether another one waits only for a sync.
+    pub fn answer_requests(&mut self, context: &mut Context, feed: &LedgerFeed, max_index: u64) -> bool {
+        let durable_index = context.environment.ledger_log.durable_index.min(max_index);
         for (requester, state) in self.requests.extract_if(.., |_, state| state.index <= durable_index) {
             if feed.has_recent_state(state) {
                 let log = &mut context.environment.ledger_log;
@@ -134,7 +134,7 @@ impl LedgerConfirmer {
                 context.send(requester, Message::Feed(FeedMessage::Durable(state)));
             }
         }
-        self.requests.values().any(|state| state.index <= context.ledger.index)
+        self.requests.values().any(|state| state.index <= context.ledger.index.min(max_index))
     }
 
     /// Starts a round if one is requested, and sends the requests that are due. An unregistered process confirms

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 
 use crate::context::Context;
-use crate::ledger::{Ledger, MemberId};
+use crate::ledger::{Ledger, Lineage, MemberId};
 use crate::message::{FeedMessage, Message, WitnessReport};
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of old disks in each stage that a survey tolerates.
-const TOLERATED_OLD_DISK_COUNT: usize = 1;
+pub(crate) const TOLERATED_OLD_DISK_COUNT: usize = 1;
 
 /// The witnesses of one stage that know of nothing beyond the voter's ledger.
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +101,46 @@ impl WitnessSurvey {
             }
         }
         stage
+    }
+}
+
+/// The reports of this witness on which a restart may still rely.
+///
+/// An absent voter can deliver an entry after the report, and the restart can then lose it. Consensus orders the
+/// witness's next registration after the restart, so a ledger that has that registration is not lost.
+#[derive(Default)]
+pub(crate) struct PendingReports {
+    /// Each reported ledger index, by the `registration_count` that follows the report.
+    ledger_indices: BTreeMap<u64, u64>,
+    /// Each voter's latest survey.
+    survey_ids: BTreeMap<MemberId, u64>,
+}
+
+impl PendingReports {
+    /// Returns whether `survey_id` is new. One registration covers all reports to a survey.
+    pub fn record_survey(&mut self, voter: MemberId, survey_id: u64) -> bool {
+        self.survey_ids.insert(voter, survey_id) != Some(survey_id)
+    }
+
+    pub fn record_report(&mut self, ledger_index: u64, registration_count: u64) {
+        self.ledger_indices.entry(registration_count).or_insert(ledger_index);
+    }
+
+    pub fn handle_ledger_change(&mut self, context: &Context) {
+        let recorded_count = context.ledger.members[&context.member_id].registration_count;
+        self.ledger_indices.retain(|registration_count, _| *registration_count > recorded_count);
+    }
+
+    /// Returns the highest index whose confirmation may count this process. Returns `None` until it is registered,
+    /// because an earlier process may have reported any index.
+    pub fn get_confirmable_index(&self, context: &Context) -> Option<u64> {
+        context.is_registered().then(|| self.ledger_indices.values().copied().min().unwrap_or(u64::MAX))
+    }
+
+    /// Omits the entries whose confirmation cannot have counted this node, because it may have fetched lost ones.
+    pub fn get_attested_lineage(&self, context: &Context) -> Lineage {
+        let index = self.get_confirmable_index(context).unwrap_or(context.environment.ledger_log.attested_index);
+        context.ledger.get_lineage().get_prefix(index)
     }
 }
 

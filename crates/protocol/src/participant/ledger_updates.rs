@@ -23,10 +23,15 @@ impl Participant {
             FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
             FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
             FeedMessage::WitnessRequest { .. }
-                if self.admission.is_generation_suspended(self.get_ledger(), environment.now) => {}
+                if sender_stage != 0 || self.admission.is_generation_suspended(self.get_ledger(), environment.now) => {}
             FeedMessage::WitnessRequest { survey_id } => {
                 let (ledger_index, announcement) =
                     (self.get_ledger().index, self.group.announcements.get_witnessed_announcement());
+                if self.pending_reports.record_survey(sender, survey_id)
+                    && let Some(registration_count) = self.request_read_barrier()
+                {
+                    self.pending_reports.record_report(ledger_index, registration_count);
+                }
                 let report = WitnessReport { survey_id, ledger_index, announcement, is_registered: self.is_registered };
                 environment.send_public_message(peer, FeedMessage::WitnessReport(Box::new(report)));
             }
@@ -43,9 +48,7 @@ impl Participant {
                 survey.record_report(sender, *report);
             }
             FeedMessage::LineageRequest => {
-                // A starting node can fetch lost entries from a peer, which is no evidence of their confirmation.
-                let index = if self.is_registered { u64::MAX } else { environment.ledger_log.attested_index };
-                let lineage = self.get_ledger().get_lineage().get_prefix(index);
+                let lineage = self.pending_reports.get_attested_lineage(&self.process.get_context(environment));
                 environment.send_public_message(peer, FeedMessage::Lineage(lineage))
             }
             FeedMessage::Lineage(lineage) => self.record_lineage(&peer, lineage),
@@ -201,6 +204,7 @@ impl Participant {
         if self.last_rotation.0 != rotation_count {
             self.last_rotation = (rotation_count, context.now);
         }
+        self.pending_reports.handle_ledger_change(context);
         self.confirmer.handle_ledger_change(context);
         self.admission.handle_ledger_change(context);
         self.serving.handle_ledger_change(context, |version| self.replica.find_state(version));

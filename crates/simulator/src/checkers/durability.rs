@@ -83,6 +83,7 @@ impl World {
             let index = unconfirmed.map_or(node.get_confirmed_index(), |ledger| ledger.index);
             self.checkers.reported_index = self.checkers.reported_index.max(index);
         }
+        self.check_lost_confirmations();
         let reported_save = self.checkers.save_indices.range(..=self.checkers.reported_index).next_back();
         self.checkers.reported_position = reported_save.map(|(_, position)| *position);
     }

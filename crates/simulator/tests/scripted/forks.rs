@@ -11,12 +11,12 @@ use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
 
-fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
+pub fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_process(index).unwrap().get_ledger().unwrap().conflicts_with(&cluster.ledger)
 }
 
 /// Only voter 2 keeps an entry, behind a partition. The others continue after an election, which takes an index.
-fn split_history(cluster: &mut TestCluster) {
+pub fn split_history(cluster: &mut TestCluster) {
     let ledger = cluster.ledger.clone();
     let bytes = ledger.encode_entry(&[Command::Abort { attempt: ledger.attempt }]).into();
     let lost_entry = Entry { previous_index: ledger.index, index: ledger.index + 1, bytes };

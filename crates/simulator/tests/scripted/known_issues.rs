@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::io::ConsensusEvent;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{ControlMessage, StepBody, VerificationMessage};
 use shapeshift_protocol::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer};
@@ -44,53 +43,6 @@ fn known_issue_open_member_cannot_read_balances() {
         report.members.iter().all(|account| account.balance != 123_456),
         "known issue: every member stores the balances in plaintext"
     );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a restarted bare majority cannot rule out an old disk")]
-fn known_issue_bare_majorities_resume_after_a_restart_of_every_node() {
-    let mut cluster = TestCluster::form(create_config(3, 3));
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-    // Consensus requests the witnesses of a restarted bare majority, and stays stopped until they form a quorum.
-    cluster.is_consensus_stopped = true;
-    let majorities = Vec::from_iter((0..3).flat_map(|stage_index| cluster.list_replicas(stage_index)[..2].to_vec()));
-    (0..cluster.nodes.len()).for_each(|index| cluster.stop_node(index));
-    majorities.iter().for_each(|index| cluster.restart_node(*index));
-    cluster.handle_input(0, Input::Consensus(ConsensusEvent::WitnessesRequired));
-    cluster.run_for(Duration::from_secs(60));
-    assert!(
-        !cluster.get_status(0).wait_reasons.join("; ").contains("no stage has a running majority"),
-        "known issue: a restarted bare majority cannot rule out an old disk"
-    );
-}
-
-/// Restarts node 0, the sole voter, and returns whether it still lacks a quorum of witnesses after 60 s.
-fn check_witness_wait_after_restart(cluster: &mut TestCluster) -> bool {
-    cluster.is_consensus_stopped = true;
-    cluster.restart_node(0);
-    cluster.handle_input(0, Input::Consensus(ConsensusEvent::WitnessesRequired));
-    cluster.run_for(Duration::from_secs(60));
-    cluster.get_status(0).wait_reasons.join("; ").contains("cannot rule out an old disk")
-}
-
-#[test]
-#[should_panic(expected = "known issue: restarted sole survivors wait although every node has returned")]
-fn known_issue_sole_survivors_resume_after_a_restart_of_every_node() {
-    let mut cluster = TestCluster::form(create_config(2, 3));
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-    let witness = cluster.list_replicas(1)[0];
-    (1..cluster.nodes.len()).filter(|index| *index != witness).for_each(|index| cluster.stop_node(index));
-    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] });
-    cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witness));
-    cluster.run_for(Duration::from_secs(3));
-    assert!(!check_witness_wait_after_restart(&mut cluster), "a witness that has kept running must be a quorum");
-
-    (1..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
-    let lacks_witnesses = check_witness_wait_after_restart(&mut cluster);
-    assert!((0..cluster.nodes.len()).all(|index| cluster.get_process(index).is_some()));
-    assert!(!lacks_witnesses, "known issue: restarted sole survivors wait although every node has returned");
 }
 
 #[test]

@@ -33,6 +33,7 @@ mod rejoining;
 mod relaying;
 mod replaced_versions;
 mod resources;
+mod restarts;
 mod scheduled_changes;
 mod serving;
 mod slow_steps;
