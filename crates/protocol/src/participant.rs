@@ -317,7 +317,7 @@ impl Participant {
             Some(AdmissionOutcome::RetainVersion { requester, version, promised_index }) => {
                 let context = &mut self.process.get_context(environment);
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
-                let lineage = context.ledger.get_lineage().clone();
+                let lineage = self.pending_reports.get_attested_lineage(context);
                 let reply = AdmissionMessage::RetentionReply { retained_version, lineage, promised_index };
                 context.send(requester, reply.into());
             }

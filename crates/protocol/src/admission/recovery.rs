@@ -16,6 +16,7 @@ use rand::seq::IteratorRandom;
 
 use super::role::take_timeout;
 use crate::context::Context;
+use crate::control::TOLERATED_OLD_DISK_COUNT;
 use crate::feature::Feature;
 use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
@@ -93,6 +94,7 @@ pub(super) struct Survey {
     /// When each witness was first asked for its ledger.
     ledger_request_times: BTreeMap<MemberId, Instant>,
     retained_versions: BTreeMap<MemberId, Option<Version>>,
+    lineages: BTreeMap<MemberId, Lineage>,
     /// The members on the other side of a fork.
     conflicting_members: BTreeSet<MemberId>,
     /// This node has examined the fork, and its history may continue.
@@ -114,6 +116,7 @@ impl Survey {
             answers: BTreeMap::new(),
             ledger_request_times: BTreeMap::new(),
             retained_versions: BTreeMap::new(),
+            lineages: BTreeMap::new(),
             conflicting_members: BTreeSet::new(),
             is_fork_accepted: false,
             warning_time: None,
@@ -154,6 +157,9 @@ impl Survey {
     ) {
         if lineage.conflicts_with(context.ledger.get_lineage()) {
             self.record_conflict(member_id);
+        }
+        if lineage.is_bounded() {
+            self.lineages.insert(member_id, lineage.clone());
         }
         match (&mut self.promise_round, promised_index) {
             (None, _) => {}
@@ -200,6 +206,18 @@ impl Survey {
     fn may_lose_entries(&self, ledger: &Ledger) -> bool {
         let is_possible_holder = |id| !self.has_answered(ledger, id) || self.conflicting_members.contains(&id);
         ledger.has_confirmation_quorum(SetSelection::Present, is_possible_holder, 0)
+    }
+
+    /// Whether this node's history may be confirmed after its split from that of `member_id`. A fork survey then permits
+    /// the recovery whatever the other ledger contains, which a former voter may be unable to endorse.
+    fn may_be_confirmed_against(&self, ledger: &Ledger, member_id: MemberId) -> bool {
+        self.lineages.get(&member_id).filter(|_| self.conflicting_members.contains(&member_id)).is_some_and(|rival| {
+            let is_holder = |id| {
+                !self.conflicting_members.contains(&id)
+                    && self.lineages.get(&id).is_some_and(|lineage| lineage.conflicts_with(rival))
+            };
+            ledger.has_confirmation_quorum(SetSelection::Oldest, is_holder, TOLERATED_OLD_DISK_COUNT)
+        })
     }
 
     /// Returns the new generation's first ledger once this node's ledger is the newest that survives.
@@ -329,7 +347,10 @@ impl Survey {
         let is_awaited = |(id, answer): &(&MemberId, &Answer)| {
             self.has_pending_ledger(ledger, **id)
                 && (self.ledger_request_times.get(id).is_none_or(is_recent)
-                    || (ledger.is_quorum_member(**id) && is_recent(&answer.time) && self.may_lose_entries(ledger)))
+                    || (ledger.is_quorum_member(**id)
+                        && is_recent(&answer.time)
+                        && self.may_lose_entries(ledger)
+                        && !self.may_be_confirmed_against(ledger, **id)))
         };
         let (member_id, _) = self.answers.iter().find(is_awaited)?;
         Some(format!("the recovery waits for the ledger of {}", ledger.members.get(member_id)?.public_key))

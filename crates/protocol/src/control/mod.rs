@@ -51,7 +51,7 @@ pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
 pub(crate) use self::standby_links::StandbyLinks;
 pub(crate) use self::voter_survey::VoterSurvey;
-pub(crate) use self::witnesses::{PendingReports, WitnessSurvey};
+pub(crate) use self::witnesses::{PendingReports, TOLERATED_OLD_DISK_COUNT, WitnessSurvey};
 
 /// The period of heartbeats and stage reports. A change that a commit waits for is sent at once.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(240);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shapeshift_protocol::io::ConsensusEvent;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, Entry};
-use shapeshift_protocol::message::FeedMessage;
+use shapeshift_protocol::message::{AdmissionMessage, FeedMessage};
 use shapeshift_protocol::{Feature, Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -64,6 +64,28 @@ fn recovery_is_refused_if_only_the_other_history_may_be_confirmed() {
     witnesses[2..].iter().for_each(|index| cluster.restart_node(*index));
     cluster.partition.clear();
     assert_recovery_is_refused(&mut cluster);
+}
+
+#[test]
+fn recovery_of_the_confirmed_history_needs_no_ledger_of_the_other() {
+    let mut config = create_config(2, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    split_history(&mut cluster);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
+    assert!(confirm_ledger(&mut cluster, 0));
+
+    cluster.list_replicas(1)[1..].iter().chain(&[1]).for_each(|index| cluster.stop_node(*index));
+    cluster.is_consensus_stopped = true;
+    cluster.partition.clear();
+    cluster.interceptor = Box::new(|sender, recipient, message| {
+        !([sender, recipient].contains(&2)
+            && matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_))))
+    });
+    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] });
+    assert_eq!(cluster.ledger.total_steps, 20_000);
 }
 
 /// Names voter 2 first, whose history lacks an extension to 20,000 steps.
