@@ -11,7 +11,7 @@ use crate::admission::MINIMUM_VOTER_COUNT;
 use crate::config::RunConfig;
 use crate::feature::{BASE_PROTOCOL_VERSION, Feature, PROTOCOL_VERSION, check_protocol_version};
 use crate::identity::{PublicKey, compute_digest};
-use crate::migration::{insert_later_settings, normalize_version1_genesis};
+use crate::migration::{insert_later_settings, normalize_version1_genesis, remove_later_settings};
 
 /// The smallest number of founders that a genesis may name.
 pub const MINIMUM_FOUNDER_COUNT: usize = 3;
@@ -114,6 +114,11 @@ impl Genesis {
             contents.config.imported_model = None;
         }
         let json = serde_json::to_string_pretty(&GenesisFile { protocol_version, contents: &contents });
+        let json = json.and_then(|json| {
+            let mut fields = serde_json::from_str(&json)?;
+            let is_changed = remove_later_settings(&mut fields, protocol_version);
+            if is_changed { serde_json::to_string_pretty(&fields) } else { Ok(json) }
+        });
         let json = json.and_then(RawValue::from_string).expect("a genesis is serializable");
         Self {
             contents,

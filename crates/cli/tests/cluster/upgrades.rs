@@ -1,12 +1,15 @@
 //! Rolling upgrades: from the first tagged protocol version, and from a real build of the previous release.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use serde_json::Value;
 use shapeshift_node::{NodeDirectory, NodeSettings};
 use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
 
 use crate::harness::{NodeEntry, Process, Workspace, copy_directory};
+use crate::released_data::extract_fixture;
 
 fn spawn_old_process(workspace: &Workspace, arguments: &str) -> Process {
     let mut command = workspace.build_command(arguments);
@@ -108,4 +111,21 @@ fn training_cluster_is_upgraded_node_by_node_and_then_refuses_old_nodes() {
     let losses = report["loss_curve"].as_array().unwrap();
     assert!(report["saved_step"] == losses.len() && losses.iter().all(|loss| loss.is_f64()), "{report}");
     workspace.check_history();
+}
+
+#[test]
+fn run_in_the_protocol_version_of_release_0_2_0_has_only_the_fields_of_that_release() {
+    fn list_field_paths(value: &Value, prefix: &str) -> BTreeSet<String> {
+        let fields = value.as_object().into_iter().flatten().map(|(name, field)| (format!("{prefix}/{name}"), field));
+        fields.flat_map(|(path, field)| list_field_paths(field, &path).into_iter().chain([path])).collect()
+    }
+    let workspace = Workspace::new();
+    let mut command = workspace.build_command("local --data-dir cluster --config config.toml --steps 100000");
+    command.env("SHAPESHIFT_MAX_PROTOCOL_VERSION", "11");
+    workspace.spawn_command(command).wait_for_step(1);
+    let (_lock, released) = extract_fixture("v11/finished");
+    for (name, table) in [("cluster/genesis.json", "config"), ("cluster/node-000/node.json", "settings")] {
+        let [paths, known_paths] = [&workspace, &released].map(|run| list_field_paths(&run.read_json(name)[table], ""));
+        assert_eq!(Vec::from_iter(paths.difference(&known_paths)), [] as [&String; 0], "{name}");
+    }
 }

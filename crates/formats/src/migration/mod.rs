@@ -9,7 +9,7 @@ pub mod version1;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::settings::insert_later_settings;
+pub use self::settings::{insert_later_settings, remove_later_settings};
 use crate::encoding::{DecodeError, POSITIONAL_FORMAT, append_tagged, check_fields, decode_versioned, split_header};
 use crate::identity::compute_digest;
 

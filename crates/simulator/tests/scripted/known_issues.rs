@@ -5,7 +5,7 @@ use std::time::Duration;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{ControlMessage, StepBody, VerificationMessage};
 use shapeshift_protocol::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer};
-use shapeshift_protocol::{Genesis, Input, Message, read_stored_ledger};
+use shapeshift_protocol::{Input, Message, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, TestRun, create_config};
 
 /// Returns the action with which a founder who has only the genesis adds a key and a deposit to the account `name`.
@@ -82,16 +82,4 @@ fn known_issue_withholder_stalls_the_run_only_once() {
         stall_count += usize::from(cluster.elapsed - start_time > Duration::from_secs(20));
     }
     assert!(stall_count < 2, "known issue: a withholder gets work again after each quarantine");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a genesis has every setting of the build that wrote it")]
-fn known_issue_genesis_of_an_older_protocol_version_omits_later_settings() {
-    let run = TestRun::new(create_config(2, 3), 0);
-    // Release 0.2.0 has protocol version 11, and refuses a field that it does not know.
-    let genesis = serde_json::to_string(&Genesis::with_protocol_version((**run.genesis).clone(), 11)).unwrap();
-    assert!(
-        !genesis.contains("\"checkpoints\""),
-        "known issue: a genesis has every setting of the build that wrote it"
-    );
 }
