@@ -15,6 +15,7 @@ mod forks;
 mod founders;
 mod harness;
 mod large_datasets;
+mod large_ledgers;
 mod large_tensors;
 mod lifecycle;
 mod memory;
