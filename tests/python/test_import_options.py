@@ -129,13 +129,15 @@ def test_import_refuses_a_declared_token_that_its_tokenizer_lacks() -> None:
     assert 'lacks ["<|im_start|>"]' in try_command("import", "model", "--stages=2", "--output=stages").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a genesis below protocol 34 lacks the limit")
-def test_known_issue_earlier_run_refuses_a_context_above_the_limit(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_earlier_run_refuses_a_context_above_the_limit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("SHAPESHIFT_MAX_PROTOCOL_VERSION", "33")
     with run_cluster(tmp_path, 0, "--import", "model", "--context-length=32") as cluster:
-        result = try_command("propose", "configure", "--data-dir", cluster.directory, "model.sequence_length=128")
-    if result.returncode == 0:
-        pytest.fail("model.sequence_length=128 was accepted, but max_position_embeddings is 100")
-    assert "max_position_embeddings (100)" in result.stderr
+        command = ["propose", "configure", "--data-dir", cluster.directory]
+        for options in [[], ["--from-step=100"]]:
+            result = try_command(*command, "model.sequence_length=128", *options)
+            assert (result.returncode, "max_position_embeddings (100)" in result.stderr) == (1, True)
+        (cluster.directory / "import/config.json").unlink()
+        assert "as --import" in try_command(*command, "model.sequence_length=64").stderr
+        run_command(*command, "model.sequence_length=16")
+        assert "(100)" in try_command(*command, "model.sequence_length=128", "--import=model").stderr
+        run_command(*command, "model.sequence_length=64", "--import=model")

@@ -1,16 +1,17 @@
 //! Converts a Hugging Face model into one file per stage, for `import` and `--import`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use shapeshift_audit::Pipeline;
 use shapeshift_data::{ChatMessage, TOKENIZER_SETTINGS_FILE_NAMES, Tokenizer};
-use shapeshift_import::{ImportedModel, resolve_model_directory};
+use shapeshift_import::{ImportedModel, read_max_context_length, resolve_model_directory};
 use shapeshift_model::{ModelConfig, Seed, StageState};
-use shapeshift_node::{create_private_directory, get_stage_file_name, write_private_file};
+use shapeshift_node::{NodeDirectory, NodeSettings, create_private_directory, get_stage_file_name, write_private_file};
 use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::config::ImportedModelConfig;
 use shapeshift_protocol::version::Digest;
+use shapeshift_testbed::cluster::ClusterDirectory;
 
 use crate::founder::generate_random_bytes;
 use crate::run_config::{RunOptions, list_differences};
@@ -120,6 +121,41 @@ pub fn check_dataset_tokenizer(
         eprintln!("warning: the dataset's special tokens or chat template replace those of the imported model");
     }
     Ok(())
+}
+
+/// Refuses a `sequence_length` above the limit of an imported model whose `config`, from release 0.3.0 or earlier, does
+/// not record that limit. `model_directory` then supplies it, or else the import of the node or cluster in `data_dir`.
+pub fn check_unrecorded_context_limit(
+    config: &RunConfig,
+    sequence_length: usize,
+    model_directory: Option<&Path>,
+    data_dir: Option<&Path>,
+) -> anyhow::Result<()> {
+    // The import has checked the original length.
+    let original_length = config.model.sequence_length;
+    if config.imported_digests.is_empty() || config.imported_model.is_some() || sequence_length <= original_length {
+        return Ok(());
+    }
+    let directory = model_directory.map(Path::to_owned).or_else(|| find_import_directory(data_dir?));
+    let limit = directory.context("--import is missing").and_then(|path| Ok(read_max_context_length(&path)?));
+    let limit = limit.with_context(|| {
+        format!(
+            "model.sequence_length = {sequence_length} exceeds the original {original_length}, and the genesis lacks \
+             the imported model's max_position_embeddings; pass a directory with its config.json as --import"
+        )
+    })?;
+    ensure!(
+        sequence_length <= limit,
+        "model.sequence_length is {sequence_length}, which exceeds the imported model's max_position_embeddings ({limit})"
+    );
+    Ok(())
+}
+
+fn find_import_directory(data_dir: &Path) -> Option<PathBuf> {
+    match NodeSettings::read(&NodeDirectory(data_dir.to_owned())) {
+        Ok(settings) => settings.import_directory,
+        Err(_) => Some(ClusterDirectory(data_dir.to_owned()).get_import_path()),
+    }
 }
 
 /// Describes how the model `source` differs from the one that [`import_model`] wrote into `directory` for `stored`.

@@ -10,4 +10,5 @@ mod model;
 
 pub use error::ImportError;
 pub use hub::resolve_model_directory;
+pub use llama_config::read_max_context_length;
 pub use model::ImportedModel;

@@ -50,6 +50,17 @@ pub(crate) struct LlamaConfig {
     pub(crate) max_context_length: usize,
 }
 
+impl LlamaShape {
+    fn get_max_context_length(&self) -> usize {
+        self.max_position_embeddings.unwrap_or(DEFAULT_CONTEXT_LENGTH)
+    }
+}
+
+/// Returns `max_position_embeddings` of `config.json` in `directory`.
+pub fn read_max_context_length(directory: &Path) -> Result<usize, ImportError> {
+    Ok(read_json::<LlamaShape>(&directory.join(CONFIG_FILE_NAME))?.get_max_context_length())
+}
+
 /// Reads `config.json` in `directory`, and refuses every variant whose outputs Shapeshift would not reproduce.
 pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportError> {
     let path = directory.join(CONFIG_FILE_NAME);
@@ -99,7 +110,7 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
     Ok(LlamaConfig {
         model,
         has_tied_embeddings: shape.tie_word_embeddings.unwrap_or(false),
-        max_context_length: shape.max_position_embeddings.unwrap_or(DEFAULT_CONTEXT_LENGTH),
+        max_context_length: shape.get_max_context_length(),
     })
 }
 

@@ -19,6 +19,7 @@ use crate::founder::{
     DEFAULT_VALIDITY, Execution, FounderOptions, Founders, WeightedDataset, check_retry_age, fetch_or_read_ledger,
     get_unix_time, install_mixture, parse_invitation_id, refuse_misspelled_name, submit_action,
 };
+use crate::import::check_unrecorded_context_limit;
 use crate::inference::ensure_api_key;
 
 /// Keeps a proposal well below the size limit of a ledger entry.
@@ -97,6 +98,10 @@ enum Action {
         /// The first step with these settings. [default: every step from now on, also after a rollback]
         #[arg(long, value_name = "N")]
         from_step: Option<u64>,
+        /// A directory with the imported model's config.json, which bounds model.sequence_length if the genesis is from
+        /// release 0.3.0 or earlier. [default: the import of --data-dir]
+        #[arg(long, value_name = "DIR")]
+        import: Option<PathBuf>,
     },
     /// Give one founder's vote to a new key. If the run has accounts, continue with `reseal-names`.
     ReplaceFounder {
@@ -349,12 +354,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 warmup_step_count: warmup_steps,
             })
         }
-        Action::Configure { settings, from_step: None } => FounderAction::Configure(collect_settings(settings)?),
-        Action::Configure { settings, from_step: first_step } => FounderAction::ScheduleChange(ScheduledChange {
-            first_step,
-            settings: collect_settings(settings)?,
-            mixture: None,
-        }),
+        Action::Configure { settings, from_step: first_step, import } => {
+            let settings = collect_settings(settings)?;
+            if let Some(length) = settings.get("model.sequence_length").and_then(|text| text.parse().ok()) {
+                let data_dir = arguments.founder.data_dir.as_deref();
+                check_unrecorded_context_limit(genesis.get_original_config(), length, import.as_deref(), data_dir)?;
+            }
+            match first_step {
+                None => FounderAction::Configure(settings),
+                Some(_) => FounderAction::ScheduleChange(ScheduledChange { first_step, settings, mixture: None }),
+            }
+        }
         Action::ReplaceFounder { old_key, new_key } => FounderAction::ReplaceFounder { old_key, new_key },
         Action::ResealNames => {
             let ledger = fetch_or_read_ledger(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?;
