@@ -26,8 +26,12 @@ impl Ledger {
         let commands = self.decode_entry(bytes)?;
         (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
         self.extend_lineage();
+        // A step was finished before the entry that saves it, so that entry's changes of the plans do not move its credit.
+        let is_save = |command: &Command| matches!(command, Command::Save(_));
+        let has_late_save = commands.iter().skip_while(|command| is_save(command)).any(is_save);
+        let earlier_plans = (has_late_save && self.is_active(Feature::LongRunRules)).then(|| self.plans.clone());
         let apply = |command: Command| {
-            let result = self.apply_command(&command);
+            let result = self.apply_command(&command, earlier_plans.as_deref());
             (command, result)
         };
         let results = commands.into_iter().map(apply).collect();
@@ -38,7 +42,7 @@ impl Ledger {
         Ok(results)
     }
 
-    fn apply_command(&mut self, command: &Command) -> Result<(), Refusal> {
+    fn apply_command(&mut self, command: &Command, earlier_plans: Option<&[Plan]>) -> Result<(), Refusal> {
         match command {
             Command::Register { member_id, registration_count, incarnation, addresses } => {
                 self.register_process(*member_id, *registration_count, *incarnation, addresses.as_deref())
@@ -75,7 +79,7 @@ impl Ledger {
             Command::PenalizeLead(member_id) => self.penalize_lead(*member_id),
             Command::RetireWitnessSets { confirmed_index } => self.retire_witness_sets(*confirmed_index),
             Command::Verdict(verdict) => self.record_verdict(verdict),
-            Command::Save(save) => self.save_version(save).map(|()| self.execute_verdicts()),
+            Command::Save(save) => self.save_version(save, earlier_plans).map(|()| self.execute_verdicts()),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
         }
     }
@@ -257,7 +261,7 @@ impl Ledger {
         Err(Refusal::WrongAttempt { expected_attempt: self.attempt, received_attempt })
     }
 
-    fn save_version(&mut self, save: &Save) -> Result<(), Refusal> {
+    fn save_version(&mut self, save: &Save, earlier_plans: Option<&[Plan]>) -> Result<(), Refusal> {
         self.check_attempt(save.attempt)?;
         let transition = self.get_transition(self.get_saved_position());
         let expected = transition.map(Transition::get_position);
@@ -284,8 +288,8 @@ impl Ledger {
         if is_fold {
             self.rotation = (!self.queued_rotations.is_empty()).then(|| self.queued_rotations.remove(0));
             self.rotation_count += u64::from(self.saved.is_some());
-        } else if let Some(plan) = find_plan(&self.plans, save.position.step) {
-            self.metering.credit_training_step(borrow_run_view!(self), plan, save.position.step);
+        } else if let Some(plan) = find_plan(earlier_plans.unwrap_or(&self.plans), save.position.step) {
+            self.metering.credit_training_step(borrow_run_view!(self), plan, save);
         }
         let (is_new_step, mixture) = (!is_fold || self.saved.is_none(), self.get_mixture());
         if !is_fold {

@@ -1,6 +1,6 @@
 //! The changes that a ledger entry can contain, and the reasons for refusing one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -166,6 +166,10 @@ pub struct Save {
     /// That of the last stage's `VersionRecord`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ignored_target_count: Option<u64>,
+    /// The tokens that each member has computed, in the stages whose plan has changed since they finished the step.
+    /// Needs `Feature::LongRunRules`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub computed_tokens: BTreeMap<MemberId, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

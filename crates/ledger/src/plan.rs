@@ -93,9 +93,31 @@ impl StagePlan {
     }
 
     /// The owner of each microbatch before any failure.
-    pub(crate) fn get_planned_owners(&self) -> Vec<MemberId> {
+    fn get_planned_owners(&self) -> Vec<MemberId> {
         let repeat_owner = |share: &Share| std::iter::repeat_n(share.member_id, share.microbatch_count as usize);
         self.shares.iter().flat_map(repeat_owner).collect()
+    }
+
+    /// Returns each run of microbatches of `step` that one member computes, with its number of tokens. If no share is
+    /// active, the result is empty unless `includes_absent_stage`, which selects the owners before any failure.
+    pub fn list_token_counts(
+        &self,
+        config: &RunConfig,
+        step: u64,
+        includes_absent_stage: bool,
+    ) -> Vec<(MemberId, u64)> {
+        let mut owners = self.get_microbatch_owners();
+        if owners.is_empty() && includes_absent_stage {
+            owners = self.get_planned_owners();
+        }
+        let mut next_index = 0;
+        let count_tokens = |owners: &[MemberId]| {
+            let first = config.get_microbatch_sequences(step, next_index);
+            next_index += owners.len() as u32;
+            let last = config.get_microbatch_sequences(step, next_index - 1);
+            (owners[0], last.end.saturating_sub(first.start) * config.model.sequence_length as u64)
+        };
+        owners.chunk_by(|a, b| a == b).map(count_tokens).collect()
     }
 
     /// The active members with their weights in the rendezvous hashing.

@@ -36,6 +36,7 @@ fn create_save(ledger: &Ledger) -> Save {
         stages: stages.collect(),
         training_loss: None,
         ignored_target_count: None,
+        computed_tokens: Default::default(),
     }
 }
 
@@ -231,16 +232,43 @@ fn list_credits(ledger: &Ledger, member_ids: impl IntoIterator<Item = u32>) -> V
 #[test]
 fn credit_a_saved_step_to_a_stage_that_has_become_unavailable() {
     let mut ledger = create_ledger();
+    ledger.plans = vec![create_plan(&ledger, [0, 3])];
+    ledger.set_availability(MemberId(3), false);
+    save_next_position(&mut ledger).unwrap();
+    let token_counts = Vec::from_iter(list_credits(&ledger, [0, 3]).into_iter().map(|(token_count, _)| token_count));
+    assert_eq!(token_counts, [ledger.count_saved_tokens(); 2]);
+}
+
+fn create_plan(ledger: &Ledger, owner_ids: [u32; 2]) -> Plan {
     let microbatch_count = ledger.get_config().get_microbatch_count();
     let create_stage = |id| {
         let share = Share { member_id: MemberId(id), microbatch_count, shard_weight: 1, is_active: true };
         StagePlan { shares: vec![share], ..StagePlan::default() }
     };
-    ledger.plans = vec![Plan { first_step: 1, stages: vec![create_stage(0), create_stage(3)] }];
-    ledger.set_availability(MemberId(3), false);
-    save_next_position(&mut ledger).unwrap();
-    let token_counts = Vec::from_iter(list_credits(&ledger, [0, 3]).into_iter().map(|(token_count, _)| token_count));
-    assert_eq!(token_counts, [ledger.count_saved_tokens(); 2]);
+    Plan { first_step: 1, stages: owner_ids.map(create_stage).into() }
+}
+
+#[test]
+fn credit_a_step_by_the_plan_before_the_entry_that_saves_it() {
+    let mut ledger = create_ledger();
+    ledger.plans = vec![create_plan(&ledger, [0, 3])];
+    let commands = vec![Command::SetPlan(create_plan(&ledger, [1, 4])), Command::Save(create_save(&ledger))];
+    ledger.apply_entry(ledger.index + 1, &encode_versioned(&commands)).unwrap();
+    let token_counts = Vec::from_iter(list_credits(&ledger, [0, 3, 1, 4]).into_iter().map(|(count, _)| count));
+    let batch_tokens = ledger.get_config().training.batch_tokens as u64;
+    assert_eq!(token_counts, [batch_tokens, batch_tokens, 0, 0]);
+}
+
+#[test]
+fn ignore_computed_tokens_whose_sum_is_not_the_batch() {
+    let mut ledger = create_ledger();
+    ledger.plans = vec![create_plan(&ledger, [0, 3])];
+    let batch_tokens = ledger.get_config().training.batch_tokens as u64;
+    let computed_tokens = [(MemberId(1), batch_tokens), (MemberId(4), u64::MAX), (MemberId(5), 1)].into();
+    let save = Save { computed_tokens, ..create_save(&ledger) };
+    apply_command(&mut ledger, Command::Save(save)).unwrap();
+    let token_counts = Vec::from_iter(list_credits(&ledger, [1, 3, 0, 4]).into_iter().map(|(count, _)| count));
+    assert_eq!(token_counts, [batch_tokens, batch_tokens, 0, 0]);
 }
 
 #[test]

@@ -8,11 +8,11 @@ use shapeshift_model::ModelConfig;
 use super::revenue::{RevenueOffset, RevenuePool};
 use super::stage_costs::StageCosts;
 use super::{Metering, MeteringError};
-use crate::Plan;
 use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::segments::Segmented;
 use crate::view::RunView;
+use crate::{MemberId, Plan, Save};
 
 /// A trained token costs a forward and a backward pass, about three times the work of a served token.
 const TRAINING_TOKEN_WEIGHT: u64 = 3;
@@ -134,23 +134,21 @@ impl Metering {
 
     /// Credits a step that is being saved to the owners of its microbatches. The coordinator assigned them, and a
     /// majority of each stage has signed the digest of an update that needs every one of them.
-    pub(crate) fn credit_training_step(&mut self, run: RunView, plan: &Plan, step: u64) {
+    pub(crate) fn credit_training_step(&mut self, run: RunView, plan: &Plan, save: &Save) {
         let config = &run.genesis.config;
         for (stage_index, stage) in plan.stages.iter().enumerate() {
-            let mut owners = stage.get_microbatch_owners();
-            // A stage can finish a step and become unavailable before the other stages let it be saved.
-            if owners.is_empty() && run.is_active(Feature::SafetyRules) {
-                owners = stage.get_planned_owners();
+            let is_in_stage = |id: &MemberId| run.members.get(id).is_some_and(|it| it.stage_index == stage_index);
+            let computed_tokens = save.computed_tokens.iter().filter(|(member_id, _)| is_in_stage(member_id));
+            let mut token_counts = Vec::from_iter(computed_tokens.map(|(member_id, count)| (*member_id, *count)));
+            let total_count = token_counts.iter().map(|(_, count)| *count).fold(0, u64::saturating_add);
+            if !run.is_active(Feature::LongRunRules) || total_count != config.training.batch_tokens as u64 {
+                // A stage can finish a step and become unavailable before the other stages let it be saved.
+                token_counts = stage.list_token_counts(config, save.position.step, run.is_active(Feature::SafetyRules));
             }
-            let mut first_index = 0;
-            for owners in owners.chunk_by(|a, b| a == b) {
-                let last_index = first_index + owners.len() as u32 - 1;
-                let [first, last] = [first_index, last_index].map(|index| config.get_microbatch_sequences(step, index));
-                if let Some(operator) = run.get_operator(owners[0]) {
-                    let token_count = (last.end - first.start) * config.model.sequence_length as u64;
+            for (member_id, token_count) in token_counts {
+                if let Some(operator) = run.get_operator(member_id) {
                     self.add_training_tokens(operator, stage_index, token_count);
                 }
-                first_index = last_index + 1;
             }
         }
     }

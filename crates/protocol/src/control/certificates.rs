@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::feature::Feature;
-use crate::ledger::{Ledger, MemberId, Save, StageSave, Transition};
+use crate::ledger::{Ledger, MemberId, Save, StagePlan, StageSave, Transition};
 use crate::message::VersionCertificate;
 use crate::version::{Version, VersionRecord};
 
@@ -13,6 +13,8 @@ struct Votes {
     record: VersionRecord,
     /// The incarnation for which each signer's signature was verified.
     signers: BTreeMap<MemberId, u64>,
+    /// The stage's plan for the step when the signers first were a quorum. Later changes have not affected the update.
+    plan: Option<StagePlan>,
 }
 
 impl Votes {
@@ -70,7 +72,7 @@ impl CertificatePool {
             return;
         }
         if !pool.iter().any(|votes| votes.record == record) && pool.len() < MAX_RECORDS_PER_STAGE {
-            pool.push(Votes { record: record.clone(), signers: BTreeMap::new() });
+            pool.push(Votes { record: record.clone(), signers: BTreeMap::new(), plan: None });
         }
         let Some(votes) = pool.iter_mut().find(|votes| votes.record == record) else { return };
         if votes.find_quorum(ledger, stage_index).is_some() {
@@ -83,6 +85,10 @@ impl CertificatePool {
             {
                 votes.signers.insert(member_id, member.incarnation);
             }
+        }
+        let is_update = record.parent.is_some_and(|parent| parent.position.step < record.version.position.step);
+        if is_update && votes.plan.is_none() && votes.find_quorum(ledger, stage_index).is_some() {
+            votes.plan = ledger.get_plan(record.version.position.step).map(|plan| plan.stages[stage_index].clone());
         }
     }
 
@@ -128,6 +134,7 @@ impl CertificatePool {
         if self.has_checksum_conflict(ledger, position.step, quorums.iter().map(|(record, _)| *record)) {
             return None;
         }
+        let computed_tokens = self.count_computed_tokens(ledger, quorums.iter().map(|(record, _)| *record));
         let stages = Vec::from_iter(quorums.into_iter().map(|(record, holders)| StageSave {
             parent_digest: record.parent.map(|parent| parent.digest),
             digest: record.version.digest,
@@ -135,7 +142,28 @@ impl CertificatePool {
         }));
         let (attempt, ledger_index) = (ledger.attempt, ledger.index);
         let training_loss = training_loss.map(|loss| mark_zero_loss(ledger, loss, ignored_target_count));
-        Some(Save { position, attempt, ledger_index, stages, training_loss, ignored_target_count })
+        Some(Save { position, attempt, ledger_index, stages, training_loss, ignored_target_count, computed_tokens })
+    }
+
+    /// Returns [`Save::computed_tokens`] for `records`, which has one record for each stage.
+    fn count_computed_tokens<'a>(
+        &self,
+        ledger: &Ledger,
+        records: impl Iterator<Item = &'a VersionRecord>,
+    ) -> BTreeMap<MemberId, u64> {
+        let mut token_counts = BTreeMap::new();
+        for (stage_index, record) in records.enumerate().filter(|_| ledger.is_active(Feature::LongRunRules)) {
+            let step = record.version.position.step;
+            let votes = self.stages[&stage_index].iter().find(|votes| votes.record == *record);
+            if let Some(plan) = votes.and_then(|votes| votes.plan.as_ref())
+                && ledger.get_plan(step).is_some_and(|current| current.stages[stage_index].revision != plan.revision)
+            {
+                for (member_id, token_count) in plan.list_token_counts(ledger.get_config(), step, true) {
+                    *token_counts.entry(member_id).or_default() += token_count;
+                }
+            }
+        }
+        token_counts
     }
 
     /// Returns the record of `stage_index` that follows `previous`, or else the saved version, with its quorum.

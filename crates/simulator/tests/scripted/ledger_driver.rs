@@ -160,6 +160,7 @@ impl LedgerDriver {
             stages,
             training_loss: None,
             ignored_target_count: None,
+            computed_tokens: Default::default(),
         }));
         self.commit_commands(commands);
     }

@@ -101,6 +101,7 @@ impl TestRun {
             stages,
             training_loss,
             ignored_target_count: None,
+            computed_tokens: Default::default(),
         }
     }
 
