@@ -137,7 +137,7 @@ pub(super) struct Receipts {
     later_choices: BTreeMap<ByteArray<16>, ChoiceCharges>,
 }
 
-/// What the later choices of one request have paid at the newest step that has answered any of them.
+/// What the later choices of one request have paid, each at the last step that has answered it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct ChoiceCharges {
     step: Option<u64>,
@@ -145,6 +145,9 @@ struct ChoiceCharges {
     rollback_count: u64,
     /// By choice index. A choice with a token has also paid for its prompt.
     completion_tokens: Vec<u32>,
+    /// By choice index, the step and the rollback count where they differ from the above.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    other_steps: BTreeMap<u8, (Option<u64>, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,11 +179,13 @@ impl Receipts {
         let read_choice = |choice: LaterChoice| {
             let charges = self.later_choices.get(&choice.first_choice.key).filter(|_| !self.conflicts_with(choice))?;
             let completion = *charges.completion_tokens.get(usize::from(choice.index)).filter(|count| **count > 0)?;
+            let (step, rollback_count) =
+                charges.other_steps.get(&choice.index).copied().unwrap_or((charges.step, charges.rollback_count));
             Some(Receipt {
                 fingerprint: idempotency.fingerprint,
                 charged_tokens: TokenCounts { prompt: prompt_tokens, completion: completion.into() },
-                step: charges.step,
-                rollback_count: charges.rollback_count,
+                step,
+                rollback_count,
             })
         };
         later_choice.and_then(read_choice).or(self.by_key.get(&idempotency.key).copied())
@@ -207,9 +212,14 @@ impl Receipts {
         }
         let (Idempotency { key, fingerprint }, Receipt { step, rollback_count, .. }) = (choice.first_choice, receipt);
         let charges = self.later_choices.entry(key.into()).or_default();
-        // A lower step replaces the charges too, because a checkpoint answers while the loss diverges.
-        if (rollback_count, step) != (charges.rollback_count, charges.step) {
-            *charges = ChoiceCharges { step, rollback_count, completion_tokens: Vec::new() };
+        if charges.completion_tokens.is_empty() {
+            (charges.step, charges.rollback_count) = (step, rollback_count);
+        }
+        // A lower step replaces the charge too, because a checkpoint answers while the loss diverges.
+        if (step, rollback_count) == (charges.step, charges.rollback_count) {
+            charges.other_steps.remove(&choice.index);
+        } else {
+            charges.other_steps.insert(choice.index, (step, rollback_count));
         }
         let (counts, index) = (&mut charges.completion_tokens, usize::from(choice.index));
         counts.resize(counts.len().max(index + 1), 0);
@@ -217,6 +227,17 @@ impl Receipts {
         let empty_receipt =
             Receipt { fingerprint, charged_tokens: TokenCounts::default(), step: None, rollback_count: 0 };
         !self.by_key.contains_key(&key) && self.set_receipt(key, empty_receipt)
+    }
+
+    /// Forgets the choices that another step has answered than `choice`, which was charged last.
+    pub fn forget_other_steps(&mut self, choice: LaterChoice) {
+        if let Some(charges) = self.later_choices.get_mut(&choice.first_choice.key)
+            && let Some(version) = charges.other_steps.remove(&choice.index)
+        {
+            (charges.step, charges.rollback_count) = version;
+            charges.completion_tokens.truncate(usize::from(choice.index) + 1);
+            charges.completion_tokens.iter_mut().take(choice.index.into()).for_each(|count| *count = 0);
+        }
     }
 
     pub fn remove_oldest(&mut self) {

@@ -44,7 +44,7 @@ pub struct Reservation {
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub position: Option<Position>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-    later_choice: Option<LaterChoice>,
+    pub(crate) later_choice: Option<LaterChoice>,
     /// The account's `rollback_count` when `position` was selected.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     rollback_count: u64,
@@ -254,6 +254,13 @@ impl Metering {
             account.shared_holds.insert(key, hold);
         }
         charged_tokens.get_total()
+    }
+
+    /// Before `Feature::LongRunRules`, the charge for `choice` leaves its request only the receipts of one step.
+    pub(crate) fn forget_other_steps(&mut self, member: &str, choice: LaterChoice) {
+        if let Some(account) = self.accounts.get_mut(member) {
+            account.receipts.forget_other_steps(choice);
+        }
     }
 
     /// Charges for what no earlier attempt has paid, up to `reservation.held_tokens`, and returns those tokens.

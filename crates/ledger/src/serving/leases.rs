@@ -212,7 +212,12 @@ impl ServingLedger {
     fn update_reservations(&self, run: RunView, metering: &mut Metering, lease: &mut Lease, update: &LeaseUpdate) {
         for Settlement { request_id, completion_tokens, route } in &update.settlements {
             let Some(reservation) = lease.reservations.remove(request_id) else { continue };
+            let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
+            let choice = choice.map(|choice| (reservation.member.clone(), choice));
             let token_count = metering.settle_reservation(reservation, *completion_tokens);
+            if let Some((member, choice)) = choice {
+                metering.forget_other_steps(&member, choice);
+            }
             let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
             let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
             for (stage_index, member_id) in stage_indices.zip(route) {
