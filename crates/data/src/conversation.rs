@@ -146,6 +146,18 @@ fn find_sequence_start(window: &[u32], sequence_length: usize) -> usize {
     start + find_start(&window[start + 1..]).map_or(0, |count| count.saturating_sub(sequence_length))
 }
 
+/// Excludes from the loss the tokens from each splice to the next start of a conversation, because they follow the
+/// prompt of another one. `follows_splice` takes an index of `flagged`.
+pub(crate) fn exclude_spliced_tokens(flagged: &mut [u32], follows_splice: impl Fn(u64) -> bool) {
+    let mut is_spliced = false;
+    for (token, index) in flagged.iter_mut().zip(0..) {
+        is_spliced = *token & START_FLAG == 0 && (is_spliced || follows_splice(index));
+        if is_spliced {
+            *token |= CONTEXT_FLAG;
+        }
+    }
+}
+
 /// Appends the sequence of the last `2 * sequence_length` tokens in `flagged`. If there are more, `flagged` starts with
 /// the window of the preceding sequence, whose targets are not repeated.
 pub(crate) fn append_sequence(flagged: &[u32], sequence_length: usize, sequences: &mut Sequences) {

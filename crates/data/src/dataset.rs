@@ -10,7 +10,8 @@ use shapeshift_kernels::IGNORED_TARGET;
 use crate::conversation;
 use crate::error::DataError;
 use crate::file_store::DirectoryStore;
-use crate::manifest::{DISJOINT_TARGETS_FORMAT_VERSION, DatasetManifest};
+use crate::holdout::find_splice_periods;
+use crate::manifest::{CONVERSATION_FORMAT_VERSION, DatasetManifest};
 use crate::permutation::Permutation;
 use crate::prefetch::{Prefetcher, THREAD_COUNT, Window};
 use crate::split::Split;
@@ -35,6 +36,7 @@ impl Sequences {
 }
 
 /// A dataset whose tokens are read on demand, and verified each time.
+#[derive(Clone)]
 pub struct Dataset {
     training: Arc<Split>,
     validation: Arc<Split>,
@@ -42,6 +44,7 @@ pub struct Dataset {
     manifest: Option<Arc<DatasetManifest>>,
     digest: Option<[u8; 32]>,
     prefetcher: Option<Arc<Prefetcher>>,
+    uses_released_targets: bool,
 }
 
 impl Dataset {
@@ -73,7 +76,18 @@ impl Dataset {
             digest: Some(manifest.get_digest()),
             manifest: Some(manifest),
             prefetcher: None,
+            uses_released_targets: false,
         })
+    }
+
+    /// Returns the dataset with the targets that release 0.3.0 reads: in conversations, they can repeat within a pass
+    /// and follow another conversation's prompt.
+    pub fn with_released_targets(&self) -> Self {
+        Self { uses_released_targets: self.has_released_conversations(), ..self.clone() }
+    }
+
+    fn has_released_conversations(&self) -> bool {
+        self.get_manifest().is_some_and(|manifest| manifest.format_version == CONVERSATION_FORMAT_VERSION)
     }
 
     /// Makes reads parallel, and enables [`Self::prefetch_training_sequences`].
@@ -90,6 +104,7 @@ impl Dataset {
             manifest: None,
             digest: None,
             prefetcher: None,
+            uses_released_targets: false,
         }
     }
 
@@ -165,8 +180,7 @@ impl Dataset {
 
     /// `previous_distance` is the distance from the start of the adjacent sequence's window, or 0 if there is none.
     fn create_window(&self, split: &Arc<Split>, start: u64, previous_distance: u64, sequence_length: usize) -> Window {
-        let has_disjoint_targets =
-            self.get_manifest().is_some_and(|manifest| manifest.format_version >= DISJOINT_TARGETS_FORMAT_VERSION);
+        let has_disjoint_targets = self.has_conversations() && !self.uses_released_targets;
         let distance = if has_disjoint_targets { previous_distance } else { 0 };
         let start = start.checked_sub(distance).unwrap_or_else(|| start + split.get_token_count() - distance);
         let token_count = if self.has_conversations() { 2 * sequence_length } else { sequence_length + 1 };
@@ -215,10 +229,24 @@ impl Dataset {
         windows.iter().filter(|window| prefetcher.prefetch_window(Window::clone(window))).count() == windows.len()
     }
 
+    /// The holdout of release 0.3.0 cut conversations, and its manifest shows that only in the token counts.
+    fn find_splice_period(&self, split: &Arc<Split>) -> Option<u64> {
+        let [training, validation] =
+            find_splice_periods(self.training.get_token_count(), self.validation.get_token_count())
+                .filter(|_| self.has_released_conversations() && !self.uses_released_targets)?;
+        Some(if Arc::ptr_eq(split, &self.training) { training } else { validation })
+    }
+
     fn read_sequences(&self, windows: &[Window], sequence_length: usize) -> Result<Sequences, DataError> {
         let mut sequences = Sequences::default();
         for window in windows {
-            let tokens = self.prefetcher.as_ref().map_or_else(|| window.read_tokens(), |it| it.read_window(window))?;
+            let mut tokens =
+                self.prefetcher.as_ref().map_or_else(|| window.read_tokens(), |it| it.read_window(window))?;
+            if let Some(period) = self.find_splice_period(&window.split) {
+                let follows_splice =
+                    |index: u64| ((window.start + index) % window.split.get_token_count()).is_multiple_of(period);
+                conversation::exclude_spliced_tokens(&mut tokens, follows_splice);
+            }
             if self.has_conversations() {
                 conversation::append_sequence(&tokens, sequence_length, &mut sequences);
             } else {

@@ -41,6 +41,18 @@ pub(crate) fn encode_with_block_holdout(
     Ok(formats)
 }
 
+/// Returns, for the training and the validation split, the distance between the positions at which
+/// [`encode_with_block_holdout`] has joined unrelated tokens. `None` means that it cannot have given these counts.
+pub(crate) fn find_splice_periods(training_count: u64, validation_count: u64) -> Option<[u64; 2]> {
+    let (block_length, total_count) = (VALIDATION_BLOCK_TOKENS as u64, training_count.checked_add(validation_count)?);
+    let period_length = block_length * VALIDATION_BLOCK_PERIOD as u64;
+    let (expected_count, periods) = match total_count / period_length {
+        0 => (total_count / SMALL_CORPUS_VALIDATION_DIVISOR as u64, [training_count, validation_count]),
+        block_count => (block_count * block_length, [period_length - block_length, block_length]),
+    };
+    (validation_count == expected_count).then_some(periods)
+}
+
 /// Holds out whole records at the rate of [`encode_with_block_holdout`], so that every reply follows its own prompt.
 pub(crate) fn encode_with_record_holdout(
     encoder: &Encoder,

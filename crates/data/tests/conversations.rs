@@ -173,7 +173,59 @@ fn holdout_takes_whole_conversations() {
 }
 
 #[test]
+fn spliced_holdout_gives_no_target_after_another_prompt() {
+    for record_count in [25, 700] {
+        let fixture = Fixture::new();
+        let letters = ('A'..='Z').cycle().take(record_count).map(String::from);
+        let records = letters.map(|letter| create_record(&[("user", &letter), ("assistant", &letter.repeat(1000))]));
+        let options = PrepareOptions { uses_released_format: true, ..write_tokenizer(&fixture, SIMPLE_TEMPLATE) };
+        let mut manifest = prepare_records(&fixture, &Vec::from_iter(records), options).get_manifest().unwrap().clone();
+
+        // Divides the tokens as release 0.3.0 does.
+        let (directory, shard) = (fixture.get_path("dataset"), manifest.training[0].clone());
+        let contents = std::fs::read(directory.join(manifest.get_shard_file(&shard).name)).unwrap();
+        let (header, tokens) = contents.split_at(12);
+        let is_held_out = |index| match shard.token_count {
+            count @ ..262_144 => index >= count - count / 10,
+            _ => index / 4096 % 64 == 63,
+        };
+        [manifest.training, manifest.validation] = [false, true].map(|is_validation| {
+            let selected = tokens.chunks(4).zip(0..).filter(|(_, index)| is_held_out(*index) == is_validation);
+            let selected = Vec::from_iter(selected.map(|(token, _)| token));
+            let (contents, mut shard) = ([header, &selected.concat()].concat(), shard.clone());
+            (shard.hash, shard.token_count) = (blake3::hash(&contents).into(), selected.len() as u64);
+            std::fs::write(directory.join(manifest.get_shard_file(&shard).name), contents).unwrap();
+            vec![shard]
+        });
+        manifest.write(&directory).unwrap();
+
+        let count_spliced_targets =
+            |dataset: &Dataset| {
+                [dataset.read_training_sequences(&[1; 32], 0..1000, 1500), dataset.read_validation_sequences(1, 5000)]
+                    .map(|sequences| {
+                        let Sequences { inputs, targets } = sequences.unwrap();
+                        let pairs =
+                            Vec::from_iter(inputs.into_iter().zip(targets).filter(|(input, target)| {
+                                [input, target].iter().all(|token| (65..91).contains(*token))
+                            }));
+                        assert!(pairs.len() > 1000, "record_count={record_count}");
+                        pairs.iter().filter(|(input, target)| input != target).count()
+                    })
+            };
+        let dataset = Dataset::open(&directory).unwrap();
+        assert_eq!(count_spliced_targets(&dataset), [0, 0]);
+        assert_eq!(count_spliced_targets(&dataset.with_released_targets()).contains(&0), record_count == 25);
+        // The validation split starts within a reply.
+        assert_eq!(dataset.read_validation_sequences(usize::MAX >> 32, 16).unwrap().targets[0], IGNORED_TARGET);
+    }
+}
+
+#[test]
 fn no_target_repeats_within_a_pass() {
+    [false, true].into_iter().for_each(check_unique_targets);
+}
+
+fn check_unique_targets(uses_released_format: bool) {
     const SEQUENCE_LENGTH: usize = 16;
     let fixture = Fixture::new();
     // Each character of a reply is a token of its own, which occurs once in the corpus.
@@ -185,7 +237,7 @@ fn no_target_repeats_within_a_pass() {
     let tokenizer = json!({"version": "1.0", "model": {"type": "BPE", "vocab": vocabulary, "merges": []}});
     fixture.write_file("model/tokenizer.json", tokenizer.to_string());
     let records = replies.each_ref().map(|reply| create_record(&[("user", "q"), ("assistant", reply)]));
-    let dataset = prepare_records(&fixture, &records, options);
+    let dataset = prepare_records(&fixture, &records, PrepareOptions { uses_released_format, ..options });
     let pass_length = (dataset.get_manifest().unwrap().get_training_token_count() - 1) / SEQUENCE_LENGTH as u64;
     let read_pass = |index| {
         dataset.read_training_sequences(&[1; 32], index * pass_length..(index + 1) * pass_length, SEQUENCE_LENGTH)

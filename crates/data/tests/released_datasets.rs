@@ -22,7 +22,11 @@ fn dataset_of_conversations_keeps_its_tokens_and_batches() {
     assert_eq!(prepare_dataset(&options, directory).unwrap(), stored);
 
     // A sequence that starts with a conversation has all of its targets, also those of the preceding sequence.
-    let sequences = Dataset::open(directory).unwrap().read_training_sequences(&[1; 32], 0..200, 40).unwrap();
+    let sequences = Dataset::open(directory)
+        .unwrap()
+        .with_released_targets()
+        .read_training_sequences(&[1; 32], 0..200, 40)
+        .unwrap();
     let mut reply_count = 0;
     for (inputs, targets) in sequences.inputs.chunks(40).zip(sequences.targets.chunks(40)) {
         if inputs.starts_with(&b"u:1;a:".map(u32::from)) {

@@ -64,7 +64,10 @@ impl Ledger {
                 // All replicas must sign the same record of an update, with or without its count of ignored targets.
                 self.abort_attempt();
             }
-            Feature::LongRunRules => {}
+            Feature::LongRunRules => {
+                // All replicas must read the same targets of a step's conversations.
+                self.abort_attempt();
+            }
         }
     }
 }
