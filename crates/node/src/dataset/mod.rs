@@ -183,7 +183,7 @@ impl DatasetLoader {
         let manifest = loop {
             let locations = self.locations.clone();
             if let Some(manifest) = run_blocking(move || locations.read_local_manifest()).await? {
-                return Ok(manifest);
+                break manifest;
             }
             match self.sources.fetch_manifest(self.locations.digest, &self.status).await {
                 Ok(manifest) => break manifest,
@@ -193,7 +193,9 @@ impl DatasetLoader {
         };
         let directory = self.locations.own_directory.clone();
         let store_manifest = move || {
-            manifest.write(&directory).unwrap_or_else(|error| tracing::warn!(%error, "cannot store the manifest"));
+            if !DatasetManifest::read(&directory).is_ok_and(|stored| stored == manifest) {
+                manifest.write(&directory).unwrap_or_else(|error| tracing::warn!(%error, "cannot store the manifest"));
+            }
             manifest
         };
         Ok(run_blocking(store_manifest).await)

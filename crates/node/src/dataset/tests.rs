@@ -60,6 +60,16 @@ async fn member_fetches_the_dataset_and_replaces_a_corrupt_or_deleted_shard() {
 }
 
 #[tokio::test]
+async fn node_restarts_after_damage_to_the_manifest_of_its_given_directory() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut client, directory) = (connect_to_server(root.path(), true).await, root.path().join("server"));
+    client.locations.given_directory = Some(directory.clone());
+    let expected = client.obtain_manifest().await.unwrap();
+    DatasetManifest { vocabulary_size: expected.vocabulary_size + 1, ..expected.clone() }.write(&directory).unwrap();
+    assert_eq!(client.obtain_manifest().await.unwrap(), expected);
+}
+
+#[tokio::test]
 async fn server_refuses_other_stages_unlisted_files_and_corrupt_ranges() {
     for (is_member, name) in [(false, Some(DatasetManifest::FILE_NAME)), (true, Some("../other")), (true, None)] {
         let root = tempfile::tempdir().unwrap();
