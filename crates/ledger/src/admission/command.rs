@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::draw::{Candidate, Contribution};
-use super::proposal::Proposal;
+use super::proposal::{FounderAction, Proposal};
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
 use super::state::AdmissionStatus;
 use super::voter_chain::VOTER_SET_DOMAIN;
 use crate::identity::{PublicKey, Signature, Signer};
+use crate::metering::{MeteringCommand, is_future_label};
 use crate::{Command, Ledger, MemberId, Refusal};
 
 const DRAW_VOTE_DOMAIN: &str = "shapeshift draw vote v1";
@@ -102,7 +103,15 @@ impl AdmissionCommand {
                 *member_id == proposer
             }
             Self::ExpireLearner(_) => false,
-            Self::Execute { proposal, .. } => {
+            Self::Execute { proposal, unix_time: submitter_time } => {
+                // The ledger compares a closing's label only with `submitter_time`, which may be equally wrong.
+                if let FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label }) =
+                    proposal.terms.action
+                    && is_future_label(label, unix_time)
+                    && !is_future_label(label, *submitter_time)
+                {
+                    return false;
+                }
                 proposal.terms.action.get_required_feature().is_none_or(|feature| ledger.is_active(feature))
                     && unix_time <= proposal.terms.expires_at
                     && proposal.verify_signatures(&ledger.genesis).is_ok()

@@ -5,6 +5,7 @@ use shapeshift_model::{BlockLayout, ModelConfig};
 
 use super::statement::MAX_CLOSING_COUNT;
 use super::*;
+use crate::admission::{AdmissionCommand, FounderAction, Proposal, ProposalTerms};
 use crate::view::borrow_run_view;
 use crate::{Genesis, GenesisContents, Ledger, RunConfig};
 
@@ -47,6 +48,23 @@ fn list_balances(ledger: &Ledger, founder_index: u8) -> BTreeMap<String, u64> {
     let decrypt_name = |name: &SealedName| name.decrypt_name(&ledger.genesis, &create_key(founder_index)).unwrap();
     let Metering { accounts, names, .. } = &ledger.metering;
     accounts.iter().map(|(account_id, account)| (decrypt_name(&names[account_id]), account.balance)).collect()
+}
+
+#[test]
+fn coordinator_drops_a_future_closing_that_the_submitters_clock_would_admit() {
+    let (ledger, now, future) = (create_ledger(), 1_800_000_000, 1_900_000_000);
+    let is_accepted = |(label, unix_time)| {
+        let action = FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label });
+        let mut proposal =
+            Proposal::new(&ledger.genesis, ProposalTerms { id: Default::default(), expires_at: u64::MAX, action });
+        (0..2).for_each(|index| proposal.sign(&ledger.genesis, &create_key(index)).unwrap());
+        AdmissionCommand::Execute { proposal: Box::new(proposal), unix_time }.accepts_proposer(
+            &ledger,
+            crate::MemberId(0),
+            now,
+        )
+    };
+    assert_eq!([(now, now), (now, future), (future, future)].map(is_accepted), [true, true, false]);
 }
 
 #[test]

@@ -85,6 +85,12 @@ pub fn format_unix_time(unix_time: u64) -> String {
     format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_time.min(MAX_UNIX_TIME))).to_string()
 }
 
+/// Whether the label of a closing is further ahead of `present_time` than clocks may differ.
+pub(crate) fn is_future_label(label: u64, present_time: u64) -> bool {
+    const MAX_CLOCK_SKEW_SECONDS: u64 = 600;
+    label > present_time.saturating_add(MAX_CLOCK_SKEW_SECONDS)
+}
+
 fn describe_account(name: Option<&str>) -> String {
     name.map_or("an account".to_owned(), |name| format!("account {name:?}"))
 }

@@ -27,6 +27,7 @@ use thiserror::Error;
 
 pub use account::{Account, Idempotency, KeyHash, LaterChoice, Prices, TokenCounts};
 pub use charge::{AvailableVersions, Reservation, ReservationRequest};
+pub(crate) use command::is_future_label;
 pub use command::{AccountUpdate, MeteringCommand, format_unix_time};
 pub use credit::Credit;
 pub use name::{NameSealer, SealedName, normalize_name, validate_name};
