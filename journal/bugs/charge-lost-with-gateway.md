@@ -11,6 +11,12 @@
   answer from every step. Fetching the stored answer from its gateway would help only while that gateway runs and is
   reachable, and then the client can retry there. [Charging after delivery](../charging-after-delivery.md) has the other
   options.
+- **Second examination:** By reading; nothing was built. The argument for the lost gateway holds. That for the retry does
+  not show that no fix exists, because a client behind a load balancer cannot choose its gateway. No ledger rule helps:
+  a free answer from other weights is [a bug that was fixed](receipts-survive-rollback.md), and after a refusal the
+  clients of `test_serving_faults.py`, which repeat a key until it is answered, would never finish. The remaining fix is
+  to copy stored answers between gateways. It needs new messages, and a way to verify an answer whose attestations are
+  MACs for another gateway.
 - **Test:** `known_issue_delivered_answer_is_charged_after_loss_of_gateway` and
   `known_issue_retry_at_other_gateway_is_free_after_step_has_advanced` in
   `crates/simulator/tests/scripted/serving/retries.rs` are expected to fail.

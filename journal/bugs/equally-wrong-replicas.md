@@ -7,4 +7,8 @@
 **Why it stays.** Any number of lanes is defeated by as many colluders, and in a stage of three, two are the majority. Attestations are MACs for the gateway, so they
 convince no third party, and a removal on one gateway's word would let a voter remove anybody.
 
+**Second examination.** By reading; nothing was built. Neither half is impossible to fix. Requiring all three operators of a stage to agree would refuse the wrong
+answer, but then one crash stops serving, and the two could claim that the third is silent. Removing a wrong replica needs signed attestations and a recomputation by
+other operators, as for [training results](../verified-work.md), including the key-value cache of the whole sequence.
+
 **Tests.** `serving::verification::known_issue_two_equally_wrong_replicas_give_no_wrong_answer` and `known_issue_replica_with_wrong_answers_becomes_unavailable`.
