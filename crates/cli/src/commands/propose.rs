@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
 use shapeshift_protocol::inference::MAX_TOP_COUNT;
@@ -221,7 +222,8 @@ struct AccountOptions {
     /// Add the API key in FILE. If FILE does not exist, a new key is written to it. The proposal holds only its hash.
     #[arg(long, value_name = "FILE")]
     api_key_file: Option<PathBuf>,
-    /// Create the account even if its name looks like a misspelling of another account's.
+    /// Create the account even if its name looks like a misspelling of another account's. Without --data-dir, every
+    /// account but the first needs it.
     #[arg(long, requires = "api_key_file", conflicts_with = "revoke_keys")]
     create: bool,
     /// Revoke the member's existing API keys.
@@ -253,6 +255,13 @@ impl AccountOptions {
         let update = AccountUpdate { member, revoke_keys, new_key, deposit, token_quota };
         if let Some(ledger) = ledger.as_ref().filter(|_| update.may_create_account() && !create) {
             refuse_misspelled_name(&update.member, founders.decrypt_names(ledger)?.into_values().collect())?;
+        }
+        if create
+            && ledger.is_none()
+            && shapeshift_node::get_max_protocol_version()? >= Feature::LongRunRules.get_protocol_version()
+        {
+            let update = update.replace_member(founders.seal_account_name(genesis, None, &update)?);
+            return Ok(FounderAction::Metering(MeteringCommand::CreateSealedAccount(Box::new(update))));
         }
         founders.create_account_action(genesis, ledger.as_ref(), &update)
     }

@@ -147,6 +147,12 @@ fn misspelled_name_neither_creates_nor_changes_account() {
 
     workspace.run_successfully("propose account alize --create --api-key-file new.key --deposit 5 --data-dir cluster");
     assert_eq!(get_balance(&workspace, "alize"), 5);
+
+    let (proposal, _) = sign_offline(&workspace, "account alcie --api-key-file other.key --deposit 7");
+    workspace.assert_failure(&format!("submit --data-dir cluster {proposal}"), "--create");
+    let (proposal, _) = sign_offline(&workspace, "account alcie --create --api-key-file other.key --deposit 7");
+    workspace.run_successfully(&format!("submit --data-dir cluster {proposal}"));
+    assert_eq!(get_balance(&workspace, "alcie"), 7);
 }
 
 #[test]

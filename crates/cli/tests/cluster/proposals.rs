@@ -157,7 +157,8 @@ impl MockRun {
         });
         let run = Self { workspace, node, _runtime: runtime };
         for name in ["alice", "bob"] {
-            run.workspace.run_successfully(&format_proposal_command(&format!("account {name} --api-key-file {name}")));
+            run.workspace
+                .run_successfully(&format_proposal_command(&format!("account {name} --create --api-key-file {name}")));
         }
         run
     }

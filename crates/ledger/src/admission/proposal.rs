@@ -96,6 +96,7 @@ impl FounderAction {
     pub fn get_required_feature(&self) -> Option<Feature> {
         match self {
             Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
+            Self::Metering(MeteringCommand::CreateSealedAccount(_)) => Some(Feature::LongRunRules),
             Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
             Self::Metering(MeteringCommand::ReverseDeposit { .. } | MeteringCommand::ReversePayouts(_)) => {
                 Some(Feature::Reversals)

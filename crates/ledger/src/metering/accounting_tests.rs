@@ -34,14 +34,11 @@ fn create_update(name: &str, api_key: Option<&str>) -> AccountUpdate {
     }
 }
 
-/// Applies `update` as proposed by a founder who has only the genesis.
+/// Applies `update` as proposed by a founder who has only the genesis, and confirms a new name.
 fn apply_update(ledger: &mut Ledger, founder_index: u8, update: &AccountUpdate) -> Result<(), MeteringError> {
     let name = NameSealer::new(&ledger.genesis, &create_key(founder_index)).seal_name(&update.member)?;
     let update = Box::new(update.replace_member(name));
-    ledger.metering.apply_command(
-        borrow_run_view!(ledger),
-        &MeteringCommand::UpdateSealedAccount { update, has_checked_names: false },
-    )
+    ledger.metering.apply_command(borrow_run_view!(ledger), &MeteringCommand::CreateSealedAccount(update))
 }
 
 fn list_balances(ledger: &Ledger, founder_index: u8) -> BTreeMap<String, u64> {

@@ -21,7 +21,7 @@ pub enum MeteringCommand {
     /// Changes an account, or creates it if [`AccountUpdate::may_create_account`].
     UpdateSealedAccount {
         update: Box<AccountUpdate<SealedName>>,
-        /// Whether the proposer compared the name with the names that an upgrade has sealed. The ledger cannot.
+        /// Whether the proposer compared the name with the existing ones. The ledger cannot.
         has_checked_names: bool,
     },
     /// Records amounts that the collective has paid to volunteers.
@@ -34,6 +34,8 @@ pub enum MeteringCommand {
     ReverseDeposit { member: Box<SealedName>, amount: u64 },
     /// Makes amounts that were recorded as paid unpaid again.
     ReversePayouts(BTreeMap<PublicKey, u64>),
+    /// Like `UpdateSealedAccount`, from a proposer who has not seen the existing names and states that this one is new.
+    CreateSealedAccount(Box<AccountUpdate<SealedName>>),
 }
 
 /// Changes to one account, applied together or not at all.
@@ -103,7 +105,7 @@ impl MeteringCommand {
     /// Returns the name of the account that the command changes.
     pub fn get_sealed_name(&self) -> Option<&SealedName> {
         match self {
-            Self::UpdateSealedAccount { update, .. } => Some(&update.member),
+            Self::UpdateSealedAccount { update, .. } | Self::CreateSealedAccount(update) => Some(&update.member),
             Self::GrantTopLogProbabilities { member, .. } => Some(member),
             Self::ReverseDeposit { member, .. } => Some(member),
             _ => None,
@@ -115,7 +117,7 @@ impl MeteringCommand {
         match self {
             Self::SetPrices(_) | Self::GrantTopLogProbabilities { .. } => false,
             Self::UpdateAccount(update) => update.deposit > 0,
-            Self::UpdateSealedAccount { update, .. } => update.deposit > 0,
+            Self::UpdateSealedAccount { update, .. } | Self::CreateSealedAccount(update) => update.deposit > 0,
             Self::RecordPayouts(_)
             | Self::ClosePeriod { .. }
             | Self::ReverseDeposit { .. }
@@ -126,7 +128,7 @@ impl MeteringCommand {
     /// Covers everything but [`Self::get_sealed_name`] and who proposed the command when.
     pub(crate) fn compute_effect_digest(&self) -> [u8; 32] {
         match self {
-            Self::UpdateSealedAccount { update, .. } => {
+            Self::UpdateSealedAccount { update, .. } | Self::CreateSealedAccount(update) => {
                 compute_digest("shapeshift account update effect v1", &update.replace_member(()))
             }
             Self::GrantTopLogProbabilities { max_count, .. } => compute_digest("shapeshift grant effect v1", max_count),
@@ -143,7 +145,9 @@ impl MeteringCommand {
                 format!("set the price of a prompt token to {prompt} and of a generated token to {completion}")
             }
             Self::UpdateAccount(update) => update.describe_update(Some(&update.member)),
-            Self::UpdateSealedAccount { update, .. } => update.describe_update(name),
+            Self::UpdateSealedAccount { update, .. } | Self::CreateSealedAccount(update) => {
+                update.describe_update(name)
+            }
             Self::GrantTopLogProbabilities { max_count, .. } => {
                 let account = describe_account(name);
                 format!("allow {account} {max_count} top log-probabilities a token")
@@ -169,7 +173,11 @@ impl Metering {
             (MeteringCommand::UpdateAccount(_), true) => return Err(MeteringError::PlaintextName),
             (_, false) => return Err(MeteringError::UpgradePending),
             (MeteringCommand::UpdateSealedAccount { update, has_checked_names }, true) => {
-                self.update_sealed_account(run, update, *has_checked_names)?
+                let may_create = *has_checked_names || self.names.is_empty() || !run.is_active(Feature::LongRunRules);
+                self.update_sealed_account(run, update, *has_checked_names, may_create)?
+            }
+            (MeteringCommand::CreateSealedAccount(update), true) => {
+                self.update_sealed_account(run, update, false, true)?
             }
             (MeteringCommand::GrantTopLogProbabilities { member, max_count }, true) => {
                 self.find_account_mut(member)?.max_top_count = *max_count;

@@ -120,6 +120,9 @@ pub enum MeteringError {
     /// The label would block every closing until that time.
     #[error("the proposal is from Unix time {unix_time}, but it is {present_time}; correct the proposer's clock")]
     FutureClosing { unix_time: u64, present_time: u64 },
+    /// Nobody has compared the new name with the existing ones, so it may be a misspelling.
+    #[error("no account has this name; if it is a new member, propose again with --create or --data-dir")]
+    UnconfirmedName,
 }
 
 /// Accounts, prices and credit.

@@ -68,6 +68,7 @@ impl Metering {
         run: RunView,
         update: &AccountUpdate<SealedName>,
         has_checked_names: bool,
+        may_create: bool,
     ) -> Result<(), MeteringError> {
         self.check_deposit(update.deposit)?;
         let (genesis, name) = (run.genesis, &update.member);
@@ -92,6 +93,9 @@ impl Metering {
             return Err(MeteringError::UnknownAccount);
         }
         name.check_founder_set(run)?;
+        if !may_create {
+            return Err(MeteringError::UnconfirmedName);
+        }
         let account_id = name.derive_account_id();
         self.update_account(&update.replace_member(account_id.clone()))?;
         self.names.insert(account_id, name.clone());

@@ -18,8 +18,7 @@ fn create_account_action(run: &TestRun, name: &str, deposit: u64) -> FounderActi
 }
 
 #[test]
-#[should_panic(expected = "known issue: the ledger cannot compare a sealed name with similar ones")]
-fn known_issue_misspelled_name_in_an_offline_proposal_creates_no_account() {
+fn misspelled_name_in_an_offline_proposal_creates_no_account() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     cluster.execute_action(0, create_account_action(&cluster.run, "alice", 100));
     let action = create_account_action(&cluster.run, "alicce", 100);
@@ -27,7 +26,7 @@ fn known_issue_misspelled_name_in_an_offline_proposal_creates_no_account() {
     cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
     cluster.run_for(Duration::from_secs(5));
     let account_count = cluster.ledger.metering.get_sealed_names().len();
-    assert!(account_count < 2, "known issue: the ledger cannot compare a sealed name with similar ones");
+    assert_eq!(account_count, 1);
 }
 
 #[test]
