@@ -8,7 +8,7 @@ use openraft::SnapshotPolicy;
 
 use crate::{ConsensusError, PeerId};
 
-/// Votes, appends and snapshots wait for the peer's disk, so they get this multiple of the request timeout.
+/// A response counts for this multiple of the request timeout, because it may wait for the peer's disk or a slow link.
 pub(crate) const WRITE_TIMEOUT_FACTOR: u32 = 3;
 
 /// The default of [`ConsensusConfig::inquiry_timeout`].
@@ -62,7 +62,7 @@ pub struct ConsensusConfig {
 }
 
 impl ConsensusConfig {
-    /// Returns the defaults, which suit round trips of up to about 900 ms.
+    /// Returns the defaults, which suit round trips of up to about 2.5 s.
     pub fn new(peer_id: PeerId, generation: Generation) -> Self {
         Self {
             peer_id,
@@ -87,15 +87,15 @@ impl ConsensusConfig {
         Err(ConsensusError::InvalidConfig(reason))
     }
 
-    /// Returns the deadline of a request that needs no sync: a pre-vote, a heartbeat or a leadership transfer.
+    /// Returns the deadline of a leadership transfer, and the time after which an unanswered heartbeat is repeated.
     pub(crate) fn get_request_timeout(&self) -> Duration {
         self.election_timeout * 2 / 3
     }
 
-    /// Returns how long a follower refuses to vote after a message, and a leader accepts commands after a quorum's
-    /// acknowledgement was requested.
+    /// Returns how long a leader accepts commands after a quorum's acknowledgement was requested. It exceeds the longest
+    /// round trip. No read relies on it, and on a follower `ElectionTimer` ends it earlier.
     pub(crate) fn get_lease_duration(&self) -> Duration {
-        self.election_timeout * 5 / 6
+        self.election_timeout * 5 / 2
     }
 
     pub(crate) fn build_raft_config(&self) -> openraft::Config {

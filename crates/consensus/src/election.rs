@@ -21,6 +21,8 @@ const LEASE_OFFSET_TICKS: u32 = 5;
 const PEAK_DECAY_PER_TICK: f64 = 0.997;
 const TICKS_PER_STEP: f64 = 5.0;
 const MAX_BACKOFF_FACTOR: u32 = 8;
+/// The pre-vote and the vote.
+const ROUND_TRIPS_PER_CAMPAIGN: u32 = 2;
 
 fn compute_delay_ticks(rank: usize) -> u32 {
     (TICKS_PER_STEP * (1.0 + rank as f64).log2()).round() as u32
@@ -40,6 +42,8 @@ pub(crate) struct ElectionTimer {
     term: u64,
     /// Grows with each term that has no leader, so that an election can finish on disks slower than the timeout.
     backoff_factor: u32,
+    /// The round trip of the latest granted pre-vote since the last contact with a leader.
+    round_trip_ticks: u32,
 }
 
 impl ElectionTimer {
@@ -56,6 +60,7 @@ impl ElectionTimer {
             margin_ticks: 0,
             term,
             backoff_factor: 1,
+            round_trip_ticks: 0,
         }
     }
 
@@ -81,7 +86,13 @@ impl ElectionTimer {
         }
         self.remaining_ticks = self.get_timeout_ticks() + compute_delay_ticks(rank);
         self.ticks_since_leader_contact = 0;
-        self.backoff_factor = 1;
+        (self.backoff_factor, self.round_trip_ticks) = (1, 0);
+    }
+
+    /// Spaces later campaigns by the round trip of a granted pre-vote. A new campaign discards the previous one's answers.
+    pub fn record_round_trip(&mut self, tick_count: u32) {
+        self.round_trip_ticks = tick_count;
+        self.remaining_ticks = self.remaining_ticks.max(ROUND_TRIPS_PER_CAMPAIGN * tick_count);
     }
 
     fn get_timeout_ticks(&self) -> u32 {
@@ -120,7 +131,9 @@ impl ElectionTimer {
 
     /// Uses a random rank, so that a voter that cannot win does not always go first.
     fn draw_retry_ticks(&self) -> u32 {
-        self.backoff_factor * TICKS_PER_TIMEOUT * 2 / 3 + compute_delay_ticks(rand::random_range(0..=self.voters.len()))
+        let backoff_ticks = self.backoff_factor * TICKS_PER_TIMEOUT * 2 / 3;
+        backoff_ticks.max(ROUND_TRIPS_PER_CAMPAIGN * self.round_trip_ticks)
+            + compute_delay_ticks(rand::random_range(0..=self.voters.len()))
     }
 }
 

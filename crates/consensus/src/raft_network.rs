@@ -1,11 +1,11 @@
 //! openraft's outgoing requests.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -18,7 +18,7 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use crate::config::WRITE_TIMEOUT_FACTOR;
 use crate::message::{CHUNK_BYTE_COUNT, Request, Response, SnapshotChunk};
 use crate::transport::Transport;
-use crate::types::{RaftId, RaftSnapshot, SnapshotData, Types, Vote};
+use crate::types::{RaftId, RaftSnapshot, SnapshotData, Types, Vote, lock_mutex};
 
 /// Unacknowledged appends per follower. Later entries are batched into the next request.
 const MAX_PIPELINED_APPEND_COUNT: usize = 16;
@@ -32,26 +32,28 @@ pub(crate) struct ClientFactory {
     pub request_timeout: Duration,
     /// While set, the responses to this member's pre-vote requests are discarded.
     pub is_campaign_cancelled: Arc<AtomicBool>,
+    /// The round trip of the latest granted pre-vote, until the session takes it.
+    pub pre_vote_round_trip: Arc<Mutex<Option<Duration>>>,
 }
 
 impl RaftNetworkFactory<Types> for ClientFactory {
     type Network = Client;
 
     async fn new_client(&mut self, target: RaftId, _node: &EmptyNode) -> Client {
-        Client { factory: self.clone(), target, write_timeout: self.request_timeout * WRITE_TIMEOUT_FACTOR }
+        Client { factory: self.clone(), target, sends_heartbeats: false }
     }
 
-    /// openraft sends one heartbeat at a time, so a lost one must time out before the follower's election timer does.
     async fn new_heartbeat_client(&mut self, target: RaftId, _node: &EmptyNode) -> Client {
-        Client { factory: self.clone(), target, write_timeout: self.request_timeout }
+        Client { factory: self.clone(), target, sends_heartbeats: true }
     }
 }
 
 /// Sends requests to one Raft ID.
+#[derive(Clone)]
 pub(crate) struct Client {
     factory: ClientFactory,
     target: RaftId,
-    write_timeout: Duration,
+    sends_heartbeats: bool,
 }
 
 fn create_unreachable_error(target: RaftId) -> Unreachable<Types> {
@@ -63,13 +65,33 @@ impl Client {
         self.factory.transport.send_request(self.target, request, timeout)
     }
 
+    fn get_write_timeout(&self) -> Duration {
+        self.factory.request_timeout * WRITE_TIMEOUT_FACTOR
+    }
+
+    /// Repeats `request` until any copy is answered or times out. openraft sends one heartbeat at a time, so a lost or
+    /// slow one would otherwise let the follower's election timer expire.
+    async fn repeat_heartbeat(self, request: AppendEntriesRequest<Types>) -> Option<Response> {
+        let mut responses = FuturesUnordered::new();
+        loop {
+            responses.push(self.send_request(Request::Append(request.clone()), self.get_write_timeout()));
+            if let Ok(response) = tokio::time::timeout(self.factory.request_timeout, responses.next()).await {
+                return response.flatten();
+            }
+        }
+    }
+
     fn send_append(
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = RpcResult<AppendResult<Types>>> + use<> {
         let (target, previous_log_id) = (self.target, request.prev_log_id);
         let last_log_id = request.entries.last().map(|entry| entry.log_id).or(previous_log_id);
-        self.send_request(Request::Append(request), self.write_timeout).map(move |response| match response {
+        let response = match self.sends_heartbeats {
+            true => self.clone().repeat_heartbeat(request).left_future(),
+            false => self.send_request(Request::Append(request), self.get_write_timeout()).right_future(),
+        };
+        response.map(move |response| match response {
             Some(Response::Appended(log_id)) if log_id == last_log_id => Ok(Ok(log_id)),
             Some(Response::Conflict { log_id, hint }) if Some(log_id) == previous_log_id => {
                 Ok(Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) }))
@@ -80,8 +102,11 @@ impl Client {
     }
 
     async fn request_vote(&self, is_pre_vote: bool, request: VoteRequest<Types>) -> RpcResult<VoteResponse<Types>> {
-        let timeout = if is_pre_vote { self.factory.request_timeout } else { self.write_timeout };
-        let response = self.send_request(Request::Vote { is_pre_vote, request }, timeout).await;
+        let start_time = tokio::time::Instant::now();
+        let response = self.send_request(Request::Vote { is_pre_vote, request }, self.get_write_timeout()).await;
+        if is_pre_vote && matches!(&response, Some(Response::Vote(response)) if response.vote_granted) {
+            *lock_mutex(&self.factory.pre_vote_round_trip) = Some(start_time.elapsed());
+        }
         let is_cancelled = is_pre_vote && self.factory.is_campaign_cancelled.load(Ordering::Relaxed);
         match response {
             Some(Response::Vote(response)) if !is_cancelled => Ok(response),
@@ -98,7 +123,7 @@ impl Client {
             let (meta, is_last) = (snapshot.meta.clone(), bytes.is_empty());
             let chunk = SnapshotChunk { vote, meta, command_index, offset, is_last, bytes: chunk_bytes };
             offset += chunk.bytes.len() as u64;
-            match self.send_request(Request::Snapshot(chunk), self.write_timeout).await? {
+            match self.send_request(Request::Snapshot(chunk), self.get_write_timeout()).await? {
                 Response::Accepted if !is_last => {}
                 Response::SnapshotInstalled(vote) if is_last => return Some(vote),
                 _ => return None,

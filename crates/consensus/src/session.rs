@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -66,6 +67,7 @@ struct Session<'a, F> {
     /// The temporary Raft IDs that first voters used up to the first entry. Followers may never see their later ones.
     bootstrap_ids: BTreeSet<RaftId>,
     is_campaign_cancelled: Arc<AtomicBool>,
+    pre_vote_round_trip: Arc<Mutex<Option<Duration>>>,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
     /// At most one membership change.
     membership_changes: JoinSet<()>,
@@ -109,10 +111,12 @@ async fn run_raft<F: FileSystem>(
 ) -> Result<Infallible, Interruption> {
     let own_id = member.get_own_id();
     let is_campaign_cancelled = Arc::new(AtomicBool::new(false));
+    let pre_vote_round_trip = Arc::new(Mutex::new(None));
     let factory = ClientFactory {
         transport: member.transport.clone(),
         request_timeout: member.config.get_request_timeout(),
         is_campaign_cancelled: is_campaign_cancelled.clone(),
+        pre_vote_round_trip: pre_vote_round_trip.clone(),
     };
     let adapter = StateMachineAdapter::new(member.applier.clone(), log_store.clone());
     let config = Arc::new(member.config.build_raft_config());
@@ -143,6 +147,7 @@ async fn run_raft<F: FileSystem>(
         was_log_empty: false,
         bootstrap_ids: BTreeSet::new(),
         is_campaign_cancelled,
+        pre_vote_round_trip,
         replies: FuturesUnordered::new(),
         membership_changes: JoinSet::new(),
         proposals: Vec::new(),
@@ -329,9 +334,12 @@ impl<F: FileSystem> Session<'_, F> {
 
     async fn handle_tick(&mut self, metrics: &Metrics) -> Result<(), ConsensusError> {
         self.tick_count += 1;
-        let margin = self.member.settings.borrow().timeout_margin;
-        self.timer.margin_ticks =
-            margin.div_duration_f64(self.member.config.election_timeout / TICKS_PER_TIMEOUT) as u32;
+        let tick_interval = self.member.config.election_timeout / TICKS_PER_TIMEOUT;
+        let count_ticks = |duration: Duration| duration.div_duration_f64(tick_interval) as u32;
+        self.timer.margin_ticks = count_ticks(self.member.settings.borrow().timeout_margin);
+        if let Some(round_trip) = lock_mutex(&self.pre_vote_round_trip).take() {
+            self.timer.record_round_trip(count_ticks(round_trip));
+        }
         let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
         let is_committed_voter = metrics.committed_membership_config.voter_ids().any(|id| id == self.own_id);
         let may_campaign = (is_committed_voter || voters.contains(&self.own_id)) && self.is_candidate();
@@ -379,7 +387,9 @@ impl<F: FileSystem> Session<'_, F> {
 
     /// openraft's lease has a fixed length. A transfer from the leader to itself ends it for the rest of the term.
     async fn release_expired_lease(&mut self, metrics: &Metrics) -> Result<(), ConsensusError> {
-        if let Some(leader) = metrics.current_leader.filter(|leader| *leader != self.own_id)
+        let leader = metrics.vote.leader_id.voted_for;
+        if metrics.vote.committed
+            && leader != self.own_id
             && !self.timer.has_leader_lease()
             && self.released_lease_term.replace(metrics.current_term) != Some(metrics.current_term)
         {
@@ -415,8 +425,8 @@ impl<F: FileSystem> Session<'_, F> {
     /// Returns the members that respond to the leader and have caught up.
     fn get_current_ids(&self, metrics: &Metrics) -> BTreeSet<RaftId> {
         let has_responded = |id: &RaftId| {
-            let time = metrics.heartbeat.as_ref().and_then(|times| *times.get(id)?);
-            time.is_some_and(|time| Instant::elapsed(&*time) <= self.member.config.election_timeout)
+            let age = self.member.transport.get_acknowledgement_age(*id);
+            age.is_some_and(|age| age <= self.member.config.election_timeout)
         };
         let min_index = get_index(metrics.last_applied).saturating_sub(MAX_VOTER_LAG);
         let followers = metrics.replication.iter().flatten();

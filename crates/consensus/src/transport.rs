@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::durable_state::DiskPosition;
 use crate::event::EventHandler;
@@ -26,6 +27,8 @@ struct ObservedDisk {
     message_number: u64,
     /// The highest index that the disk has acknowledged to this member.
     appended_index: u64,
+    /// When its latest acknowledgement arrived.
+    acknowledgement_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -144,6 +147,11 @@ impl Transport {
         disks.filter(|(_, disk)| disk.message_number > 0).max_by_key(|(_, disk)| disk.message_number).map(|(id, _)| *id)
     }
 
+    /// Returns the time since `id` last acknowledged an append or a heartbeat.
+    pub fn get_acknowledgement_age(&self, id: RaftId) -> Option<Duration> {
+        Some(lock_mutex(&self.state).observed_disks.get(&id)?.acknowledgement_time?.elapsed())
+    }
+
     /// Sends `body` and returns the size of the message.
     pub fn send_message(&self, peer: PeerId, body: Body) -> usize {
         let (header, exchange) = {
@@ -220,6 +228,7 @@ impl Transport {
                     (&response, state.observed_disks.get_mut(&sender))
                 {
                     disk.appended_index = disk.appended_index.max(get_index(*log_id));
+                    disk.acknowledgement_time = Some(Instant::now());
                 }
                 if let Some(request) = state.pending_requests.remove(&(sender, request_id)) {
                     request.send(response).ok();

@@ -40,7 +40,6 @@ async fn report_no_lost_voter_while_first_voters_bootstrap() {
     }
 }
 
-/// At these round trips the leader's lease expires before every heartbeat is acknowledged.
 #[tokio::test(start_paused = true)]
 async fn commit_every_proposal_at_long_round_trips() {
     let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
@@ -54,17 +53,33 @@ async fn commit_every_proposal_at_long_round_trips() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the round trip exceeds the fixed request timeout and lease")]
-async fn known_issue_commands_commit_at_round_trips_of_1300_milliseconds() {
+async fn commands_commit_at_round_trips_of_1300_milliseconds() {
     let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
     cluster.lock_world().extra_delay = Duration::from_millis(600);
     cluster.run_load(Duration::from_secs(30)).await;
     let index = cluster.get_last_index();
     cluster.run_load(Duration::from_secs(30)).await;
-    assert!(
-        cluster.get_last_index() > index,
-        "known issue: the round trip exceeds the fixed request timeout and lease"
-    );
+    assert!(cluster.get_last_index() > index);
+}
+
+#[tokio::test(start_paused = true)]
+async fn elect_keep_and_replace_leaders_and_voters_at_long_round_trips() {
+    for (seed, extra_milliseconds) in (0..24).zip([600, 950, 1200].into_iter().cycle()) {
+        let voter_count = [3, 5][seed as usize % 2];
+        let mut cluster = Cluster::new(voter_count + 1, voter_count, seed);
+        cluster.lock_world().extra_delay = Duration::from_millis(extra_milliseconds);
+        cluster = cluster.start_cluster().await;
+        let leader_count = cluster.lock_world().checker.leaders.len();
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        cluster.wait_for_commit(0..voter_count).await;
+        assert_eq!(cluster.lock_world().checker.leaders.len(), leader_count, "seed={seed}");
+
+        let (crashed_node, duration) = cluster.measure_failover().await;
+        println!("seed={seed} extra_milliseconds={extra_milliseconds}: failover in {duration:?}");
+        let voters = (0..=voter_count).filter(|node| *node != crashed_node);
+        cluster.set_voters(voters.clone());
+        cluster.wait_for_commit(voters).await;
+    }
 }
 
 /// Cuts genuine messages at every offset, with and without a huge length prefix at the cut.

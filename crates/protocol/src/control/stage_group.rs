@@ -62,6 +62,8 @@ pub(crate) struct StageGroup {
     slow_members: BTreeSet<MemberId>,
     /// Since when this node has been too slow to lead.
     slowness_start_time: Option<Instant>,
+    /// When this replica last ranked itself lower because all its links were slow.
+    link_demotion_time: Option<Instant>,
     pub announcements: AnnouncementTracker,
     pub own_report: MemberReport,
     /// The acknowledgements that the present lead has had.
@@ -85,6 +87,7 @@ impl StageGroup {
             announced_margin: Duration::ZERO,
             slow_members: BTreeSet::new(),
             slowness_start_time: None,
+            link_demotion_time: None,
             announcements: AnnouncementTracker::default(),
             own_report: MemberReport::default(),
             sent_votes: Vec::new(),

@@ -20,6 +20,13 @@ fn form_cluster() -> TestCluster {
 /// Runs `phases`, each a one-way delay, a timeout margin and a duration in milliseconds, and asserts that every replica
 /// stays available. Returns each phase's number of control messages.
 fn run_phases(phases: &[[u64; 3]]) -> Vec<usize> {
+    observe_phases(phases, |cluster, phase| {
+        assert!(cluster.ledger.members.values().all(|member| member.is_available), "a false failure in {phase:?}");
+    })
+}
+
+/// Like `run_phases`, but calls `observe_tick` instead of asserting.
+fn observe_phases(phases: &[[u64; 3]], mut observe_tick: impl FnMut(&TestCluster, &[u64; 3])) -> Vec<usize> {
     let (mut cluster, (message_sender, messages), mut in_transit) = (form_cluster(), mpsc::channel(), VecDeque::new());
     cluster.interceptor =
         Box::new(move |sender, recipient, message| message_sender.send((sender, recipient, message.clone())).is_err());
@@ -34,7 +41,7 @@ fn run_phases(phases: &[[u64; 3]]) -> Vec<usize> {
                 control_count += usize::from(matches!(message, Message::Control(_)));
                 cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[sender].identity, message });
             }
-            assert!(cluster.ledger.members.values().all(|member| member.is_available), "a false failure in {phase:?}");
+            observe_tick(&cluster, phase);
         }
         control_count
     };
@@ -44,6 +51,18 @@ fn run_phases(phases: &[[u64; 3]]) -> Vec<usize> {
 #[test]
 fn doubling_round_trips_causes_no_false_failure() {
     run_phases(&[[50, 0, 10_000], [100, 0, 10_000], [200, 0, 10_000], [400, 0, 10_000]]);
+}
+
+#[test]
+fn leads_stop_changing_when_every_round_trip_is_long() {
+    let (last_phase, mut leads) = ([650, 0, 30_000], Vec::new());
+    observe_phases(&[[650, 0, 60_000], last_phase], |cluster, phase| {
+        if *phase == last_phase {
+            leads.push(Vec::from_iter((0..cluster.nodes.len()).filter(|index| cluster.get_status(*index).is_lead)));
+        }
+    });
+    leads.dedup();
+    assert_eq!(leads.len(), 1, "{leads:?}");
 }
 
 #[test]

@@ -2,10 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Peer, StageGroup};
+use super::{Peer, StageGroup, TAKEOVER_GRACE_PERIOD};
 use crate::context::Context;
 use crate::control::decode_margin;
 use crate::control::responsiveness::{CONFIRMATION_DURATION, OutageFraction, find_outliers};
+
+/// If the role returns within this time to a replica that gave it up for slow links, no other lead has done better.
+const LEAD_CYCLE_DURATION: Duration = Duration::from_secs(300);
 
 impl StageGroup {
     pub(super) fn update_median_margin(&mut self, context: &Context) {
@@ -52,13 +55,18 @@ impl StageGroup {
         }
         self.slow_members = slow_members;
 
-        let is_slow = is_pausing || (has_only_slow_links && coordinator_score > 1.0);
+        let (is_distant, age) = (has_only_slow_links && coordinator_score > 1.0, lead.get_age(now));
+        self.link_demotion_time.take_if(|_| !is_distant && age > TAKEOVER_GRACE_PERIOD);
+        let follower_duration = self.link_demotion_time.and_then(|time| (now - time).checked_sub(age));
+        let has_role_returned = follower_duration.is_some_and(|duration| duration < LEAD_CYCLE_DURATION);
+        let is_slow = is_pausing || (is_distant && !has_role_returned);
         self.slowness_start_time = is_slow.then(|| self.slowness_start_time.unwrap_or(now));
         if self.slowness_start_time.is_some_and(|time| now - time >= CONFIRMATION_DURATION) {
             let successors =
                 self.peers.iter().filter(|(id, peer)| ledger.is_quorum_replica(**id) && get_pause_score(peer) < 1.0);
             let best_count = successors.filter_map(|(_, peer)| peer.heartbeat.demotion_count.checked_add(1)).min();
             self.demotion_count = self.demotion_count.max(best_count.unwrap_or(0));
+            self.link_demotion_time = is_distant.then_some(now);
         }
     }
 }
