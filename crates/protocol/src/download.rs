@@ -1,6 +1,6 @@
 //! Fetches blobs in chunks from several sources at once. The caller sends the requests and verifies the chunks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,6 +23,7 @@ const MAX_PREFETCH_BYTES: usize = 64 << 20;
 /// timeout.
 const MIN_SOURCE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_SOURCE_TIMEOUT: Duration = Duration::from_secs(16);
+const LATENCY_SAMPLE_COUNT: usize = 4;
 
 struct Request<Id> {
     id: Id,
@@ -69,12 +70,21 @@ pub struct Downloader<Peer, Id> {
     source_timeout: Duration,
     /// The number of holders of the last removed blob. They are expected to offer the next ones too.
     expected_holder_count: usize,
+    /// The time from request to arrival of the latest chunks, newest first.
+    chunk_latencies: VecDeque<Duration>,
 }
 
 impl<Peer, Id> Default for Downloader<Peer, Id> {
     fn default() -> Self {
-        let (blobs, sources, timed_out_sources) = Default::default();
-        Self { blobs, sources, timed_out_sources, source_timeout: MIN_SOURCE_TIMEOUT, expected_holder_count: 0 }
+        let (blobs, sources, timed_out_sources, chunk_latencies) = Default::default();
+        Self {
+            blobs,
+            sources,
+            timed_out_sources,
+            source_timeout: MIN_SOURCE_TIMEOUT,
+            expected_holder_count: 0,
+            chunk_latencies,
+        }
     }
 }
 
@@ -150,6 +160,16 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
         self.find_blob(id).map_or(0, |blob| blob.holders.len())
     }
 
+    /// Returns the oldest blob that has unrequested chunks.
+    pub fn find_unrequested_blob(&self) -> Option<Id> {
+        self.blobs.iter().find(|blob| !blob.unrequested_chunks.is_empty()).map(|blob| blob.id)
+    }
+
+    /// Returns the shortest time from request to arrival among the latest chunks, or 0.
+    pub fn get_chunk_latency(&self) -> Duration {
+        self.chunk_latencies.iter().copied().min().unwrap_or_default()
+    }
+
     /// Drops sources that have timed out, and returns the requests that fill the windows of the others.
     pub fn schedule_requests(&mut self, now: Instant) -> Vec<(Peer, Id, usize)> {
         let has_timed_out =
@@ -199,6 +219,8 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
                 source.progress_time = now;
             }
             source.adjust_window(byte_count, now - time);
+            self.chunk_latencies.push_front(now - time);
+            self.chunk_latencies.truncate(LATENCY_SAMPLE_COUNT);
         }
         let blob =
             self.find_blob_mut(id).filter(|blob| index < blob.count_chunks() && !blob.chunks.contains_key(&index));

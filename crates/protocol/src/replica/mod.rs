@@ -294,7 +294,7 @@ impl Replica {
                 self.source.offer_successors(context, &self.chain, waiter, parent);
                 self.unadopted_update.record_request(context, &self.chain, waiter, parent);
             }
-            self.catch_up.fetch_missing_versions(context, &mut self.chain, self.trainer.get_last_shard_time());
+            self.catch_up.fetch_missing_versions(context, &mut self.chain, &self.trainer);
         }
         self.chain.release_stale_inputs(context);
         let has_weights = !self.unadopted_update.blocks_step(context, &self.chain)

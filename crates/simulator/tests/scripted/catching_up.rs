@@ -133,10 +133,8 @@ fn catch_up_on_a_downlink_that_the_updates_almost_fill() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the joiner falls behind again")]
-fn known_issue_stay_available_on_a_downlink_that_needs_seconds_for_an_update() {
-    let availability = join_over_narrow_links((512, 300), 1.0 / 0.7, |_, _| Some(0));
-    assert!(!availability[availability.len() / 2..].contains(&false), "known issue: the joiner falls behind again");
+fn stay_available_on_a_downlink_that_needs_seconds_for_an_update() {
+    assert_lasting_availability(&join_over_narrow_links((512, 300), 1.0 / 0.7, |_, _| Some(0)));
 }
 
 #[test]

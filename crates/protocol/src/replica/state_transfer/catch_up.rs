@@ -24,6 +24,7 @@ use crate::message::{Message, PUSH_CREDIT_BYTES, TransferMessage};
 use crate::migration::version1;
 use crate::replica::ReplicaJobResult;
 use crate::replica::chain::Chain;
+use crate::replica::training::trainer::Trainer;
 use crate::status::DownloadProgress;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Version};
@@ -40,6 +41,8 @@ const MIN_SUBSCRIPTION_STEPS_PER_ROUND_TRIP: f64 = 0.5;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// An available replica waits this long for the last shards of a broadcast before it fetches the update.
 const BROADCAST_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// Bounds the part of that wait which depends on the link.
+const MAX_TRANSIT_ALLOWANCE: Duration = Duration::from_secs(10);
 /// A replica that has been fetching for this long gives up its share of the work.
 const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 /// A partial snapshot for which no source is found in this many rounds of requests is abandoned.
@@ -113,6 +116,8 @@ pub(in crate::replica) struct CatchUp {
     step_rate: StepRate,
     behind_since: Option<Instant>,
     fetching_since: Option<Instant>,
+    /// An offered update whose chunks are not requested because its broadcast may be in transit, and since when.
+    postponed_download: Option<(BlobId, Instant)>,
     snapshot_count: u32,
     /// By how many steps the chain was behind the saved version, and when.
     lag_sample: Option<(Instant, u64)>,
@@ -127,6 +132,11 @@ fn read_download_records(contents: &StoredContents) -> Result<Vec<DownloadRecord
 
 pub(crate) fn check_download_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_download_records(contents).map(drop)
+}
+
+/// Returns the time since `start_time`, or since the last shard if that is later.
+fn get_broadcast_silence(context: &Context, trainer: &Trainer, start_time: Instant) -> Duration {
+    context.now - trainer.get_last_shard_time().map_or(start_time, |time| time.max(start_time))
 }
 
 impl CatchUp {
@@ -192,14 +202,11 @@ impl CatchUp {
         self.sources.clear();
     }
 
-    pub fn fetch_missing_versions(
-        &mut self,
-        context: &mut Context,
-        chain: &mut Chain,
-        last_shard_time: Option<Instant>,
-    ) {
+    pub fn fetch_missing_versions(&mut self, context: &mut Context, chain: &mut Chain, trainer: &Trainer) {
         self.backlog.apply_next_operation(context, chain);
-        self.advance_downloads(context, chain);
+        if !self.postpone_download(context, trainer) {
+            self.advance_downloads(context, chain);
+        }
         self.renew_pins(context, chain);
         let saved = context.ledger.get_saved_version(context.stage_index);
         let Some(saved) = saved.filter(|_| !chain.is_anchored(context)) else {
@@ -218,10 +225,12 @@ impl CatchUp {
             Some(blob_id) => self.backlog.downloader.count_sources(blob_id) >= MAX_SOURCE_COUNT,
             None => self.backlog.is_saturated(chain),
         };
-        let grace_period = BROADCAST_GRACE_PERIOD + context.environment.timeout_margin;
+        let next_step = frontier.map(|frontier| frontier.position.step + 1);
+        let allowance = next_step.map_or(Duration::ZERO, |step| self.get_transit_allowance(context, trainer, step));
+        let grace_period = BROADCAST_GRACE_PERIOD.max(allowance) + context.environment.timeout_margin;
         let awaits_broadcast = self.fetching_since.is_none()
             && context.ledger.is_available(context.member_id)
-            && context.now - last_shard_time.map_or(behind_since, |time| time.max(behind_since)) < grace_period;
+            && get_broadcast_silence(context, trainer, behind_since) < grace_period;
         if is_busy || awaits_broadcast || frontier.is_some_and(|frontier| frontier.position >= saved.position) {
             return;
         }
@@ -230,6 +239,26 @@ impl CatchUp {
             Some(parent) => self.request_successors(context, chain, parent),
             None => self.request_snapshot(context, self.snapshot.map_or(saved, |blob_id| blob_id.version)),
         }
+    }
+
+    /// Returns how long the next shard of `step` may take on this replica's link, which chunks have measured.
+    fn get_transit_allowance(&self, context: &Context, trainer: &Trainer, step: u64) -> Duration {
+        if context.ledger.is_available(context.member_id) && trainer.receives_broadcast(step) {
+            MAX_TRANSIT_ALLOWANCE.min(2 * self.backlog.downloader.get_chunk_latency())
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Returns whether the next download would duplicate a broadcast. A narrow downlink has no room for both.
+    fn postpone_download(&mut self, context: &Context, trainer: &Trainer) -> bool {
+        let next_blob = self.backlog.downloader.find_unrequested_blob().filter(|_| self.snapshot.is_none());
+        self.postponed_download.take_if(|(blob_id, _)| Some(*blob_id) != next_blob);
+        next_blob.is_some_and(|blob_id| {
+            let (_, start_time) = *self.postponed_download.get_or_insert((blob_id, context.now));
+            get_broadcast_silence(context, trainer, start_time)
+                < self.get_transit_allowance(context, trainer, blob_id.version.position.step)
+        })
     }
 
     /// Tells the sources how far this replica has come. If steps are short, it subscribes to a vetted one.

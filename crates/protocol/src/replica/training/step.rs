@@ -165,6 +165,11 @@ impl StepWork {
         tensor.or_else(|| self.reduction.as_ref()?.find_awaited_part(context.member_id))
     }
 
+    /// Whether the owners' sums would give this replica the update, or have done so.
+    pub fn receives_broadcast(&self) -> bool {
+        self.reduction.is_some()
+    }
+
     /// Whether this step would use the tensor or the sum in `body`.
     pub(super) fn needs_result(&self, body: &StepBody) -> bool {
         match (body, &self.reduction) {

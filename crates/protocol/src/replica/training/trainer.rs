@@ -55,6 +55,10 @@ impl Trainer {
         self.steps.values().next()?.last_shard_time
     }
 
+    pub fn receives_broadcast(&self, step: u64) -> bool {
+        self.steps.get(&step).is_some_and(StepWork::receives_broadcast)
+    }
+
     /// Counts the finished passes of the oldest unsaved step, if that is a long one.
     pub fn count_passes(&self, context: &Context) -> Option<crate::message::PassCounts> {
         let step = context.ledger.get_saved_step() + 1;
