@@ -1,16 +1,19 @@
 //! Withholds a removal or a revocation while it would take the ledger's majority. Its target exits at the entry.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use super::membership::Membership;
 use super::voter_survey::VoterSurvey;
 use crate::context::Context;
 use crate::io::SettledVoters;
-use crate::ledger::admission::{AdmissionCommand, FounderAction, Proposal};
+use crate::ledger::admission::{AdmissionCommand, FounderAction, MINIMUM_VOTER_COUNT, Proposal};
 use crate::ledger::{Command, Ledger, MemberId};
 
 /// Submitters repeat the proposals beyond this count.
 const MAX_REMOVAL_COUNT: usize = 256;
+/// A removal that keeps a majority waits at most this long for its target's eviction, which the target could obstruct.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the members of stage 0 that `proposal` removes.
 pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTreeSet<MemberId> {
@@ -48,6 +51,8 @@ struct Removal {
     proposal: Box<Proposal>,
     unix_time: u64,
     targets: BTreeSet<MemberId>,
+    /// Since when the removal would keep a majority.
+    majority_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -72,7 +77,12 @@ impl PendingRemovals {
         }
         let is_new = self.removals.iter().all(|removal| removal.proposal.terms != proposal.terms);
         if is_new && self.removals.len() < MAX_REMOVAL_COUNT {
-            self.removals.push(Removal { proposal: proposal.clone(), unix_time: *unix_time, targets });
+            self.removals.push(Removal {
+                proposal: proposal.clone(),
+                unix_time: *unix_time,
+                targets,
+                majority_time: None,
+            });
         }
         None
     }
@@ -103,8 +113,20 @@ impl PendingRemovals {
         let (_, received) = membership.get_reports(now).find(|(stage_index, _)| *stage_index == 0)?;
         let members = received.report.members.iter();
         let members = members.filter(|member| !member.health.is_leaving && !member.health.has_storage_failed);
-        let running = members.map(|member| member.member_id).filter(|id| !ledger.admission.is_removed(*id)).collect();
-        let index = self.removals.iter().position(|it| keeps_majority(ledger, settled, entry, &running, &it.targets));
+        let successors =
+            members.clone().filter(|member| member.health.is_current || ledger.is_replica(member.member_id));
+        let successors = BTreeSet::from_iter(successors.map(|member| member.member_id));
+        let running: BTreeSet<_> =
+            members.map(|member| member.member_id).filter(|id| !ledger.admission.is_removed(*id)).collect();
+        let timeout = HANDOVER_TIMEOUT + context.environment.timeout_margin;
+        let index = self.removals.iter_mut().position(|Removal { targets, majority_time, .. }| {
+            let Some(spare_count) = count_spare_votes(ledger, settled, entry, &running, targets) else { return false };
+            let staying = &(&successors & &running) - targets;
+            // Without a spare vote, one crash before the voters have changed would stop a stage that can tolerate it.
+            let awaits_handover = (spare_count == 0 || has_evicted_witness(ledger, targets))
+                && ledger.count_votes(&staying, &staying).0 >= MINIMUM_VOTER_COUNT;
+            !awaits_handover || now - *majority_time.get_or_insert(now) >= timeout
+        });
         let removal = index.map(|index| self.removals.remove(index));
         // A report lists a crashed voter until its timeout, and an eviction would count that voter as a successor.
         let silent_voters = settled.voters.difference(&settled.responders);
@@ -115,15 +137,24 @@ impl PendingRemovals {
     }
 }
 
-/// Whether the `running` members other than `targets` are a majority of the voters in consensus, in the ledger, and in
-/// the replica set that `entry` proposes.
-fn keeps_majority(
+/// Whether one of `targets` belongs to a replaced set of stage 0 that has yet to confirm its replacement.
+fn has_evicted_witness(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> bool {
+    let Some(sets) = ledger.get_recorded_witness_sets() else { return false };
+    targets.iter().any(|id| !ledger.is_replica(*id) && sets.list_members(0).contains(id))
+}
+
+/// Returns by how many votes the `running` members other than `targets` exceed a majority of the voters in consensus, in
+/// the ledger, and in the replica set that `entry` proposes. Returns `None` if they lack one of these majorities.
+fn count_spare_votes(
     ledger: &Ledger,
     settled: &SettledVoters,
     entry: &[Command],
     running: &BTreeSet<MemberId>,
     targets: &BTreeSet<MemberId>,
-) -> bool {
+) -> Option<usize> {
+    if !targets.iter().any(|id| ledger.is_replica(*id) || settled.contains_member(ledger, *id)) {
+        return Some(usize::MAX);
+    }
     let remaining = running - targets;
     let proposed_sets = entry.iter().filter_map(|command| match command {
         Command::SetReplicas { stage_index: 0, replicas, .. } => Some(replicas),
@@ -131,7 +162,6 @@ fn keeps_majority(
     });
     let vote_counts =
         proposed_sets.chain([&ledger.replicas[0]]).map(|replicas| ledger.count_votes(&remaining, replicas));
-    let mut vote_counts = vote_counts.chain([settled.count_remaining_votes(ledger, |id| remaining.contains(&id))]);
-    !targets.iter().any(|id| ledger.is_replica(*id) || settled.contains_member(ledger, *id))
-        || vote_counts.all(|(vote_count, majority_size)| vote_count >= majority_size)
+    let vote_counts = vote_counts.chain([settled.count_remaining_votes(ledger, |id| remaining.contains(&id))]);
+    vote_counts.map(|(vote_count, majority_size)| vote_count.checked_sub(majority_size)).min().flatten()
 }

@@ -35,6 +35,35 @@ fn submit_removal(cluster: &mut TestCluster, submitter: usize, target: usize) {
     cluster.handle_input(submitter, Input::SubmitProposal(Box::new(proposal)));
 }
 
+fn submit_revocation(cluster: &mut TestCluster, submitter: usize, target: usize) {
+    let node = &cluster.nodes[target];
+    let proposal = Proposal::create_machine_revocation(&cluster.run.genesis, &node.key, node.identity);
+    cluster.handle_input(submitter, Input::SubmitProposal(Box::new(proposal)));
+}
+
+#[test]
+fn revoked_machine_votes_until_consensus_has_its_successor() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    let [successor] = add_siblings(&mut cluster, 1);
+    cluster.surveyed_voters = Some(cluster.list_voters());
+    submit_revocation(&mut cluster, successor, 1);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.nodes[1].exit_reason, None);
+    cluster.surveyed_voters = None;
+    assert_eq!(cluster.wait_for_exit(1), ExitReason::Removed);
+    cluster.stop_node(2);
+    cluster.wait_for_steps(3);
+    assert!(confirm_ledger(&mut cluster, 0));
+}
+
+#[test]
+fn removal_that_keeps_a_majority_commits_although_the_voters_never_change() {
+    let mut cluster = form_cluster(4, LONG_TIMEOUT);
+    cluster.surveyed_voters = Some(cluster.list_voters());
+    submit_removal(&mut cluster, 0, 1);
+    assert_exits(&mut cluster, &[1], ExitReason::Removed);
+}
+
 #[test]
 fn vote_passes_to_new_machine_while_another_voter_is_dead() {
     for expected_reason in [ExitReason::Left, ExitReason::Removed] {
@@ -45,9 +74,7 @@ fn vote_passes_to_new_machine_while_another_voter_is_dead() {
         if expected_reason == ExitReason::Left {
             cluster.handle_input(1, Input::Leave);
         } else {
-            let node = &cluster.nodes[1];
-            let proposal = Proposal::create_machine_revocation(&cluster.run.genesis, &node.key, node.identity);
-            cluster.handle_input(successor, Input::SubmitProposal(Box::new(proposal)));
+            submit_revocation(&mut cluster, successor, 1);
         }
         assert_exits(&mut cluster, &[1], expected_reason);
         assert_eq!(cluster.list_voters(), [0, 2, successor]);
