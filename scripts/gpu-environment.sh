@@ -12,3 +12,5 @@ if [[ ! -d $gpu_tools/loaders ]]; then
 fi
 export VK_ADD_DRIVER_FILES=$gpu_tools/share/vulkan/icd.d
 export LD_LIBRARY_PATH=${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$gpu_tools/loaders
+# Without this variable, processes that start together race to create Mesa's default directory, and the losers crash.
+export XDG_RUNTIME_DIR=${XDG_RUNTIME_DIR:-${TMPDIR:-/tmp}}
