@@ -117,6 +117,25 @@ def test_replays_count_toward_the_request_limit(cluster: LocalCluster) -> None:
             complete_chat(account, **parameters)
 
 
+@pytest.mark.parametrize(
+    "arguments", [[{"a": 1, "b": 2}, {"b": 2, "a": 1}], [{"a": 10**22}, {"a": 10**22 + 1}]], ids=["order", "digits"]
+)
+def test_chats_with_different_tool_calls_conflict(cluster: LocalCluster, arguments: list[Any]) -> None:
+    account = create_account(cluster, f"tools-{len(arguments[0])}", 1_000_000)
+    completions = create_client(account).chat.completions
+
+    def complete_tool_chat(index: int) -> Any:
+        call = {"function": {"arguments": arguments[index], "name": "f"}}
+        messages: Any = [{"role": "assistant", "tool_calls": [call]}]
+        return completions.create(model="shapeshift", messages=messages, max_tokens=2, n=2, extra_headers=HEADERS)
+
+    first = complete_tool_chat(0)
+    with pytest.raises(openai.ConflictError):
+        complete_tool_chat(1)
+    assert complete_tool_chat(0).choices == first.choices
+    assert account.wait_for_settlement() == first.usage.total_tokens
+
+
 def test_stored_chat_is_replayed_after_the_context_changes(cluster: LocalCluster) -> None:
     account = create_account(cluster, "context", 1_000_000)
     first = complete_chat(account, n=4)
@@ -126,6 +145,18 @@ def test_stored_chat_is_replayed_after_the_context_changes(cluster: LocalCluster
         run_command("propose", "configure", f"model.sequence_length={length}", "--data-dir", cluster.directory)
         cluster.wait_until("the new context", lambda: cluster.fetch_overview()["context_length"] == length)  # noqa: B023
         assert complete_chat(account, n=4).choices == first.choices
+    assert account.wait_for_settlement() == first.usage.total_tokens
+
+
+def test_stored_answer_is_replayed_although_it_exceeds_the_context(cluster: LocalCluster) -> None:
+    account = create_account(cluster, "shortened", 1_000_000)
+    context_length = cluster.fetch_overview()["context_length"]
+    first = complete_chat(account, n=2, max_tokens=context_length // 2)
+    run_command("propose", "configure", f"model.sequence_length={context_length // 2}", "--data-dir", cluster.directory)
+    cluster.wait_until("the new context", lambda: cluster.fetch_overview()["context_length"] < context_length)
+    assert complete_chat(account, n=2, max_tokens=context_length // 2).choices == first.choices
+    with pytest.raises(openai.BadRequestError, match="maximum context length"):
+        complete_chat(account, n=3, max_tokens=context_length // 2)
     assert account.wait_for_settlement() == first.usage.total_tokens
 
 

@@ -24,6 +24,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the account of `api_key`. With `synchronizes`, it reflects every change that was committed before the call.
     fn get_account(&self, api_key: &str, synchronizes: bool) -> AccountLookup<'_>;
 
+    /// Whether the answer for a request's first choice is stored or in progress.
+    fn has_answer(&self, request_id: &[u8; 32], request_digest: &[u8; 32]) -> bool;
+
     /// Starts the choices of one HTTP request, which get their slots and funds together or not at all. Returns one
     /// source for each of `requests`.
     fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource>;
@@ -90,7 +93,7 @@ pub struct GenerationOptions {
 }
 
 /// A validated request. `prompt` is not empty, its tokens are in the tokenizer's vocabulary, and
-/// `1 <= max_token_count <= context_length - prompt.len()`.
+/// `1 <= max_token_count <= context_length - prompt.len()` unless [`Backend::has_answer`] was true.
 #[derive(Clone, PartialEq)]
 pub struct GenerationRequest {
     /// Identifies this attempt within the process.
@@ -103,6 +106,8 @@ pub struct GenerationRequest {
     pub has_idempotency_key: bool,
     /// A hash of the endpoint and the body. A `request_id` that returns with another digest is a conflict.
     pub request_digest: [u8; 32],
+    /// The `request_digest` of release 0.3.0, if it differs.
+    pub released_digest: Option<[u8; 32]>,
     /// The prompt's tokens.
     pub prompt: Vec<u32>,
     /// The limit on generated tokens.

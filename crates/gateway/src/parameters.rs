@@ -34,7 +34,8 @@ impl Parameters {
         Ok(Self { values: parameters, messages_json })
     }
 
-    /// Hashes the parameters that determine the answer, regardless of their order and spacing.
+    /// Hashes the parameters that determine the answer, regardless of their order and spacing, as release 0.3.0 does.
+    /// It omits the key order and the large integers of tool calls.
     pub(crate) fn compute_digest(&self) -> [u8; 32] {
         let entries: Vec<_> = self.values.iter().filter(|(name, _)| !name.starts_with("stream")).collect();
         blake3::derive_key("shapeshift request body", json!(entries).to_string().as_bytes())

@@ -26,10 +26,11 @@ pub(crate) enum Endpoint {
     Chat,
 }
 
-/// A valid request that fits the model's context.
+/// A valid request that fits the model's context or has an answer.
 pub(crate) struct CompletionRequest {
     pub(crate) endpoint: Endpoint,
     pub(crate) digest: [u8; 32],
+    pub(crate) released_digest: Option<[u8; 32]>,
     /// `n` for each prompt.
     pub(crate) choices: Vec<Choice>,
     pub(crate) options: GenerationOptions,
@@ -89,9 +90,15 @@ struct StreamOptions {
 }
 
 impl CompletionRequest {
-    pub(crate) fn parse_body(endpoint: Endpoint, body: &[u8], model: &ServedModel) -> Result<Self, ApiError> {
+    /// `has_answer` takes the request's digest. A request that has an answer need not fit the present context.
+    pub(crate) fn parse_body(
+        endpoint: Endpoint,
+        body: &[u8],
+        model: &ServedModel,
+        has_answer: impl Fn(&[u8; 32]) -> bool,
+    ) -> Result<Self, ApiError> {
         let mut parameters = Parameters::parse_body(body)?;
-        let digest = parameters.compute_digest();
+        let (mut digest, mut released_digest) = (parameters.compute_digest(), None);
         let mut stop_strings = take_stop_strings(&mut parameters)?;
         let (prompt_name, prompts, top_count, echoes_prompt) = match endpoint {
             Endpoint::Completion => (
@@ -106,14 +113,27 @@ impl CompletionRequest {
                 if parameters.take_flag("logprobs")? {
                     top_count = parameters.take_number("top_logprobs", 0..=MAX_TOP_COUNT)?.or(Some(0));
                 }
-                ("messages", vec![(take_messages(&mut parameters, &model.tokenizer)?, None)], top_count, false)
+                let (prompt, tool_calls) = take_messages(&mut parameters, &model.tokenizer)?;
+                if !tool_calls.is_empty() {
+                    let json = serde_json::to_vec(&tool_calls).map_err(ApiError::from_internal)?;
+                    (digest, released_digest) = (blake3::keyed_hash(&digest, &json).into(), Some(digest));
+                }
+                ("messages", vec![(prompt, None)], top_count, false)
             }
         };
         let stream_options: Option<StreamOptions> = parameters.take_optional("stream_options", "an object")?;
         let request = Self {
             endpoint,
             digest,
-            choices: take_choices(&mut parameters, endpoint, (prompt_name, prompts), echoes_prompt, model)?,
+            released_digest,
+            choices: take_choices(
+                &mut parameters,
+                endpoint,
+                (prompt_name, prompts),
+                echoes_prompt,
+                model,
+                has_answer(&digest),
+            )?,
             options: GenerationOptions {
                 top_k: parameters.take_number("top_k", -1..=i32::MAX)?.map_or(0, |count| count.max(0).cast_unsigned()),
                 frequency_penalty: parameters.take_number("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
@@ -191,6 +211,7 @@ fn take_choices(
     (prompt_name, prompts): (&str, Vec<PromptInput>),
     echoes_prompt: bool,
     model: &ServedModel,
+    has_answer: bool,
 ) -> Result<Vec<Choice>, ApiError> {
     let range = 1..=u32::MAX as usize;
     let requested_count = parameters
@@ -199,7 +220,8 @@ fn take_choices(
     let sample_count = parameters.take_number("n", 1..=(MAX_CHOICE_COUNT / prompts.len()) as u64)?.unwrap_or(1);
     let mut choices = Vec::new();
     for (tokens, text) in prompts {
-        let max_token_count = choose_max_token_count(requested_count, endpoint, (prompt_name, tokens.len()), model)?;
+        let max_token_count =
+            choose_max_token_count(requested_count, endpoint, (prompt_name, tokens.len()), model, has_answer)?;
         let echo = echoes_prompt.then(|| match text {
             Some(text) => Echo::from_text(text, &tokens, &model.tokenizer),
             None => Echo::from_tokens(&tokens, &model.tokenizer),
@@ -219,6 +241,7 @@ fn choose_max_token_count(
     endpoint: Endpoint,
     (prompt_name, prompt_length): (&str, usize),
     model: &ServedModel,
+    has_answer: bool,
 ) -> Result<usize, ApiError> {
     if prompt_length == 0 {
         return Err(ApiError::for_invalid_value(
@@ -231,7 +254,7 @@ fn choose_max_token_count(
         Endpoint::Completion => DEFAULT_COMPLETION_TOKEN_COUNT.min(available_count).max(1),
         Endpoint::Chat => available_count.max(1),
     });
-    if token_count > available_count {
+    if token_count > available_count && !has_answer {
         // LiteLLM detects this error by the words up to "is".
         let message = format!(
             "This model's maximum context length is {} tokens, but the request needs {prompt_length} for {prompt_name} \

@@ -157,14 +157,15 @@ async fn create_completion(
     let body = state.body_reader.read_body(body, &api_key).await?;
     let model = state.backend.get_model()?;
     let permit = Arc::clone(&state.tokenization_permits).acquire_owned().await.map_err(ApiError::from_internal)?;
-    let parser_model = model.clone();
+    let idempotent_request_id = derive_request_id(&api_key, &headers);
+    let (parser_model, backend) = (model.clone(), Arc::clone(&state.backend));
     let parser = tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        CompletionRequest::parse_body(endpoint, body.get_bytes(), &parser_model)
+        let has_answer = |digest: &_| idempotent_request_id.is_some_and(|id| backend.has_answer(&id, digest));
+        CompletionRequest::parse_body(endpoint, body.get_bytes(), &parser_model, has_answer)
     });
     let mut request = parser.await.map_err(ApiError::from_internal)??;
     authorize_top_count(&*state.backend, &api_key, &mut request).await?;
-    let idempotent_request_id = derive_request_id(&api_key, &headers);
     let request_id = idempotent_request_id.unwrap_or_else(rand::random);
     let seed = request.seed.unwrap_or_else(|| u64::from_le_bytes(std::array::from_fn(|index| request_id[index])));
     let create_generation = |(choice_index, choice): (usize, &Choice)| GenerationRequest {
@@ -174,6 +175,7 @@ async fn create_completion(
         options: request.options,
         has_idempotency_key: idempotent_request_id.is_some(),
         request_digest: request.digest,
+        released_digest: request.released_digest,
         prompt: choice.prompt.tokens.clone(),
         max_token_count: choice.max_token_count,
         temperature: request.temperature,

@@ -158,6 +158,29 @@ async fn idempotency_key_fixes_the_request_id_and_seed_for_one_member() {
 }
 
 #[tokio::test]
+async fn digest_covers_key_order_and_digits_of_tool_calls() {
+    let server = start_server("text").await;
+    let arguments = [r#"{"a":1,"b":2}"#, r#"{"a": 1, "b": 2}"#, r#"{"b":2,"a":1}"#].map(str::to_owned);
+    for arguments in
+        arguments.into_iter().chain([0, 1].map(|digit| format!(r#"{{"a":10000000000000000000000{digit}}}"#)))
+    {
+        let call = format!(r#"{{"function": {{"arguments": {arguments}, "name": "f"}}}}"#);
+        let body = format!(r#"{{"max_tokens": 1, "messages": [{{"role": "assistant", "tool_calls": [{call}]}}]}}"#);
+        let response =
+            read_response(server.send_request("POST /v1/chat/completions", AUTHORIZATION, &body).await).await;
+        assert_eq!(response.status, 200, "{}", response.body);
+    }
+    let requests = server.backend.requests.lock().unwrap();
+    let has_equal_digest = |index: usize| requests[index].request_digest == requests[index + 1].request_digest;
+    assert_eq!([0, 1, 3].map(has_equal_digest), [true, false, false]);
+    let released_json = r#"[["max_tokens",1],["messages",[{"role":"assistant","tool_calls":[{"function":{"arguments":{"a":1,"b":2},"name":"f"}}]}]]]"#;
+    assert_eq!(
+        requests[2].released_digest,
+        Some(blake3::derive_key("shapeshift request body", released_json.as_bytes()))
+    );
+}
+
+#[tokio::test]
 async fn metrics_and_dashboard_data_need_no_key() {
     let server = start_server("text").await;
     server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 3})).await;

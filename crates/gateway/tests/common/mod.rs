@@ -59,6 +59,10 @@ impl Backend for ScriptedBackend {
         Box::pin(std::future::ready(Ok(AccountStatus::default())))
     }
 
+    fn has_answer(&self, _: &[u8; 32], _: &[u8; 32]) -> bool {
+        false
+    }
+
     fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
         let start_generation = |request: GenerationRequest| {
             let ((sender, mut receiver), max_token_count) = (mpsc::unbounded_channel(), request.max_token_count);

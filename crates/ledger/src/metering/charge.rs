@@ -158,6 +158,15 @@ impl Metering {
         receipts.find_receipt(&request.idempotency?, request.later_choice, request.limit.prompt)?.step
     }
 
+    /// Whether an attempt with the key and the fingerprint of `idempotency` is in progress or has been charged.
+    pub fn has_attempt(&self, key_hash: &KeyHash, idempotency: Idempotency) -> bool {
+        self.find_account(key_hash).is_some_and(|account| {
+            let held = account.shared_holds.get(&idempotency.key).map(|hold| hold.fingerprint);
+            let charged = account.receipts.find_receipt(&idempotency, None, 0).map(|receipt| receipt.fingerprint);
+            held.or(charged) == Some(idempotency.fingerprint)
+        })
+    }
+
     /// Keeps the existing receipts and holds from paying for answers of the steps that a rollback replaces.
     pub(crate) fn record_rollback(&mut self) {
         self.accounts.values_mut().for_each(|account| account.rollback_count += 1);

@@ -15,7 +15,7 @@ use shapeshift_protocol::inference::{self};
 use shapeshift_protocol::inference::{
     NgramModel, Payer, SampledToken, Sampling, ServingError, ServingRequest, TokenDetails,
 };
-use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
+use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use shapeshift_protocol::version::Position;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
@@ -174,6 +174,10 @@ impl Backend for ClusterBackend {
         })
     }
 
+    fn has_answer(&self, request_id: &[u8; 32], request_digest: &[u8; 32]) -> bool {
+        self.generations.lock().has_answer(&Idempotency::new(request_id, request_digest))
+    }
+
     fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
         self.generations.lock().start_attempts(&self.inference, requests)
     }
@@ -191,12 +195,8 @@ pub(super) fn convert_requests(
     requests: Vec<NewChoice>,
     ngrams: &Arc<NgramModel>,
 ) -> Vec<inference::GenerationRequest> {
-    let convert_request = |(request, later_choice): NewChoice| inference::GenerationRequest {
-        payer: Some(Payer {
-            key_hash: KeyHash::from_api_key(&request.api_key),
-            idempotency: compute_idempotency(&request),
-            later_choice,
-        }),
+    let convert_request = |(request, payer): NewChoice| inference::GenerationRequest {
+        payer: Some(payer),
         prompt: request.prompt,
         max_token_count: request.max_token_count,
         stop_tokens: request.stop_tokens,
@@ -236,8 +236,25 @@ pub(super) fn convert_tokens(
     samples.into_iter().zip(details.alternatives).map(convert_sample).collect()
 }
 
-pub(super) fn compute_idempotency(request: &GenerationRequest) -> Option<Idempotency> {
-    request.has_idempotency_key.then(|| Idempotency::new(&request.request_id, &request.request_digest))
+/// Returns the payer of each choice of one HTTP request.
+pub(super) fn create_payers(requests: &[GenerationRequest]) -> Vec<Payer> {
+    let create_payer = |(request, index): (&GenerationRequest, u8)| {
+        let compute_idempotencies = |digest: [u8; 32]| {
+            let choices = request.has_idempotency_key.then_some([request, &requests[0]]);
+            choices.map(|choices| choices.map(|choice| Idempotency::new(&choice.request_id, &digest)))
+        };
+        let idempotencies = compute_idempotencies(request.request_digest);
+        let released_idempotencies = request.released_digest.and_then(compute_idempotencies);
+        Payer {
+            key_hash: KeyHash::from_api_key(&request.api_key),
+            idempotency: idempotencies.map(|[own, _]| own),
+            later_choice: idempotencies
+                .filter(|_| index > 0)
+                .map(|[_, first_choice]| LaterChoice { first_choice, index }),
+            released_fingerprints: released_idempotencies.map(|pair| pair.map(|idempotency| idempotency.fingerprint)),
+        }
+    };
+    requests.iter().zip(0..=u8::MAX).map(create_payer).collect()
 }
 
 pub(super) fn convert_error(error: ServingError) -> Refusal {

@@ -7,11 +7,11 @@ use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shapeshift_gateway::{GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, TokenSource};
-use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
-use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice};
+use shapeshift_protocol::inference::{Payer, ServingRequest, ServingResponse};
+use shapeshift_protocol::metering::{Idempotency, KeyHash};
 use tokio::sync::{mpsc, watch};
 
-use super::backend::{compute_idempotency, convert_error, convert_requests, convert_tokens};
+use super::backend::{convert_error, convert_requests, convert_tokens, create_payers};
 use super::replay::{ReplayCache, StoredAnswer};
 use super::{Inference, PendingRequest};
 
@@ -19,7 +19,7 @@ use super::{Inference, PendingRequest};
 type ReplaySlot = Shared<BoxFuture<'static, Result<Arc<PendingRequest>, Refusal>>>;
 
 /// A choice that has to be computed.
-pub(super) type NewChoice = (GenerationRequest, Option<LaterChoice>);
+pub(super) type NewChoice = (GenerationRequest, Payer);
 
 /// The answers that this gateway's clients are reading.
 #[derive(Default)]
@@ -70,12 +70,15 @@ enum Command {
 type Producer = (watch::Sender<Output>, mpsc::UnboundedReceiver<Command>);
 
 impl Generations {
+    pub fn has_answer(&self, idempotency: &Idempotency) -> bool {
+        self.replay_cache.get_answer(idempotency).is_some() || self.by_idempotency.contains_key(idempotency)
+    }
+
     /// Starts those of `requests` that have neither a stored answer nor a generation in progress.
     pub fn start_attempts(&mut self, inference: &Arc<Inference>, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
         let (mut sources, mut new_requests, mut producers) = (Vec::new(), Vec::new(), Vec::new());
-        let first_choice = requests.first().and_then(compute_idempotency);
-        for (request, index) in requests.into_iter().zip(0..=u8::MAX) {
-            let (generation_id, idempotency) = (request.generation_id, compute_idempotency(&request));
+        for (payer, request) in create_payers(&requests).into_iter().zip(requests) {
+            let (generation_id, idempotency) = (request.generation_id, payer.idempotency);
             let stored_answer = idempotency.and_then(|idempotency| self.replay_cache.get_answer(&idempotency));
             let running = idempotency.and_then(|idempotency| self.by_idempotency.get(&idempotency));
             let running = running.filter(|generation| generation.output.borrow().error.is_none()).cloned();
@@ -86,8 +89,7 @@ impl Generations {
                 let generation = running.unwrap_or_else(|| {
                     let (generation, producer) = Generation::new(idempotency, request.max_token_count);
                     self.by_idempotency.extend(idempotency.map(|idempotency| (idempotency, Arc::clone(&generation))));
-                    let later_choice = first_choice.map(|first_choice| LaterChoice { first_choice, index });
-                    new_requests.push((request, later_choice.filter(|_| index > 0)));
+                    new_requests.push((request, payer));
                     producers.push(producer);
                     generation
                 });

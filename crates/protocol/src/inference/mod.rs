@@ -146,6 +146,18 @@ pub struct Payer {
     pub key_hash: KeyHash,
     pub idempotency: Option<Idempotency>,
     pub later_choice: Option<LaterChoice>,
+    /// The fingerprints that release 0.3.0 derives for this choice and for the first one, if they differ.
+    pub released_fingerprints: Option<[[u8; 8]; 2]>,
+}
+
+impl Payer {
+    pub(crate) fn with_released_fingerprints(mut self) -> Self {
+        if let Some([own, first]) = self.released_fingerprints {
+            self.idempotency.iter_mut().for_each(|idempotency| idempotency.fingerprint = own);
+            self.later_choice.iter_mut().for_each(|choice| choice.first_choice.fingerprint = first);
+        }
+        self
+    }
 }
 
 /// Why a request was refused or abandoned.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 pub(super) use self::admission::Slot;
-use self::admission::find_client_id;
+use self::admission::{find_client_id, select_payer_identities};
 use super::lanes::{
     LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas,
     split_stream_number, verifies_answers,
@@ -136,7 +136,8 @@ impl Gateway {
     }
 
     /// Admits all of `requests`, numbered from `first_id`, or refuses all.
-    fn start_generations(&mut self, context: &mut Context, first_id: u64, requests: Vec<GenerationRequest>) {
+    fn start_generations(&mut self, context: &mut Context, first_id: u64, mut requests: Vec<GenerationRequest>) {
+        select_payer_identities(context.ledger, &mut requests);
         let request_ids = first_id..first_id + requests.len() as u64;
         let tasks: Result<_, _> =
             requests.into_iter().map(|request| Self::create_generation(context, request)).collect();

@@ -3,7 +3,9 @@
 use super::Gateway;
 use crate::config::RunConfig;
 use crate::context::Context;
-use crate::inference::ServingError;
+use crate::feature::Feature;
+use crate::inference::{GenerationRequest, Payer, ServingError};
+use crate::ledger::Ledger;
 use crate::ledger::serving::get_cache_bytes;
 use crate::metering::KeyHash;
 
@@ -30,6 +32,20 @@ impl Slot {
 pub(super) fn find_client_id(context: &Context, key_hash: &KeyHash) -> Result<u64, ServingError> {
     let member_hash = blake3::hash(context.ledger.metering.get_member(key_hash)?.as_bytes());
     Ok(member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte)))
+}
+
+/// Identifies the choices of one request as release 0.3.0 does, if the ledger knows them so or a gateway of that release
+/// may get their retry.
+pub(super) fn select_payer_identities(ledger: &Ledger, requests: &mut [GenerationRequest]) {
+    let has_attempt = |Payer { key_hash, idempotency, later_choice, .. }: Payer| {
+        let mut candidates = idempotency.into_iter().chain(later_choice.map(|choice| choice.first_choice));
+        candidates.any(|idempotency| ledger.metering.has_attempt(&key_hash, idempotency))
+    };
+    let mut released_payers =
+        requests.iter().filter_map(|request| request.payer).map(Payer::with_released_fingerprints);
+    if !ledger.is_active(Feature::LongRunRules) || released_payers.any(has_attempt) {
+        requests.iter_mut().for_each(|request| request.payer = request.payer.map(Payer::with_released_fingerprints));
+    }
 }
 
 /// Checks that `new_slots`, which have one client, fit beside `used_slots`.

@@ -46,7 +46,12 @@ fn create_paid_generation(member: &str, max_token_count: usize, idempotency: Opt
 }
 
 fn create_paid_choice(member: &str, max_token_count: usize, idempotency: Option<Idempotency>) -> GenerationRequest {
-    let payer = Some(Payer { key_hash: KeyHash::from_api_key(member), idempotency, later_choice: None });
+    let payer = Some(Payer {
+        key_hash: KeyHash::from_api_key(member),
+        idempotency,
+        later_choice: None,
+        released_fingerprints: None,
+    });
     GenerationRequest { payer, ..create_generation(max_token_count) }
 }
 

@@ -39,6 +39,29 @@ fn bind_receipt_to_version_that_replaces_lost_one() {
 }
 
 #[test]
+fn match_retry_with_receipt_of_released_digest() {
+    for has_released_receipt in [true, false] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let [released, first, second] =
+            ["sorted", "first", "second"].map(|body| Idempotency::new(&[7; 32], body.as_bytes()));
+        let first_attempt =
+            if has_released_receipt { (released, None) } else { (first, Some([released.fingerprint; 2])) };
+        let is_answered =
+            [first_attempt, (second, Some([released.fingerprint; 2]))].map(|(idempotency, released_fingerprints)| {
+                let mut choice = create_paid_choice("alice", 10, Some(idempotency));
+                choice.payer.as_mut().unwrap().released_fingerprints = released_fingerprints;
+                let request_id = cluster.submit_request(0, ServingRequest::Generate(choice));
+                let response = cluster.wait_for_last_response(request_id);
+                cluster.finish_request(0, request_id, 10);
+                response != ServingResponse::Failed(MeteringError::IdempotencyKeyReused.into())
+            });
+        assert_eq!(is_answered, [true, has_released_receipt]);
+        assert_eq!(cluster.ledger.metering.create_report().members[0].completion_tokens, 10);
+    }
+}
+
+#[test]
 fn complete_barrier_only_after_commit() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.is_consensus_stopped = true;
