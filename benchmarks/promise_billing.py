@@ -12,11 +12,11 @@ SETTLEMENT_DELAY_SECONDS = 0.1
 
 
 def count_received_tokens(answers: list[Record], member: str) -> int:
-    """Return the sum, over the requests and steps of `member`, of the prompt and the longest received completion."""
-    counts: Counter[tuple[str, int]] = Counter()
+    """Return the sum, over the requests of `member`, of the prompt and the longest received completion."""
+    counts: Counter[str] = Counter()
     for answer in answers:
         if answer["member"] == member and answer["tokens"]:
-            key = answer["request_id"], answer["versions"][0][0]
+            key = answer["request_id"]
             counts[key] = max(counts[key], len(answer["request"]["prompt"]) + len(answer["tokens"]))
     return counts.total()
 

@@ -298,7 +298,7 @@ class Verdicts:
             self.require_condition("the last two holders exit with 1 on SIGTERM", is_met, record)
 
     def check_usage(self) -> None:
-        """A request pays once for each step whose whole answer reached the client, unless its gateway was lost."""
+        """A request pays once if a whole answer reached the client, unless its gateway was lost."""
         due_answers = list_due_answers(self.records["answer"], self.records["gateway_outage"])
         written_answers = [a for a in self.records["answer"] if len(a["tokens"]) == a["request"]["max_tokens"]]
         print(f"whole answers: {len(written_answers)}, of which {len(due_answers)} must be charged")

@@ -7,5 +7,7 @@
 - **Fix:** From protocol version 34, receipts, holds and reservations also record the account's number of rollbacks. A
   retry after a rollback pays in full unless its gateway has stored the answer, also if the rollback restored the same
   weights. Clearing the receipts' steps at the rollback would have missed the answers in progress.
+- **Later:** From protocol version 35, [a key pays once](retry-at-later-step-pays-again.md). An answer after a rollback needs
+  funds, and counts toward the key's limit of eight steps.
 - **Test:** `charge_step_again_after_rollback` in `crates/ledger/src/metering/tests.rs`, and
   `rollback_ends_the_discount_for_retries` in `crates/ledger/src/checkpoints/tests/rollbacks.rs`.

@@ -103,6 +103,14 @@ def test_reused_idempotency_key_gives_no_other_free_answer(cluster: LocalCluster
     assert account.wait_for_settlement() == first.usage.total_tokens
 
 
+def test_retry_at_another_gateway_and_step_is_free(cluster: LocalCluster, gateways: list[Node]) -> None:
+    account = create_account(cluster, "late", 1000)
+    first = complete_prompt(account.create_client(gateways[0]), 2, "key", n=2)
+    wait_for_later_step(cluster, cluster.fetch_overview()["saved_step"])
+    assert complete_prompt(account.create_client(gateways[1]), 2, "key", n=2).step > first.step
+    assert account.wait_for_settlement() == first.usage.total_tokens
+
+
 def test_overlapping_retry_shares_the_answer_and_its_charge(cluster: LocalCluster, gateways: list[Node]) -> None:
     account = create_account(cluster, "overlap", compute_cost(12))
     stream = complete_prompt(account.create_client(gateways[0]), 12, "key", stream=True)

@@ -313,8 +313,8 @@ def test_answers_outlast_several_epochs(history: History) -> None:
 
 
 def compute_usage(attempts: list[Answer]) -> dict[str, int]:
-    """The complete attempts of one request pay once for each step."""
-    answers = {(id(answer.request), get_step(answer)): answer for answer in attempts}.values()
+    """The complete attempts of one request pay once."""
+    answers = {id(answer.request): answer for answer in attempts}.values()
     return {
         "request_count": len(answers),
         "prompt_tokens": sum(len(answer.request["prompt"]) for answer in answers),

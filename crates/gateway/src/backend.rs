@@ -168,7 +168,7 @@ pub enum Refusal {
     /// Status 400.
     #[error("{0}")]
     InvalidRequest(String),
-    /// Status 409: the `Idempotency-Key` belongs to another request.
+    /// Status 409: the `Idempotency-Key` belongs to another request, or allows no further answer.
     #[error("{0}")]
     IdempotencyConflict(String),
     /// Status 429, which a retry does not fix: the balance or quota is too low.

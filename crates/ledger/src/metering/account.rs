@@ -148,6 +148,9 @@ struct ChoiceCharges {
     /// By choice index, the step and the rollback count where they differ from the above.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     other_steps: BTreeMap<u8, (Option<u64>, u64)>,
+    /// By choice index, each `Receipt::step_change_count` that is not zero.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    step_change_counts: BTreeMap<u8, u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,12 +158,21 @@ pub struct Receipt {
     #[serde(with = "serde_bytes")]
     pub fingerprint: [u8; 8],
     pub charged_tokens: TokenCounts,
-    /// The step that produced the charged answer. `None` before `Feature::StepBoundReceipts`.
+    /// The step that produced the last answer. `None` before `Feature::StepBoundReceipts`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub step: Option<u64>,
     /// The account's `rollback_count` when that answer began.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub rollback_count: u64,
+    /// How often another step has answered since the first charge. Zero before `Feature::LongRunRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub step_change_count: u8,
+}
+
+impl Receipt {
+    pub fn has_step(&self, step: Option<u64>, rollback_count: u64) -> bool {
+        (self.step, self.rollback_count) == (step, rollback_count)
+    }
 }
 
 impl Receipts {
@@ -186,6 +198,7 @@ impl Receipts {
                 charged_tokens: TokenCounts { prompt: prompt_tokens, completion: completion.into() },
                 step,
                 rollback_count,
+                step_change_count: charges.step_change_counts.get(&choice.index).copied().unwrap_or(0),
             })
         };
         later_choice.and_then(read_choice).or(self.by_key.get(&idempotency.key).copied())
@@ -221,11 +234,19 @@ impl Receipts {
         } else {
             charges.other_steps.insert(choice.index, (step, rollback_count));
         }
+        if receipt.step_change_count > 0 {
+            charges.step_change_counts.insert(choice.index, receipt.step_change_count);
+        }
         let (counts, index) = (&mut charges.completion_tokens, usize::from(choice.index));
         counts.resize(counts.len().max(index + 1), 0);
         counts[index] = receipt.charged_tokens.completion.try_into().unwrap_or(u32::MAX);
-        let empty_receipt =
-            Receipt { fingerprint, charged_tokens: TokenCounts::default(), step: None, rollback_count: 0 };
+        let empty_receipt = Receipt {
+            fingerprint,
+            charged_tokens: TokenCounts::default(),
+            step: None,
+            rollback_count: 0,
+            step_change_count: 0,
+        };
         !self.by_key.contains_key(&key) && self.set_receipt(key, empty_receipt)
     }
 

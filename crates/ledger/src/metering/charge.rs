@@ -1,8 +1,8 @@
 //! Reservations and charges for answers.
 //!
-//! An answer is a function of its request and its step. The attempts under one idempotency key therefore pay once for
-//! each step that answers them, and concurrent attempts share one step and one hold. A rollback gives the steps other
-//! weights, so earlier charges do not count after it.
+//! The attempts under one idempotency key pay once, and concurrent attempts share one step and one hold. Another step, or
+//! the same one after a rollback, gives another answer. Such an attempt needs the funds of a new request, and their
+//! number is bounded. Before `Feature::LongRunRules` it pays in full.
 
 use std::collections::BTreeSet;
 
@@ -16,6 +16,8 @@ use crate::version::Position;
 pub(super) const MAX_RECEIPT_COUNT: usize = 16_384;
 /// Only this many overlapping attempts get the first one's version, so that free retries cannot keep it pinned.
 const MAX_PINNING_ATTEMPT_COUNT: u64 = 8;
+/// Bounds the different answers that one charge buys.
+pub(super) const MAX_STEP_CHANGE_COUNT: u8 = 7;
 
 /// A gateway's request to hold quota and balance for one answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,7 +38,7 @@ pub struct ReservationRequest {
 pub struct Reservation {
     pub member: String,
     prices: Prices,
-    /// The request's limit, less what earlier attempts under the same idempotency key have paid.
+    /// The request's limit, less what earlier attempts under the same idempotency key have paid at this step.
     held_tokens: TokenCounts,
     limit: TokenCounts,
     idempotency: Option<Idempotency>,
@@ -48,6 +50,9 @@ pub struct Reservation {
     /// The account's `rollback_count` when `position` was selected.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     rollback_count: u64,
+    /// What earlier attempts had paid at any step. `None` without an idempotency key and before `Feature::LongRunRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    paid_tokens: Option<TokenCounts>,
 }
 
 /// The versions that a new reservation can get.
@@ -56,6 +61,8 @@ pub struct AvailableVersions {
     pub newest: Position,
     /// The versions of the answers in progress.
     pub pinned: BTreeSet<Position>,
+    /// Whether a charge also counts for the answers of other versions: from `Feature::LongRunRules`.
+    pub shares_charges: bool,
 }
 
 /// What the concurrent attempts under one idempotency key hold together.
@@ -76,9 +83,16 @@ impl Reservation {
     /// Returns how many of the prompt's and `completion_tokens` generated tokens no earlier attempt had paid when the
     /// reservation was made. An answer without a token is free.
     pub fn count_chargeable_tokens(&self, completion_tokens: u64) -> u64 {
-        let used_tokens = TokenCounts { prompt: self.limit.prompt, completion: completion_tokens };
-        let unpaid_tokens = used_tokens.get_excess(self.limit.get_excess(self.held_tokens));
+        let unpaid_tokens = self.get_used_tokens(completion_tokens).get_excess(self.get_paid_tokens());
         if completion_tokens == 0 { 0 } else { unpaid_tokens.get_total() }
+    }
+
+    fn get_used_tokens(&self, completion_tokens: u64) -> TokenCounts {
+        TokenCounts { prompt: self.limit.prompt, completion: completion_tokens.min(self.limit.completion) }
+    }
+
+    fn get_paid_tokens(&self) -> TokenCounts {
+        self.paid_tokens.unwrap_or(self.limit.get_excess(self.held_tokens))
     }
 }
 
@@ -167,7 +181,7 @@ impl Metering {
         })
     }
 
-    /// Keeps the existing receipts and holds from paying for answers of the steps that a rollback replaces.
+    /// Distinguishes the steps of the existing receipts and holds from those that follow a rollback.
     pub(crate) fn record_rollback(&mut self) {
         self.accounts.values_mut().for_each(|account| account.rollback_count += 1);
     }
@@ -190,6 +204,8 @@ impl Metering {
             return Err(MeteringError::IdempotencyKeyReused);
         }
         let rollback_count = hold.map_or(account.rollback_count, |hold| hold.rollback_count);
+        let shares_charges = idempotency.is_some() && versions.is_some_and(|versions| versions.shares_charges);
+        let paid_tokens = shares_charges.then(|| receipt.map(|receipt| receipt.charged_tokens).unwrap_or_default());
         let (prices, held_tokens, position) = match hold.zip(versions) {
             Some((hold, versions)) => {
                 (hold.prices, hold.held_tokens, Some(hold.select_position(versions, account.rollback_count)?))
@@ -197,15 +213,29 @@ impl Metering {
             None => {
                 let position = versions.map(|versions| versions.newest);
                 let step = position.map(|position| position.step);
-                let receipt =
-                    receipt.filter(|receipt| (receipt.step, receipt.rollback_count) == (step, rollback_count));
-                let held_tokens = receipt.map_or(limit, |receipt| limit.get_excess(receipt.charged_tokens));
+                let held_tokens = match receipt {
+                    Some(receipt) if receipt.has_step(step, rollback_count) => limit.get_excess(receipt.charged_tokens),
+                    Some(receipt) if receipt.step_change_count >= MAX_STEP_CHANGE_COUNT => {
+                        return Err(MeteringError::RetryLimitExceeded);
+                    }
+                    _ => limit,
+                };
                 (self.prices, held_tokens, position)
             }
         };
         let payer = hold.zip(versions).is_none().then_some(account);
         Ok((
-            Reservation { member, prices, held_tokens, limit, idempotency, position, later_choice, rollback_count },
+            Reservation {
+                member,
+                prices,
+                held_tokens,
+                limit,
+                idempotency,
+                position,
+                later_choice,
+                rollback_count,
+                paid_tokens,
+            },
             payer,
         ))
     }
@@ -243,7 +273,7 @@ impl Metering {
     /// Releases a reservation, charges for the prompt and `completion_tokens` unless that is `None`, and returns the
     /// number of tokens charged.
     ///
-    /// All attempts with one idempotency key and step together pay for the prompt once and for their longest completion.
+    /// All attempts with one idempotency key together pay for the prompt once and for their longest completion.
     pub fn settle_reservation(&mut self, mut reservation: Reservation, completion_tokens: Option<u64>) -> u64 {
         let Some(account) = self.accounts.get_mut(&reservation.member) else { return 0 };
         let shared_idempotency = reservation.position.and(reservation.idempotency);
@@ -278,15 +308,20 @@ impl Metering {
             *reservation;
         let account = self.accounts.get_mut(&reservation.member)?;
         let step = position.map(|position| position.step);
-        let used_tokens = TokenCounts { prompt: limit.prompt, completion: completion_tokens.min(limit.completion) };
+        let used_tokens = reservation.get_used_tokens(completion_tokens);
         let receipt = idempotency.and_then(|own| account.receipts.find_receipt(&own, later_choice, limit.prompt));
-        let receipt = receipt.filter(|receipt| (receipt.step, receipt.rollback_count) == (step, rollback_count));
+        let receipt =
+            receipt.filter(|receipt| reservation.paid_tokens.is_some() || receipt.has_step(step, rollback_count));
+        let step_change_count = receipt.map_or(0, |receipt| {
+            let has_other_answer = receipt.charged_tokens.get_total() > 0 && !receipt.has_step(step, rollback_count);
+            receipt.step_change_count.saturating_add(has_other_answer.into())
+        });
         let (idempotency, mut paid_tokens) = match (idempotency, receipt) {
             // Before `Feature::StepBoundReceipts`, two different requests could run concurrently under one key.
             (Some(own), Some(receipt)) if own.fingerprint != receipt.fingerprint => (None, TokenCounts::default()),
             (_, Some(receipt)) => (idempotency, receipt.charged_tokens),
             // Non-zero if the receipt was evicted while this retry ran.
-            (_, None) => (idempotency, limit.get_excess(held_tokens)),
+            (_, None) => (idempotency, reservation.get_paid_tokens()),
         };
         let unpaid_tokens = used_tokens.get_excess(paid_tokens);
         let charged_tokens = unpaid_tokens.get_excess(unpaid_tokens.get_excess(held_tokens));
@@ -298,7 +333,8 @@ impl Metering {
         paid_tokens.add_counts(charged_tokens);
         let recorded_tokens = if receipt.is_some() { paid_tokens } else { used_tokens };
         let record_charge = |Idempotency { key, fingerprint }| {
-            let receipt = Receipt { fingerprint, charged_tokens: recorded_tokens, step, rollback_count };
+            let receipt =
+                Receipt { fingerprint, charged_tokens: recorded_tokens, step, rollback_count, step_change_count };
             match later_choice {
                 Some(choice) => account.receipts.set_choice_receipt(choice, receipt),
                 None => account.receipts.set_receipt(key, receipt),

@@ -34,6 +34,7 @@ pub use name::{NameSealer, SealedName, normalize_name, validate_name};
 pub use report::{MemberUsage, UsageReport, VolunteerShare};
 pub use statement::{MemberStatement, Statement, VolunteerStatement};
 
+use self::charge::MAX_STEP_CHANGE_COUNT;
 use self::credit::Credits;
 use self::name::MAX_MEMBER_NAME_LENGTH;
 use self::registry::{MAX_ACCOUNT_COUNT, MAX_KEY_COUNT, replace_name};
@@ -123,6 +124,9 @@ pub enum MeteringError {
     /// Nobody has compared the new name with the existing ones, so it may be a misspelling.
     #[error("no account has this name; if it is a new member, propose again with --create or --data-dir")]
     UnconfirmedName,
+    /// A further answer would exceed what one charge buys.
+    #[error("the Idempotency-Key has had answers from {} steps for one charge; use a new key", MAX_STEP_CHANGE_COUNT + 1)]
+    RetryLimitExceeded,
 }
 
 /// Accounts, prices and credit.

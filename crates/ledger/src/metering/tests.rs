@@ -29,10 +29,20 @@ fn create_request(member: &str, prompt: u64, completion: u64, idempotency_key: O
 }
 
 impl Metering {
-    /// Reserves while `step` is the newest version and step 0 is pinned.
+    /// Reserves by the rules before `Feature::LongRunRules`.
     fn reserve_at_step(&mut self, step: u64, request: &ReservationRequest) -> Result<Reservation, MeteringError> {
+        self.reserve_by_rules(step, request, false)
+    }
+
+    /// Reserves while `step` is the newest version and step 0 is pinned.
+    fn reserve_by_rules(
+        &mut self,
+        step: u64,
+        request: &ReservationRequest,
+        shares_charges: bool,
+    ) -> Result<Reservation, MeteringError> {
         let [pinned, newest] = [0, step].map(|step| Position { step, epoch: 0 });
-        self.reserve_tokens(request, Some(&AvailableVersions { newest, pinned: [pinned].into() }))
+        self.reserve_tokens(request, Some(&AvailableVersions { newest, pinned: [pinned].into(), shares_charges }))
     }
 }
 
@@ -225,6 +235,29 @@ fn charge_step_again_after_rollback() {
 }
 
 #[test]
+fn charge_once_for_bounded_number_of_steps_and_rollbacks() {
+    let mut metering = create_metering(u64::MAX, None);
+    for request in [2, 0, 1].map(|index| create_choice("a", 10, index)) {
+        let attempts = [(1, 3), (2, 5), (2, 5), (3, 4), (1, 5), (4, 5), (5, 5), (6, 5), (6, 6)];
+        let charges = attempts.map(|(step, completion_tokens)| {
+            if completion_tokens == 6 {
+                metering.record_rollback();
+            }
+            let reservation = metering.reserve_by_rules(step, &request, true).unwrap();
+            let expected = reservation.count_chargeable_tokens(completion_tokens);
+            assert_eq!(metering.settle_reservation(reservation, Some(completion_tokens)), expected);
+            expected
+        });
+        assert_eq!(charges, [13, 2, 0, 0, 0, 0, 0, 0, 1]);
+        assert_eq!(metering.reserve_by_rules(7, &request, true), Err(MeteringError::RetryLimitExceeded));
+        let reservation = metering.reserve_by_rules(6, &request, true).unwrap();
+        assert_eq!(metering.settle_reservation(reservation, Some(6)), 0);
+    }
+    let account = &metering.accounts["alice"];
+    assert_eq!((account.request_count, account.reserved_tokens), (3, 0));
+}
+
+#[test]
 fn revoke_keys_and_reject_invalid_updates() {
     let mut metering = create_metering(10, None);
     let key_hash = KeyHash::from_api_key("alice");
@@ -254,11 +287,12 @@ proptest! {
     fn never_exceed_quota_or_balance(
         operations in prop::collection::vec((1..4u64, 1..20u64, prop::option::of("[ab]"), prop::option::of(0..30u64), 0..8usize, 0..3u64), 0..60),
         deposit in 0..600u64,
+        shares_charges: bool,
     ) {
         let mut metering = create_metering(deposit, Some(120));
         let mut reservations = Vec::new();
         for (prompt, limit, key, completion, settled_index, step) in operations {
-            reservations.extend(metering.reserve_at_step(step, &create_request("alice", prompt, limit, key.as_deref())));
+            reservations.extend(metering.reserve_by_rules(step, &create_request("alice", prompt, limit, key.as_deref()), shares_charges));
             if settled_index < reservations.len() {
                 metering.settle_reservation(reservations.swap_remove(settled_index), completion);
             }

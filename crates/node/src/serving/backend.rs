@@ -262,7 +262,9 @@ pub(super) fn convert_error(error: ServingError) -> Refusal {
     match error {
         ServingError::InvalidRequest(_) => Refusal::InvalidRequest(message),
         ServingError::Metering(MeteringError::UnknownKey) => Refusal::InvalidApiKey,
-        ServingError::Metering(MeteringError::IdempotencyKeyReused) => Refusal::IdempotencyConflict(message),
+        ServingError::Metering(MeteringError::IdempotencyKeyReused | MeteringError::RetryLimitExceeded) => {
+            Refusal::IdempotencyConflict(message)
+        }
         ServingError::Metering(error) if error.is_transient() => Refusal::RateLimited(message),
         ServingError::Metering(_) => Refusal::InsufficientQuota(message),
         ServingError::MemberLimit { .. } | ServingError::UnpaidWork { .. } => Refusal::RateLimited(message),

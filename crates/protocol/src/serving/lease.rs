@@ -62,7 +62,7 @@ pub(super) struct Refusal {
 
 pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a Request>) -> Option<Refusal> {
     let billings = Vec::from_iter(group.filter_map(|request| request.billing.as_ref()));
-    // A retry that overlaps an attempt pays only for what that attempt has not, which is impossible at another step.
+    // A retry that overlaps an attempt continues that attempt's answer, which is impossible at another step.
     let charged_step = billings.iter().find_map(|billing| {
         billing.overlapped_step.filter(|step| ledger.metering.get_charged_step(&billing.request) == Some(*step))
     });

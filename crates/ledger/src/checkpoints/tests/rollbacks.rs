@@ -227,7 +227,8 @@ fn rollback_ends_the_discount_for_retries() {
     let (limit, idempotency) = (TokenCounts { prompt: 10, completion: 5 }, Some(Idempotency::new(&[7; 32], b"body")));
     let request = ReservationRequest { key_hash, limit, idempotency, later_choice: None };
     let charge_request = |ledger: &mut Ledger| {
-        let versions = AvailableVersions { newest: ledger.get_saved_position().unwrap(), pinned: Default::default() };
+        let newest = ledger.get_saved_position().unwrap();
+        let versions = AvailableVersions { newest, pinned: Default::default(), shares_charges: false };
         let reservation = ledger.metering.reserve_tokens(&request, Some(&versions)).unwrap();
         ledger.metering.settle_reservation(reservation, Some(5))
     };

@@ -106,8 +106,7 @@ fn known_issue_delivered_answer_is_charged_after_loss_of_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: another gateway has charged a retry for a later step")]
-fn known_issue_retry_at_other_gateway_is_free_after_step_has_advanced() {
+fn retry_at_other_gateway_is_free_after_step_has_advanced() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);
     for gateway_index in [0, 1] {
@@ -117,5 +116,5 @@ fn known_issue_retry_at_other_gateway_is_free_after_step_has_advanced() {
         cluster.save_version();
     }
     let charged_count = cluster.ledger.metering.create_report().members[0].completion_tokens;
-    assert_eq!(charged_count, 60, "known issue: another gateway has charged a retry for a later step");
+    assert_eq!(charged_count, 60);
 }
