@@ -40,7 +40,7 @@ The version that produced an answer is gone a step later.
 | Store encrypted answers in the ledger | 16,384 answers of 4,096 tokens are 512 MiB on every node |
 | 409 once the step has changed | During training, a client that lost an answer could never get one with that key |
 | Compare a digest of the new answer with the receipt | The answer must be withheld until it is complete, and a spent account gets unlimited computation |
-| Replay from the gateway's memory; otherwise bind the receipt to its step | Chosen. The usual retry is free and identical, and any new answer is paid |
+| Replay from the gateway's memory; otherwise bind the receipt to its step | Chosen. The usual retry is free and identical, and any new answer was paid, until [protocol version 35](bugs/retry-at-later-step-pays-again.md) |
 
 A receipt names the step and not the epoch, or a rotation every 30 s would make retries pay for the same text. Epochs
 differ by rounding, so a free retry can differ where two tokens are tied within about 1e-5.

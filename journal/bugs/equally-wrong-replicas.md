@@ -11,4 +11,10 @@ convince no third party, and a removal on one gateway's word would let a voter r
 answer, but then one crash stops serving, and the two could claim that the third is silent. Removing a wrong replica needs signed attestations and a recomputation by
 other operators, as for [training results](../verified-work.md), including the key-value cache of the whole sequence.
 
+**Third examination.** By reading; nothing was built. In a stage of three, the first half has no fix that keeps the promise to answer despite one wrong operator. The
+gateway lacks the stage's weights, so it sees the same two values, one attested twice, whether the pair or the single replica is wrong. For the same reason two bounded
+changes for the second half were rejected, as they would make the first half worse. A quarantine on the gateways' word would let two wrong replicas remove the right one
+from training too. Passing findings between gateways would let one of them steer all lanes to two replicas of its choice. Meanwhile a single wrong replica changes no
+answer, and costs each gateway two traversals an hour.
+
 **Tests.** `serving::verification::known_issue_two_equally_wrong_replicas_give_no_wrong_answer` and `known_issue_replica_with_wrong_answers_becomes_unavailable`.

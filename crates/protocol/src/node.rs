@@ -24,6 +24,7 @@ use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
 use crate::message::{AdmissionMessage, Message, SnapshotKind, SnapshotTransfer};
 use crate::participant::{Participant, read_stored_fork};
 use crate::replica::{check_download_records, check_update_records};
+use crate::serving::read_stored_charges;
 use crate::status::Status;
 use crate::stored_records::RecordError;
 use crate::version::Version;
@@ -48,6 +49,7 @@ pub enum StartError {
 /// Decodes the logs that the roles read later, so that an unreadable record stops the node before it writes anything.
 fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_announcement(contents)?;
+    read_stored_charges(contents)?;
     read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;

@@ -127,10 +127,11 @@ impl Participant {
             fork_survey: None,
             has_fork_notice: false,
             superseded_history: None,
+            serving: Serving::new(&contents),
             replica: Replica::new(contents),
             process,
             group,
-            serving: Serving::default(),
+
             broken_links: BrokenLinks::default(),
             report_monitor: ReportMonitor::default(),
             standby_links: StandbyLinks::default(),

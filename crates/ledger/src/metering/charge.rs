@@ -295,6 +295,19 @@ impl Metering {
         charged_tokens.get_total()
     }
 
+    /// Charges for a reservation that was already settled free of charge, if funds that nothing else holds cover it.
+    /// Returns the number of tokens charged.
+    pub(crate) fn charge_released_reservation(&mut self, reservation: Reservation, completion_tokens: u64) -> u64 {
+        let paid_tokens = reservation.get_paid_tokens();
+        let held_tokens = reservation.get_used_tokens(completion_tokens).get_excess(paid_tokens);
+        let account = self.accounts.get(&reservation.member);
+        if account.is_none_or(|account| account.check_funds(held_tokens, reservation.prices).is_err()) {
+            return 0;
+        }
+        let reservation = Reservation { held_tokens, paid_tokens: Some(paid_tokens), ..reservation };
+        self.charge_tokens(&reservation, completion_tokens).unwrap_or_default().get_total()
+    }
+
     /// Before `Feature::LongRunRules`, the charge for `choice` leaves its request only the receipts of one step.
     pub(crate) fn forget_other_steps(&mut self, member: &str, choice: LaterChoice) {
         if let Some(account) = self.accounts.get_mut(member) {

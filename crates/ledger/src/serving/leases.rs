@@ -41,7 +41,7 @@ pub struct ServingLedger {
 /// What one gateway holds. Every update renews it; without updates it is expired by another node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lease {
-    incarnation: u64,
+    pub incarnation: u64,
     /// The only number with which a command is accepted, so that none is applied twice.
     pub next_number: u64,
     /// The number of the last applied update, which an expiry does not change.
@@ -51,11 +51,26 @@ pub struct Lease {
     pub granted_pins: BTreeMap<Purpose, Position>,
     /// By request number.
     pub reservations: BTreeMap<u64, Reservation>,
+    /// The reservations whose funds an expiry has released. A gateway that returns can still settle them.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub expired_reservations: BTreeMap<u64, Reservation>,
 }
 
 impl Lease {
+    /// Returns the reservation of `request_id`, expired or not, unless it is settled.
+    pub fn find_reservation(&self, request_id: u64) -> Option<&Reservation> {
+        self.reservations.get(&request_id).or(self.expired_reservations.get(&request_id))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pins.is_empty() && self.reservations.is_empty()
+    }
+
+    fn release_holdings(&mut self, metering: &mut Metering) {
+        self.pins.clear();
+        for reservation in std::mem::take(&mut self.reservations).into_values() {
+            metering.settle_reservation(reservation, None);
+        }
     }
 }
 
@@ -76,6 +91,9 @@ pub struct LeaseUpdate {
     pub settlements: Vec<Settlement>,
     pub reservations: Vec<(u64, ReservationRequest)>,
     pub validation: Option<Validation>,
+    /// The lease stays with the gateway's previous process, whose charges `settlements` are. From `Feature::LongRunRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub settles_previous_process: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,14 +186,24 @@ impl ServingLedger {
         let mut lease = self.leases.remove(gateway).unwrap_or_default();
         lease.next_number += 1;
         lease.granted_pins.clear();
-        if update.as_ref().is_none_or(|update| update.incarnation != lease.incarnation) {
-            lease.pins.clear();
-            for reservation in std::mem::take(&mut lease.reservations).into_values() {
-                metering.settle_reservation(reservation, None);
+        let accepts_late_charges = run.is_active(Feature::LongRunRules);
+        match update {
+            None => {
+                if accepts_late_charges {
+                    lease.expired_reservations.extend(lease.reservations.clone());
+                }
+                lease.release_holdings(metering);
             }
+            Some(update) if update.settles_previous_process && accepts_late_charges => {}
+            Some(update) if update.incarnation != lease.incarnation => {
+                lease.incarnation = update.incarnation;
+                lease.expired_reservations.clear();
+                lease.release_holdings(metering);
+            }
+            Some(_) => {}
         }
         if let Some(update) = update {
-            (lease.incarnation, lease.applied_number) = (update.incarnation, Some(*number));
+            lease.applied_number = Some(*number);
             self.update_pins(run, &mut lease, update);
             self.update_reservations(run, metering, &mut lease, update);
             if run.is_active(Feature::Accounting) {
@@ -189,6 +217,8 @@ impl ServingLedger {
         }
         let ServingLedger { versions, leases, .. } = self;
         leases.insert(*gateway, lease);
+        let departed_leases = leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
+        departed_leases.for_each(|(_, lease)| lease.expired_reservations.clear());
         versions.retain(|position, _| leases.values().flat_map(|lease| &lease.pins).any(|pin| pin.1 == *position));
         Ok(())
     }
@@ -211,13 +241,21 @@ impl ServingLedger {
 
     fn update_reservations(&self, run: RunView, metering: &mut Metering, lease: &mut Lease, update: &LeaseUpdate) {
         for Settlement { request_id, completion_tokens, route } in &update.settlements {
-            let Some(reservation) = lease.reservations.remove(request_id) else { continue };
-            let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
-            let choice = choice.map(|choice| (reservation.member.clone(), choice));
-            let token_count = metering.settle_reservation(reservation, *completion_tokens);
-            if let Some((member, choice)) = choice {
-                metering.forget_other_steps(&member, choice);
-            }
+            let token_count = if let Some(reservation) = lease.reservations.remove(request_id) {
+                let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
+                let choice = choice.map(|choice| (reservation.member.clone(), choice));
+                let token_count = metering.settle_reservation(reservation, *completion_tokens);
+                if let Some((member, choice)) = choice {
+                    metering.forget_other_steps(&member, choice);
+                }
+                token_count
+            } else if let Some((reservation, count)) =
+                lease.expired_reservations.remove(request_id).zip(*completion_tokens)
+            {
+                metering.charge_released_reservation(reservation, count)
+            } else {
+                continue;
+            };
             let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
             let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
             for (stage_index, member_id) in stage_indices.zip(route) {
@@ -234,8 +272,9 @@ impl ServingLedger {
         }
         let versions = self.get_available_versions(run, &lease.pins);
         for (request_id, request) in &update.reservations {
-            if lease.reservations.len() < 2 * run.genesis.config.serving.max_request_count
-                && !lease.reservations.contains_key(request_id)
+            if lease.reservations.len() + lease.expired_reservations.len()
+                < 2 * run.genesis.config.serving.max_request_count
+                && lease.find_reservation(*request_id).is_none()
                 && let Ok(reservation) = metering.reserve_tokens(request, versions.as_ref())
             {
                 // A retry shares the version of an attempt in progress, which another gateway may have pinned.

@@ -13,7 +13,7 @@ use shapeshift_gateway::{
 };
 use shapeshift_protocol::inference::{self};
 use shapeshift_protocol::inference::{
-    NgramModel, Payer, SampledToken, Sampling, ServingError, ServingRequest, TokenDetails,
+    NgramModel, Payer, SampledToken, Sampling, ServingError, ServingRequest, ServingResponse, TokenDetails,
 };
 use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use shapeshift_protocol::version::Position;
@@ -71,12 +71,14 @@ impl Inference {
         crate::dataset::run_blocking(move || drop(thread.join())).await;
     }
 
-    /// Like [`Self::stop_http`], and then waits for the lease update that carries the last charges.
+    /// Like [`Self::stop_http`], and then waits for the lease updates that carry the last charges, as long as they commit.
     pub async fn stop_http_and_settle(self: &Arc<Self>) {
         if self.http_thread.lock().is_some() {
             self.stop_http().await;
             let mut barrier = self.submit_request(ServingRequest::Synchronize);
-            let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, barrier.receive_response()).await;
+            while let Ok(Ok(ServingResponse::Progress)) =
+                tokio::time::timeout(SETTLEMENT_TIMEOUT, barrier.receive_response()).await
+            {}
         }
     }
 
@@ -116,7 +118,7 @@ impl ClusterBackend {
         let mut synchronization_time = self.synchronization_time.lock().await;
         if *synchronization_time < Some(call_time) {
             let start_time = Instant::now();
-            self.inference.submit_request(ServingRequest::Synchronize).receive_response().await?;
+            self.inference.submit_request(ServingRequest::Synchronize).wait_for_settlement().await?;
             *synchronization_time = Some(start_time);
         }
         Ok(())

@@ -69,6 +69,22 @@ enum Command {
 /// The producer's ends of a [`Generation`]'s channels.
 type Producer = (watch::Sender<Output>, mpsc::UnboundedReceiver<Command>);
 
+/// Sends the charge that a generation's task has not received when the HTTP server's runtime drops it.
+struct SettlementGuard {
+    pending: PendingRequest,
+    commands: mpsc::UnboundedReceiver<Command>,
+}
+
+impl Drop for SettlementGuard {
+    fn drop(&mut self) {
+        while let Ok(command) = self.commands.try_recv() {
+            if let Command::Settle { delivered_tokens } = command {
+                self.pending.send_last_request(ServingRequest::Finish { delivered_tokens });
+            }
+        }
+    }
+}
+
 impl Generations {
     pub fn has_answer(&self, idempotency: &Idempotency) -> bool {
         self.replay_cache.get_answer(idempotency).is_some() || self.by_idempotency.contains_key(idempotency)
@@ -194,7 +210,8 @@ impl Inference {
         join_all(generations.map(|(pending, producer)| self.run_generation(pending, producer))).await;
     }
 
-    async fn run_generation(&self, mut pending: PendingRequest, (output, mut commands): Producer) {
+    async fn run_generation(&self, pending: PendingRequest, (output, commands): Producer) {
+        let SettlementGuard { pending, commands } = &mut SettlementGuard { pending, commands };
         loop {
             let receive_response = async {
                 tokio::select! {
@@ -220,5 +237,27 @@ impl Inference {
                 }),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shapeshift_protocol::io::Input;
+
+    use super::*;
+    use crate::handle::{self, NodeHandle};
+
+    #[tokio::test]
+    async fn send_charge_of_generation_whose_runtime_stops_first() {
+        let (sender, mut inputs) = mpsc::unbounded_channel();
+        let inference = Inference::new(NodeHandle(sender));
+        let (generation, producer) = Generation::new(None, 3);
+        let mut task = Box::pin(inference.run_generation(inference.submit_request(ServingRequest::Probe), producer));
+        assert!((&mut task).now_or_never().is_none());
+        generation.commands.send(Command::Settle { delivered_tokens: 3 }).unwrap();
+        drop(task);
+        let last_input = std::iter::from_fn(|| inputs.try_recv().ok()).last();
+        let Some(handle::Command::Input(Input::Serving { request, .. })) = last_input else { panic!("no request") };
+        assert!(matches!(request, ServingRequest::Finish { delivered_tokens: 3 }));
     }
 }

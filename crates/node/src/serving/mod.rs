@@ -216,13 +216,16 @@ impl PendingRequest {
     }
 
     /// Ends the request and waits until the ledger has charged for `delivered_tokens`.
-    async fn settle_charge(mut self, delivered_tokens: usize) {
+    async fn settle_charge(&mut self, delivered_tokens: usize) {
         self.send_last_request(ServingRequest::Finish { delivered_tokens });
         let inference = self.inference.clone();
         let _guard = inference.settlement_lock.read().await;
-        let receive_settlement =
-            async { while self.receive_response().await.is_ok_and(|response| response != ServingResponse::Settled) {} };
-        let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, receive_settlement).await;
+        let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, self.wait_for_settlement()).await;
+    }
+
+    async fn wait_for_settlement(&mut self) -> Result<(), ServingError> {
+        while self.receive_response().await? != ServingResponse::Settled {}
+        Ok(())
     }
 
     fn send_last_request(&mut self, request: ServingRequest) {

@@ -193,8 +193,8 @@ impl Environment {
     }
 
     /// Replaces the log `name` with one record, which thereby has a checksum.
-    pub fn store_record(&mut self, name: &str, value: &impl serde::Serialize) {
-        self.store(StorageRequest::ReplaceLog { name: name.to_owned(), records: vec![encode_versioned(value).into()] });
+    pub fn store_record(&mut self, name: &str, value: &impl serde::Serialize) -> u64 {
+        self.store(StorageRequest::ReplaceLog { name: name.to_owned(), records: vec![encode_versioned(value).into()] })
     }
 
     /// The number of storage requests that the driver has not answered.

@@ -38,7 +38,8 @@ pub enum ServingRequest {
     /// Replaces the `Finish` of a `Generate` whose client has received an error. It is free and is not unpaid work.
     Abort,
     /// A read barrier. Answered by `Failed`, or by `Settled` once this gateway's ledger holds every entry that was
-    /// committed before the request.
+    /// committed before the request, and the charges of the requests with lower numbers that have finished. `Progress`
+    /// reports a commit that had no room for all of those.
     Synchronize,
 }
 

@@ -51,7 +51,7 @@ pub(super) struct Gateway {
     stream_count: u64,
     /// Results, with their senders, from versions whose save is not confirmed yet.
     deferred_results: Vec<(MemberId, Position, ChunkResult)>,
-    lease: LeaseHolder,
+    pub lease: LeaseHolder,
     pacing: Pacing,
     prompt_window: PromptWindow,
     /// When any request last advanced, and the value that this had at the previous tick.
@@ -234,7 +234,7 @@ impl Gateway {
         };
         let token_count = delivered_tokens.min(request.task.count_generated_tokens());
         let lease = context.ledger.serving.leases.get(&context.member_id);
-        if let Some(reservation) = lease.and_then(|lease| lease.reservations.get(&request_id)) {
+        if let Some(reservation) = lease.and_then(|lease| lease.find_reservation(request_id)) {
             let charged_tokens = reservation.count_chargeable_tokens(token_count as u64);
             let unpaid_tokens = (request.task.count_computed_tokens() as u64).saturating_sub(charged_tokens);
             self.unpaid_work.record_tokens(request.slot.client_id, unpaid_tokens, context.now);
@@ -291,6 +291,7 @@ impl Gateway {
     /// Fails overdue streams and ends the requests that make no progress.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.lease.expire_leases(context);
+        self.lease.stored_charges.store_charges(context, &self.requests);
         self.suspects.remove_expired(context.now);
         self.unpaid_work.remove_expired(context.now);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));

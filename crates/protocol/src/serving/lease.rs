@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 
 use super::request::{Phase, Request};
 use super::send_response;
+use super::stored_charges::StoredCharges;
 use crate::context::Context;
+use crate::feature::Feature;
 use crate::inference::{ServingError, ServingResponse};
 use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Purpose, Settlement, Validation};
 use crate::ledger::{Command, Ledger, MemberId};
@@ -23,7 +25,7 @@ const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after the ledger had no room for a pin.
 const ACQUISITION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
-/// Another gateway expires a lease that has not changed for this long.
+/// Another gateway expires a lease that has not changed for this long, while the ledger has committed entries.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(40);
 /// The same for a gateway that the ledger lists as unavailable, whose reservations delay its clients' retries.
 const UNAVAILABLE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -38,13 +40,17 @@ pub(super) struct LeaseHolder {
     pub validation: Option<Validation>,
     /// The `Synchronize` requests that await an update.
     pub barrier_requests: BTreeSet<u64>,
+    pub stored_charges: StoredCharges,
     pending: Option<PendingUpdate>,
     update_time: Option<Instant>,
     acquisition_retry_time: Option<Instant>,
-    /// For each non-empty lease of another gateway, its `next_number` and when that was first seen.
-    observed_leases: BTreeMap<MemberId, (u64, Instant)>,
+    /// For each non-empty lease of another gateway, its `next_number` and the age of that.
+    observed_leases: BTreeMap<MemberId, (u64, Duration)>,
+    /// The ledger's index, and when it was first seen.
+    last_commit: Option<(u64, Instant)>,
 }
 
+#[derive(Default)]
 struct PendingUpdate {
     number: u64,
     update: LeaseUpdate,
@@ -89,12 +95,18 @@ impl LeaseHolder {
         let mut endings = Vec::new();
         let Some(lease) = context.ledger.serving.leases.get(&context.member_id) else { return endings };
         let resolved = self.pending.take_if(|pending| lease.next_number > pending.number);
-        if let Some(pending) = resolved.filter(|pending| lease.applied_number == Some(pending.number)) {
+        let is_applied = |pending: &PendingUpdate| lease.applied_number == Some(pending.number);
+        if let Some(pending) =
+            resolved.filter(|pending| is_applied(pending) && !pending.update.settles_previous_process)
+        {
             self.validation.take_if(|validation| Some(*validation) == pending.update.validation);
             let settlements = pending.update.settlements.iter().filter(|entry| entry.completion_tokens.is_some());
             endings.extend(settlements.map(|settlement| (settlement.request_id, ServingResponse::Settled)));
             for request_id in pending.barrier_requests.into_iter().filter(|id| self.barrier_requests.remove(id)) {
                 send_response(context, request_id, ServingResponse::Settled);
+            }
+            if pending.update.settlements.len() == MAX_UPDATE_REQUEST_COUNT {
+                self.barrier_requests.iter().for_each(|id| send_response(context, *id, ServingResponse::Progress));
             }
             let mut granted_requests = Vec::new();
             for mut group in pending.acquiring_groups {
@@ -133,7 +145,11 @@ impl LeaseHolder {
         }
         // `endings` is applied in order, so a request that was settled above is not reported as expired.
         let expired_requests = requests.iter().filter(|(request_id, request)| {
-            let has_lost_reservation = request.is_reserved() && !lease.reservations.contains_key(request_id);
+            let has_lost_reservation = match request.phase {
+                _ if !request.is_reserved() => false,
+                Phase::AwaitingFinish | Phase::Settling(_) => lease.find_reservation(**request_id).is_none(),
+                _ => !lease.reservations.contains_key(request_id),
+            };
             let purpose = request.task.get_purpose();
             has_lost_reservation
                 || matches!(request.phase, Phase::Running(position) if !lease.pins.contains(&(purpose, position)))
@@ -166,6 +182,13 @@ impl LeaseHolder {
         requests: &mut BTreeMap<u64, Request>,
     ) -> Option<PendingUpdate> {
         let idle_update = LeaseUpdate { incarnation: context.incarnation, ..LeaseUpdate::default() };
+        let number = lease.next_number;
+        let settlements =
+            Vec::from_iter(self.stored_charges.list_previous_charges(lease).take(MAX_UPDATE_REQUEST_COUNT).cloned());
+        if !settlements.is_empty() && context.ledger.is_active(Feature::LongRunRules) {
+            let update = LeaseUpdate { settlements, settles_previous_process: true, ..idle_update };
+            return Some(PendingUpdate { number, update, ..PendingUpdate::default() });
+        }
         let mut update = LeaseUpdate { validation: self.validation, ..idle_update.clone() };
         let (mut waiting_groups, mut used_pins) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
         let can_acquire =
@@ -185,7 +208,7 @@ impl LeaseHolder {
                 break;
             }
             // This update releases the reservations of a partial grant or of a previous version.
-            if group.iter().any(|request_id| lease.reservations.contains_key(request_id)) {
+            if group.iter().any(|request_id| lease.find_reservation(*request_id).is_some()) {
                 continue;
             }
             match find_refusal(context.ledger, group.iter().map(|request_id| &requests[request_id])) {
@@ -214,40 +237,51 @@ impl LeaseHolder {
         let create_settlement =
             |&request_id: &u64| match requests.get(&request_id).filter(|request| request.is_reserved()) {
                 None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new() }),
-                Some(Request { phase: Phase::Settling(token_count), route, .. }) => {
-                    Some(Settlement { request_id, completion_tokens: Some(*token_count), route: route.clone() })
-                }
-                Some(_) => None,
+                Some(request) => request.create_charge(request_id),
             };
-        update.settlements =
-            lease.reservations.keys().filter_map(create_settlement).take(MAX_UPDATE_REQUEST_COUNT).collect();
+        let request_ids = lease.reservations.keys().chain(lease.expired_reservations.keys());
+        update.settlements = request_ids.filter_map(create_settlement).collect();
+        update.settlements.sort_by_key(|settlement| (settlement.completion_tokens.is_none(), settlement.request_id));
+        // A barrier waits for the settlements of the requests that precede it.
+        let omitted_settlements = update.settlements.iter().skip(MAX_UPDATE_REQUEST_COUNT);
+        let first_omitted_id = omitted_settlements.map(|settlement| settlement.request_id).min().unwrap_or(u64::MAX);
+        update.settlements.truncate(MAX_UPDATE_REQUEST_COUNT);
         let has_elapsed = |interval| self.update_time.is_none_or(|time| context.now - time >= interval);
-        let needs_renewal = !lease.is_empty() && has_elapsed(RENEWAL_INTERVAL);
+        // Only commits age the other leases, and an idle ledger has none.
+        let needs_commit = !self.observed_leases.is_empty()
+            && self.last_commit.is_some_and(|(_, time)| context.now - time >= RENEWAL_INTERVAL);
+        let needs_renewal = (needs_commit || !lease.is_empty()) && has_elapsed(RENEWAL_INTERVAL);
         let needs_barrier =
             !(acquiring_groups.is_empty() && self.barrier_requests.is_empty()) && has_elapsed(BARRIER_INTERVAL);
-        let number = lease.next_number;
         (needs_renewal || needs_barrier || update != idle_update).then(|| PendingUpdate {
             number,
             update,
             acquiring_groups,
-            barrier_requests: self.barrier_requests.clone(),
+            barrier_requests: self.barrier_requests.range(..first_omitted_id).copied().collect(),
             proposal_time: None,
         })
     }
 
-    /// Proposes to free the pins and reservations of gateways that have stopped renewing them.
+    /// Proposes to free the pins and reservations of gateways that have stopped renewing them. No gateway can renew while
+    /// nothing commits, so the time between two commits counts as at most `RENEWAL_INTERVAL`.
     pub fn expire_leases(&mut self, context: &mut Context) {
-        let leases = &context.ledger.serving.leases;
-        self.observed_leases
-            .retain(|gateway, (number, _)| leases.get(gateway).is_some_and(|lease| lease.next_number == *number));
-        for (&gateway, lease) in leases.iter().filter(|(_, lease)| !lease.is_empty()) {
-            let (number, change_time) = self.observed_leases.entry(gateway).or_insert((lease.next_number, context.now));
-            let timeout =
-                if context.ledger.is_available(gateway) { EXPIRY_TIMEOUT } else { UNAVAILABLE_EXPIRY_TIMEOUT };
-            if gateway != context.member_id && context.now - *change_time >= timeout {
-                *change_time += RENEWAL_INTERVAL;
-                context.propose(Command::Lease(LeaseCommand { gateway, number: *number, update: None }));
+        let (ledger, own_id) = (context.ledger, context.member_id);
+        if self.last_commit.is_some_and(|(index, _)| index == ledger.index) {
+            return;
+        }
+        let previous_commit = self.last_commit.replace((ledger.index, context.now));
+        let elapsed = previous_commit.map_or(Duration::ZERO, |(_, time)| RENEWAL_INTERVAL.min(context.now - time));
+        let previous_leases = std::mem::take(&mut self.observed_leases);
+        for (&gateway, lease) in ledger.serving.leases.iter().filter(|(id, lease)| **id != own_id && !lease.is_empty())
+        {
+            let number = lease.next_number;
+            let observation = previous_leases.get(&gateway).filter(|(observed_number, _)| *observed_number == number);
+            let mut age = observation.map_or(Duration::ZERO, |(_, age)| *age + elapsed);
+            if age >= if ledger.is_available(gateway) { EXPIRY_TIMEOUT } else { UNAVAILABLE_EXPIRY_TIMEOUT } {
+                age -= RENEWAL_INTERVAL;
+                context.propose(Command::Lease(LeaseCommand { gateway, number, update: None }));
             }
+            self.observed_leases.insert(gateway, (number, age));
         }
     }
 }

@@ -17,6 +17,7 @@ mod probe;
 mod prompt_window;
 mod request;
 mod router;
+mod stored_charges;
 mod stream;
 mod suspects;
 mod task;
@@ -32,10 +33,12 @@ use self::compute::BatchOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
 use self::probe::RemoteProbes;
+pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
 use self::worker::Worker;
 use crate::context::Context;
 use crate::inference::{ServingRequest, ServingResponse};
+use crate::io::StoredContents;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Message, ServingMessage, StreamId};
 use crate::status::ServingStatus;
@@ -50,6 +53,12 @@ pub(crate) struct Serving {
 }
 
 impl Serving {
+    pub fn new(contents: &StoredContents) -> Self {
+        let mut serving = Self::default();
+        serving.gateway.lease.stored_charges.load_charges(contents);
+        serving
+    }
+
     pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {
         if context.stage_index != 0 {
             return self.probes.handle_request(context, request_id, &request);

@@ -6,6 +6,7 @@ use super::gateway::Slot;
 use super::task::Task;
 use crate::inference::Failure;
 use crate::ledger::MemberId;
+use crate::ledger::serving::Settlement;
 use crate::metering::ReservationRequest;
 use crate::version::Position;
 
@@ -55,6 +56,12 @@ impl Request {
         matches!(self.phase, Phase::Running(_))
             && streams.iter().all(|stream| stream.count_pending_tokens() == 0)
             && streams.iter().any(|stream| stream.count_unsent_tokens(now) > 0)
+    }
+
+    /// Returns the settlement of a delivered answer.
+    pub fn create_charge(&self, request_id: u64) -> Option<Settlement> {
+        let Phase::Settling(token_count) = self.phase else { return None };
+        Some(Settlement { request_id, completion_tokens: Some(token_count), route: self.route.clone() })
     }
 
     pub fn is_reserved(&self) -> bool {

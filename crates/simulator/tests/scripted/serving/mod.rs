@@ -6,6 +6,7 @@ mod fixture;
 mod options;
 mod progress;
 mod retries;
+mod settlements;
 mod verification;
 
 use std::sync::Arc;

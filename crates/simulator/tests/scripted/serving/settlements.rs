@@ -1,0 +1,110 @@
+//! The charges of delivered answers that cannot commit at once.
+
+use super::*;
+
+impl Cluster {
+    /// Returns the charged completion tokens and the reserved tokens of the only account.
+    fn get_token_counts(&self) -> (u64, u64) {
+        let usage = &self.ledger.metering.create_report().members[0];
+        (usage.completion_tokens, usage.reserved_tokens)
+    }
+
+    /// Generates an answer of 60 tokens at gateway 1, whose lease updates are lost from then on.
+    fn generate_unsettled_answer(&mut self, idempotency: Option<Idempotency>) -> u64 {
+        let request_id = self.submit_request(1, create_paid_generation("alice", 60, idempotency));
+        self.wait_for_answer(request_id);
+        self.run_until(|cluster| cluster.ledger.serving.get_pinned_versions(0).count() == 0);
+        self.stopped_nodes.insert(1);
+        request_id
+    }
+
+    /// Commits the lease updates of gateway 1 again, until it has settled everything.
+    fn resume_settlements(&mut self) {
+        self.stopped_nodes.clear();
+        self.run_until(|cluster| cluster.ledger.serving.leases.values().all(|lease| lease.is_empty()));
+        let barrier_id = self.submit_request(1, ServingRequest::Synchronize);
+        self.wait_for_last_response(barrier_id);
+        self.run_until(|cluster| cluster.get_status(1).serving.request_count == 0);
+    }
+}
+
+#[test]
+fn keep_lease_while_consensus_is_stopped() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.is_consensus_stopped = true;
+    cluster.run_for(Duration::from_secs(60));
+    cluster.is_consensus_stopped = false;
+    cluster.run_for(Duration::from_secs(6));
+    assert_eq!(cluster.get_token_counts(), (0, 64));
+    cluster.resume_settlements();
+    assert_eq!(cluster.get_token_counts(), (60, 0));
+}
+
+#[test]
+fn charge_delivered_answer_after_expiry_of_its_lease() {
+    for is_delivered_before_expiry in [true, false] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let request_id = cluster.generate_unsettled_answer(None);
+        if !is_delivered_before_expiry {
+            cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+        }
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+        cluster.resume_settlements();
+        assert_eq!(cluster.get_token_counts(), (60, 0));
+    }
+}
+
+#[test]
+fn charge_delivered_answer_once_after_restart_of_its_gateway() {
+    for has_lease_expired in [false, true] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let request_id = cluster.generate_unsettled_answer(None);
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        cluster.run_for(Duration::from_secs(1));
+        if has_lease_expired {
+            cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+        }
+        for _ in 0..2 {
+            cluster.restart_node(1);
+            cluster.run_for(Duration::from_secs(5));
+            cluster.resume_settlements();
+            assert_eq!(cluster.get_token_counts(), (60, 0), "has_lease_expired={has_lease_expired}");
+        }
+    }
+}
+
+#[test]
+fn drop_late_charge_that_exceeds_quota_or_that_retry_has_paid() {
+    for (token_quota, idempotency) in [(Some(64), None), (None, Some(Idempotency::new(&[7; 32], b"body")))] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", token_quota);
+        let request_id = cluster.generate_unsettled_answer(idempotency);
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+        let retry_id = cluster.submit_request(0, create_paid_generation("alice", 60, idempotency));
+        cluster.wait_for_answer(retry_id);
+        assert_eq!(cluster.finish_request(0, retry_id, 60), ServingResponse::Settled);
+        cluster.resume_settlements();
+        assert_eq!(cluster.get_token_counts(), (60, 0));
+    }
+}
+
+#[test]
+fn complete_barrier_after_more_charges_than_one_update_holds() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_ids = cluster.submit_choices(1, vec![create_paid_choice("alice", 1, None); 600]);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    for request_id in request_ids {
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 1 });
+    }
+    let barrier_id = cluster.submit_request(1, ServingRequest::Synchronize);
+    assert_eq!(cluster.wait_for_last_response(barrier_id), ServingResponse::Settled);
+    assert_eq!(cluster.get_token_counts(), (600, 0));
+}
