@@ -325,7 +325,9 @@ impl Gateway {
                     let group = self.requests.range(request.group_id..).map(|(_, other)| other);
                     let group = group.take_while(|other| other.group_id == request.group_id);
                     let refusal = find_refusal(context.ledger, group.filter(|other| other.phase == Phase::AwaitingPin));
-                    refusal.map_or(ServingError::PinTimeout { timeout }, |refusal| refusal.error.into())
+                    // A lasting refusal needs a barrier, which would have ended the request.
+                    let error = refusal.map(|refusal| refusal.error).filter(|error| error.is_transient());
+                    error.map_or(ServingError::PinTimeout { timeout }, ServingError::from)
                 }
                 (_, cause) => ServingError::ProgressTimeout { timeout, cause: cause.unwrap_or(Failure::Timeout) },
             };

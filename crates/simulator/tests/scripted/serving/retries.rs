@@ -76,6 +76,16 @@ fn complete_barrier_only_after_commit() {
 }
 
 #[test]
+fn report_timeout_instead_of_quota_of_unsynchronized_ledger() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(1));
+    cluster.is_consensus_stopped = true;
+    let request_id = cluster.submit_request(1, create_retry());
+    let error = ServingError::PinTimeout { timeout: Duration::from_secs(30) };
+    assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(error));
+}
+
+#[test]
 fn refuse_overlapping_retry_instead_of_charging_it_for_later_step() {
     for (delivered_tokens, is_refused) in [(30, true), (0, false)] {
         let mut cluster = Cluster::new(ServingConfig::default());
