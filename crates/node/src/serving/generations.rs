@@ -39,6 +39,7 @@ struct Attempt {
 }
 
 struct Generation {
+    account_id: String,
     idempotency: Option<Idempotency>,
     max_token_count: usize,
     output: watch::Receiver<Output>,
@@ -103,7 +104,8 @@ impl Generations {
                 (read_stored_answer(answer.clone()), None)
             } else {
                 let generation = running.unwrap_or_else(|| {
-                    let (generation, producer) = Generation::new(idempotency, request.max_token_count);
+                    let account_id = inference.keys.lock().get(&payer.key_hash).cloned().unwrap_or_default();
+                    let (generation, producer) = Generation::new(account_id, idempotency, request.max_token_count);
                     self.by_idempotency.extend(idempotency.map(|idempotency| (idempotency, Arc::clone(&generation))));
                     new_requests.push((request, payer));
                     producers.push(producer);
@@ -156,17 +158,20 @@ impl Generations {
         if is_complete && let Some(delivered_tokens) = delivered_tokens {
             let tokens = generation.output.borrow().tokens[..delivered_tokens].into();
             let answer = StoredAnswer { tokens, max_token_count: generation.max_token_count };
-            self.replay_cache.insert_answer(idempotency, answer);
+            self.replay_cache.insert_answer(generation.account_id.clone(), idempotency, answer);
         }
     }
 }
 
 impl Generation {
-    fn new(idempotency: Option<Idempotency>, max_token_count: usize) -> (Arc<Self>, Producer) {
+    fn new(account_id: String, idempotency: Option<Idempotency>, max_token_count: usize) -> (Arc<Self>, Producer) {
         let (output_sender, output) = watch::channel(Output::default());
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let readers = Mutex::new(Some(Readers::default()));
-        (Arc::new(Self { idempotency, max_token_count, output, commands, readers }), (output_sender, command_receiver))
+        (
+            Arc::new(Self { account_id, idempotency, max_token_count, output, commands, readers }),
+            (output_sender, command_receiver),
+        )
     }
 
     /// Returns the tokens from the first on. A change of `output` without a token or an error is progress.
@@ -251,7 +256,7 @@ mod tests {
     async fn send_charge_of_generation_whose_runtime_stops_first() {
         let (sender, mut inputs) = mpsc::unbounded_channel();
         let inference = Inference::new(NodeHandle(sender));
-        let (generation, producer) = Generation::new(None, 3);
+        let (generation, producer) = Generation::new("alice".into(), None, 3);
         let mut task = Box::pin(inference.run_generation(inference.submit_request(ServingRequest::Probe), producer));
         assert!((&mut task).now_or_never().is_none());
         generation.commands.send(Command::Settle { delivered_tokens: 3 }).unwrap();

@@ -20,6 +20,13 @@ pub(super) struct StoredAnswer {
 #[derive(Default)]
 pub(super) struct ReplayCache {
     answers: HashMap<Idempotency, StoredAnswer>,
+    /// By account ID, for the accounts that have an answer.
+    accounts: HashMap<String, AccountAnswers>,
+    token_count: usize,
+}
+
+#[derive(Default)]
+struct AccountAnswers {
     insertion_order: VecDeque<Idempotency>,
     token_count: usize,
 }
@@ -34,18 +41,33 @@ impl ReplayCache {
         self.answers.get(idempotency)
     }
 
-    /// Stores the first answer for `idempotency`, and evicts the oldest answers that exceed the bounds.
-    pub fn insert_answer(&mut self, idempotency: Idempotency, answer: StoredAnswer) {
+    /// Stores the first answer for `idempotency`. Beyond a bound, the account with the largest part of it loses its oldest
+    /// answers, so that it cannot displace those of the others.
+    pub fn insert_answer(&mut self, account_id: String, idempotency: Idempotency, answer: StoredAnswer) {
         self.answers.entry(idempotency).or_insert_with(|| {
-            self.insertion_order.push_back(idempotency);
-            self.token_count += count_tokens(&answer);
+            let (account, token_count) = (self.accounts.entry(account_id).or_default(), count_tokens(&answer));
+            account.insertion_order.push_back(idempotency);
+            account.token_count += token_count;
+            self.token_count += token_count;
             answer
         });
-        while (self.answers.len() > MAX_ANSWER_COUNT || self.token_count > MAX_TOKEN_COUNT)
-            && let Some(oldest) = self.insertion_order.pop_front().and_then(|key| self.answers.remove(&key))
-        {
-            self.token_count -= count_tokens(&oldest);
+        while self.token_count > MAX_TOKEN_COUNT {
+            self.evict_answer(|account| account.token_count);
         }
+        while self.answers.len() > MAX_ANSWER_COUNT {
+            self.evict_answer(|account| account.insertion_order.len());
+        }
+    }
+
+    fn evict_answer(&mut self, get_size: fn(&AccountAnswers) -> usize) {
+        if let Some(account) = self.accounts.values_mut().max_by_key(|account| get_size(account))
+            && let Some(oldest) = account.insertion_order.pop_front().and_then(|key| self.answers.remove(&key))
+        {
+            let token_count = count_tokens(&oldest);
+            account.token_count -= token_count;
+            self.token_count -= token_count;
+        }
+        self.accounts.retain(|_, account| !account.insertion_order.is_empty());
     }
 }
 
@@ -59,9 +81,23 @@ mod tests {
         let create_answer = |tokens: &[_]| StoredAnswer { tokens: tokens.into(), max_token_count: tokens.len() };
         let keys = [1, 2, 3].map(|byte| Idempotency::new(&[byte; 32], b"body"));
         let mut cache = ReplayCache::default();
-        keys.iter().for_each(|key| cache.insert_answer(*key, create_answer(&tokens)));
-        cache.insert_answer(keys[2], create_answer(&tokens[..1]));
+        keys.iter().for_each(|key| cache.insert_answer("alice".into(), *key, create_answer(&tokens)));
+        cache.insert_answer("alice".into(), keys[2], create_answer(&tokens[..1]));
         let lengths = keys.map(|key| cache.get_answer(&key).map(|answer| answer.tokens.len()));
         assert_eq!(lengths, [None, Some(tokens.len()), Some(tokens.len())]);
+    }
+
+    #[test]
+    fn evict_answers_of_largest_account() {
+        for token_count in [1, MAX_TOKEN_COUNT / 4] {
+            let mut cache = ReplayCache::default();
+            let create_key = |index: usize| Idempotency::new(&[0; 32], &index.to_le_bytes());
+            for index in 0..=MAX_ANSWER_COUNT.min(MAX_TOKEN_COUNT / token_count) {
+                let (account_id, length) = if index == 0 { ("alice", 1) } else { ("bob", token_count) };
+                let answer = StoredAnswer { tokens: vec![Arc::default(); length].into(), max_token_count: length };
+                cache.insert_answer(account_id.into(), create_key(index), answer);
+            }
+            assert_eq!([0, 1, 2].map(|index| cache.get_answer(&create_key(index)).is_some()), [true, false, true]);
+        }
     }
 }
