@@ -7,6 +7,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ use crate::backend::{Backend, Outcome};
 #[derive(Clone)]
 pub(crate) struct Delivery {
     generation: Arc<Generation>,
+    /// The generations that end no earlier than this one's frames are written.
+    group: Arc<[Arc<Generation>]>,
     unflushed_frames: UnflushedFrames,
 }
 
@@ -30,6 +33,7 @@ pub(crate) struct UnflushedFrames(watch::Sender<Option<Frame>>);
 
 struct Frame {
     generation: Arc<Generation>,
+    _group: Arc<[Arc<Generation>]>,
     /// In ascending order, a number of the frame's bytes and the generation's outcome once they are written.
     outcomes: Vec<(usize, Outcome)>,
     byte_count: usize,
@@ -39,6 +43,7 @@ struct Generation {
     backend: Arc<dyn Backend>,
     id: u64,
     outcome: Mutex<Outcome>,
+    is_server_aborting: Arc<AtomicBool>,
 }
 
 /// A client's socket, which records the outcomes of `unflushed_frames` as they are written.
@@ -48,9 +53,22 @@ pub(crate) struct ClientStream {
 }
 
 impl Delivery {
-    pub(crate) fn new(backend: Arc<dyn Backend>, generation_id: u64, unflushed_frames: UnflushedFrames) -> Self {
+    /// An answer that ends while `is_server_aborting` is free.
+    pub(crate) fn new(
+        backend: Arc<dyn Backend>,
+        generation_id: u64,
+        unflushed_frames: UnflushedFrames,
+        is_server_aborting: Arc<AtomicBool>,
+    ) -> Self {
         let outcome = Mutex::new(Outcome::Cancelled { token_count: 0 });
-        Self { generation: Arc::new(Generation { backend, id: generation_id, outcome }), unflushed_frames }
+        let generation = Arc::new(Generation { backend, id: generation_id, outcome, is_server_aborting });
+        Self { generation, group: Arc::default(), unflushed_frames }
+    }
+
+    /// Delays the outcomes of all `deliveries` until the last has ended.
+    pub(crate) fn group_deliveries(deliveries: &mut [Self]) {
+        let group = Arc::from_iter(deliveries.iter().map(|delivery| Arc::clone(&delivery.generation)));
+        deliveries.iter_mut().for_each(|delivery| delivery.group = Arc::clone(&group));
     }
 
     /// Waits until the previous frame is written, and registers the one of `byte_count` bytes that the response body
@@ -58,7 +76,8 @@ impl Delivery {
     pub(crate) async fn register_frame(&self, byte_count: usize, outcomes: Vec<(usize, Outcome)>) {
         let frames = &self.unflushed_frames.0;
         let _ = frames.subscribe().wait_for(Option::is_none).await;
-        frames.send_replace(Some(Frame { generation: Arc::clone(&self.generation), outcomes, byte_count }));
+        let (generation, _group) = (Arc::clone(&self.generation), Arc::clone(&self.group));
+        frames.send_replace(Some(Frame { generation, _group, outcomes, byte_count }));
     }
 
     /// Ends the computation of an answer that needs no further tokens.
@@ -93,6 +112,9 @@ impl Generation {
 
 impl Drop for Generation {
     fn drop(&mut self) {
+        if self.is_server_aborting.load(Ordering::Relaxed) {
+            self.set_outcome(Outcome::Failed { token_count: 0 });
+        }
         self.backend.finish_generation(self.id, *self.outcome.get_mut());
     }
 }

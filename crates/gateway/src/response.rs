@@ -73,7 +73,13 @@ impl Responder {
     }
 
     /// Holds the JSON of one choice at a time. Each is therefore serialized twice, the first time for `Content-Length`.
-    async fn create_object(self, deliveries: Vec<Delivery>, choices: Vec<Vec<Delta>>) -> Result<Response, ApiError> {
+    async fn create_object(
+        self,
+        mut deliveries: Vec<Delivery>,
+        choices: Vec<Vec<Delta>>,
+    ) -> Result<Response, ApiError> {
+        // If the gateway cuts the body, none of its choices is usable.
+        Delivery::group_deliveries(&mut deliveries);
         let mut envelope = self.format_envelope(&choices[0][0]);
         envelope["usage"] = self.format_usage(choices.iter().map(Vec::len).sum());
         let format_frame = move |deltas: &[Delta]| {

@@ -1,7 +1,7 @@
 //! The routes, and the handlers of the OpenAI API.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use axum::body::Body;
@@ -36,6 +36,7 @@ struct ApiState {
     start_time: u64,
     next_generation_id: AtomicU64,
     tokenization_permits: Arc<Semaphore>,
+    is_server_aborting: Arc<AtomicBool>,
 }
 
 type SharedState = State<Arc<ApiState>>;
@@ -45,6 +46,7 @@ pub(crate) fn create_router(
     metrics: Arc<Metrics>,
     config: GatewayConfig,
     dashboard_router: Router,
+    is_server_aborting: Arc<AtomicBool>,
 ) -> Router {
     let state = ApiState {
         backend,
@@ -54,6 +56,7 @@ pub(crate) fn create_router(
         start_time: get_unix_time(),
         next_generation_id: AtomicU64::new(0),
         tokenization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_TOKENIZATIONS)),
+        is_server_aborting,
     };
     let route_completions = |endpoint| {
         post(move |state, api_key, frames, headers, body| {
@@ -185,7 +188,8 @@ async fn create_completion(
     };
     let generations: Vec<_> = request.choices.iter().enumerate().map(create_generation).collect();
     let create_delivery = |generation: &GenerationRequest| {
-        Delivery::new(Arc::clone(&state.backend), generation.generation_id, unflushed_frames.clone())
+        let (backend, is_server_aborting) = (Arc::clone(&state.backend), Arc::clone(&state.is_server_aborting));
+        Delivery::new(backend, generation.generation_id, unflushed_frames.clone(), is_server_aborting)
     };
     let deliveries: Vec<_> = generations.iter().map(create_delivery).collect();
     let create_answer = |(choice_index, (delivery, source))| {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -85,7 +86,8 @@ pub async fn serve(
 ) {
     let metrics = Arc::new(Metrics::new());
     let dashboard = Dashboard::new(overview, Arc::clone(&metrics));
-    let router = routes::create_router(backend, metrics, config, dashboard.create_router());
+    let is_aborting = Arc::new(AtomicBool::new(false));
+    let router = routes::create_router(backend, metrics, config, dashboard.create_router(), Arc::clone(&is_aborting));
     let (shutdown_sender, shutdown) = watch::channel(());
     let serve_clients = async {
         let mut connections = JoinSet::new();
@@ -97,6 +99,7 @@ pub async fn serve(
         drop(shutdown_sender);
         let _ =
             tokio::time::timeout(SHUTDOWN_TIMEOUT, async { while connections.join_next().await.is_some() {} }).await;
+        is_aborting.store(true, Ordering::Relaxed);
     };
     // The curves must be restored before the first overview is recorded.
     tokio::join!(biased; dashboard.persist_curves(curves_path, shutdown.clone()), serve_clients);

@@ -9,20 +9,25 @@ use common::{AUTHORIZATION, ScriptedBackend, Server, read_response};
 use serde_json::{Value, json};
 use shapeshift_gateway::{GatewayConfig, Outcome, ScoredToken};
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpListener, TcpSocket};
 
 /// The answers consist of this character, which occurs nowhere else in a response without log-probabilities.
 const CHARACTER: &str = "~";
 
-/// Reads `read_bytes` of a response, stalls until the gateway closes the connection, and then reads what remains in the
-/// sockets. Returns all that it has read, and the number of charged tokens.
-async fn read_partially(backend: ScriptedBackend, body: Value, read_bytes: usize) -> (String, usize) {
+/// A small send buffer keeps a connection from holding a whole response.
+fn bind_listener() -> TcpListener {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_send_buffer_size(4096).unwrap();
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    socket.listen(1).unwrap()
+}
+
+/// Reads `read_bytes` of a response, stalls until the gateway closes the connection, and then reads what remains in the
+/// sockets. Returns all that it has read, and the number of charged tokens.
+async fn read_partially(backend: ScriptedBackend, body: Value, read_bytes: usize) -> (String, usize) {
     let config = GatewayConfig { client_timeout: Duration::from_secs(1), ..Default::default() };
     let backend = ScriptedBackend { context_length: Some(1 << 20), ..backend };
-    let server = Server::start_on_listener(socket.listen(1).unwrap(), backend, config);
+    let server = Server::start_on_listener(bind_listener(), backend, config);
     let mut connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body.to_string()).await;
     let mut bytes = Vec::new();
     (&mut connection).take(read_bytes as u64).read_to_end(&mut bytes).await.unwrap();
@@ -42,6 +47,19 @@ async fn partly_read_plain_response_is_charged_for_its_written_tokens() {
     let (text, charged_count) = read_partially(ScriptedBackend::from_text(&CHARACTER.repeat(8000)), body, 20_000).await;
     assert!(!text.ends_with("]}"), "the sockets held the whole response");
     assert_eq!(charged_count, text.matches(CHARACTER).count());
+}
+
+#[tokio::test]
+async fn plain_response_that_shutdown_cuts_is_free() {
+    let backend =
+        ScriptedBackend { context_length: Some(1 << 20), ..ScriptedBackend::from_text(&CHARACTER.repeat(8000)) };
+    let server = Server::start_on_listener(bind_listener(), backend, GatewayConfig::default());
+    let body = json!({"prompt": "a", "n": 64, "max_tokens": 8000});
+    let mut connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body.to_string()).await;
+    connection.read_exact(&mut [0; 20_000]).await.unwrap();
+    server.shutdown.notify_one();
+    let outcomes = server.backend.outcomes.subscribe().wait_for(|outcomes| outcomes.len() == 64).await.unwrap().clone();
+    assert_eq!(outcomes, [Outcome::Failed { token_count: 0 }; 64]);
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use shapeshift_gateway::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 pub type TokenResult = Result<GeneratedToken, Refusal>;
 
@@ -113,6 +113,8 @@ fn create_overview() -> Overview {
 /// A gateway on a loopback port.
 pub struct Server {
     pub backend: Arc<ScriptedBackend>,
+    #[allow(dead_code)]
+    pub shutdown: Arc<Notify>,
     address: SocketAddr,
 }
 
@@ -128,12 +130,14 @@ impl Server {
     }
 
     pub fn start_on_listener(listener: TcpListener, backend: ScriptedBackend, config: GatewayConfig) -> Self {
-        let server = Self { backend: Arc::new(backend), address: listener.local_addr().unwrap() };
+        let shutdown = Arc::new(Notify::new());
+        let server =
+            Self { backend: Arc::new(backend), shutdown: shutdown.clone(), address: listener.local_addr().unwrap() };
         let (backend, overview) = (server.backend.clone(), watch::channel(create_overview()).1);
         tokio::spawn(async move {
             let directory = tempfile::tempdir().unwrap();
             let curves_path = directory.path().join("curves.json");
-            shapeshift_gateway::serve(listener, backend, overview, &curves_path, config, std::future::pending()).await;
+            shapeshift_gateway::serve(listener, backend, overview, &curves_path, config, shutdown.notified()).await;
         });
         server
     }
