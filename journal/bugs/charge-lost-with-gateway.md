@@ -15,5 +15,6 @@
 - **Wrong guess:** Two examinations took that argument to cover the whole time until the commit, which lasts as long as an
   outage. It covers only the time until the disk write.
 - **Test:** `charge_delivered_answer_after_expiry_of_its_lease`, `charge_delivered_answer_once_after_restart_of_its_gateway`
-  and `drop_late_charge_that_exceeds_quota_or_that_retry_has_paid` in `simulator/tests/scripted/serving/settlements.rs`.
+  and `drop_late_charge_that_exceeds_quota_or_that_retry_has_paid` in `simulator/tests/scripted/serving/settlements.rs`,
+  and `test_charge_during_a_ledger_outage_survives_a_crash` in `tests/python/test_gateway_limits.py`.
   `known_issue_delivered_answer_is_charged_after_loss_of_gateway` in `retries.rs` is expected to fail.

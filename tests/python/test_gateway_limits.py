@@ -1,7 +1,10 @@
 """Retries at one gateway, and clients that take much of its node's memory or descriptors."""
 
+import http.client
 import json
+import os
 import resource
+import signal
 import socket
 import urllib.request
 from collections.abc import Iterator
@@ -158,6 +161,32 @@ def test_stored_answer_is_replayed_although_it_exceeds_the_context(cluster: Loca
     with pytest.raises(openai.BadRequestError, match="maximum context length"):
         complete_chat(account, n=3, max_tokens=context_length // 2)
     assert account.wait_for_settlement() == first.usage.total_tokens
+
+
+def test_charge_during_a_ledger_outage_survives_a_crash(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, 1) as cluster:
+        account, gateway = create_account(cluster, "outage", 1_000_000), read_gateway_node(cluster)
+        voters = [node for node in cluster.read_nodes() if node["stage_index"] == 0 and node["pid"] != gateway["pid"]]
+        charge_log = Path(gateway["data_dir"]) / "state" / "charges.log"
+        parameters: dict[str, Any] = {"n": 128, "max_tokens": 40, "logprobs": True, "stream": False}
+        with open_stalled_chat(account, **parameters) as connection:
+            assert account.fetch_usage()["charged_amount"] == 0
+            for voter in voters:
+                os.kill(voter["pid"], signal.SIGSTOP)
+            try:
+                response = http.client.HTTPResponse(connection)
+                response.begin()
+                token_count = json.load(response)["usage"]["total_tokens"]
+                cluster.wait_until("the stored charges", charge_log.exists)
+                os.kill(gateway["pid"], signal.SIGKILL)
+            finally:
+                for voter in voters:
+                    os.kill(voter["pid"], signal.SIGKILL)
+        # The paused voters have received the proposal, so they restart too.
+        cluster.restart_nodes([gateway, *voters])
+        cluster.wait_until("the charge", lambda: account.fetch_usage()["charged_amount"] > 0)
+        # The first record can precede the settlement of the last choices.
+        assert account.wait_for_settlement() <= token_count
 
 
 def test_idle_connections_leave_descriptors_to_the_node(tmp_path: Path) -> None:
