@@ -7,8 +7,9 @@
   counted as prepared after a failed write.
 - **Fix:** A replica that holds the saved version is not prepared until it, or two other members, have written that
   checkpoint. The rollback then waits for disk space.
-- **Open:** A further replica of that stage that lacks the saved version, and loads the target before it has downloaded
-  that version, still completes the rollback alone. The ledger cannot tell unavailable holders from absent ones, and waiting
-  for absent ones would block the rollback of a stage that has really lost the version.
-- **Tests:** `rollback_waits_for_the_replaced_version_of_unavailable_replicas`, and the expected failure
-  `known_issue_rollback_waits_for_full_disks_despite_a_stale_replica`, in `simulator/tests/scripted/deletions.rs`.
+- **Second fix:** A further replica that lacked the saved version still completed the rollback alone, because the ledger
+  cannot tell unavailable holders from absent ones. The stage's report can, so the coordinator drops `CompleteRollback` while it
+  lists a holder that has yet to write the checkpoint. No ledger rule changes.
+- **Rejected:** Waiting for absent holders, which would block the rollback of a stage that has really lost the version.
+- **Tests:** `rollback_waits_for_the_replaced_version_of_unavailable_replicas` and
+  `rollback_waits_for_full_disks_despite_a_stale_replica`, in `simulator/tests/scripted/deletions.rs`.

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::certificates::CertificatePool;
 use super::confirmation::decide_retirement;
+use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
 use super::quarantine::{StepTiming, find_blocked_links};
@@ -224,6 +225,8 @@ impl Coordinator {
         entry.extend(decide_retirement(context));
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));
+        // The replicas of stage 0 repeat a dropped command.
+        self.queued_commands.retain(|command| !is_premature_rollback(ledger, &self.membership, now, command));
         let queued =
             self.queued_commands.drain(..).filter_map(|command| self.removals.withhold_command(ledger, command));
         entry.extend(registrations.chain(queued).filter(reserve_bytes));

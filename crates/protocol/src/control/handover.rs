@@ -1,10 +1,12 @@
-//! Decides whether a leaving node may exit without endangering the saved version or a checkpoint.
+//! Decides whether a departure, a removal or a rollback may complete without endangering the saved version or a checkpoint.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
+use super::membership::Membership;
 use crate::held_copies::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
-use crate::ledger::checkpoints::Checkpoint;
-use crate::ledger::{Ledger, MemberId};
+use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand};
+use crate::ledger::{Command, Ledger, MemberId};
 
 /// Says why the stage of `member_id` may still need one of its `copies`, or returns `None` if enough other reachable
 /// members hold them. `is_ledger_current` is false while the node has no contact with the coordinator.
@@ -54,4 +56,21 @@ pub(super) fn select_checkpoint_sources(
     let find_source =
         |checkpoint| ledger.get_checkpoint_holders(checkpoint, stage_index).find(|id| leavers.contains(id));
     checkpoints.filter_map(find_source).copied().collect()
+}
+
+/// Whether `command` would complete a rollback although a running holder of the saved version has yet to write its
+/// checkpoint. A full disk makes that holder unavailable, so only the reports distinguish it from an absent one.
+pub(super) fn is_premature_rollback(ledger: &Ledger, membership: &Membership, now: Instant, command: &Command) -> bool {
+    let awaits_holder = |stage_index: usize| {
+        let Some(checkpoint) = ledger.find_unwritten_replaced_checkpoint(stage_index) else { return false };
+        membership.get_reports(now).find(|(index, _)| *index == stage_index).is_none_or(|(_, received)| {
+            received.report.members.iter().any(|member| {
+                member.holds_saved_version
+                    && ledger.is_active_quorum_member(member.member_id)
+                    && !checkpoint.saved.stages[stage_index].holders.contains(&member.member_id)
+            })
+        })
+    };
+    matches!(command, Command::Checkpoint(CheckpointCommand::CompleteRollback { .. }))
+        && (0..ledger.get_stage_count()).any(awaits_holder)
 }

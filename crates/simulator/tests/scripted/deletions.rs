@@ -205,12 +205,15 @@ fn begin_rollback_on_full_disks(has_stale_replica: bool) -> (TestCluster, u64) {
 
 #[test]
 fn rollback_waits_for_the_replaced_version_of_unavailable_replicas() {
-    let (mut cluster, saved_step) = begin_rollback_on_full_disks(false);
+    let (cluster, saved_step) = begin_rollback_on_full_disks(false);
     assert_eq!(cluster.ledger.get_available_replicas(1).count(), 0);
     assert_eq!(cluster.ledger.get_saved_step(), saved_step);
     let reasons = cluster.get_status(0).wait_reasons.concat();
     assert!(reasons.contains(&format!("to write a checkpoint of step {saved_step}")), "{reasons}");
+    free_disks_and_undo_rollback(cluster, saved_step);
+}
 
+fn free_disks_and_undo_rollback(mut cluster: TestCluster, saved_step: u64) {
     cluster.interceptor = Box::new(|_, _, _| true);
     cluster.list_replicas(1).into_iter().for_each(|index| cluster.get_file_system(index).set_capacity(None));
     cluster.wait_until(|cluster| cluster.get_status(0).checkpoints.iter().any(|status| status.step == saved_step));
@@ -219,13 +222,10 @@ fn rollback_waits_for_the_replaced_version_of_unavailable_replicas() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stale replica completes the rollback")]
-fn known_issue_rollback_waits_for_full_disks_despite_a_stale_replica() {
+fn rollback_waits_for_full_disks_despite_a_stale_replica() {
     let (cluster, saved_step) = begin_rollback_on_full_disks(true);
-    let replaced = cluster.ledger.checkpoints.retained.iter().find(|other| other.saved.position.step == saved_step);
-    let is_written = cluster.ledger.find_min_holder_count(replaced.unwrap()).0 > 0;
-    let is_pending = cluster.ledger.checkpoints.rollback.is_some();
-    assert!(is_written || is_pending, "known issue: a stale replica completes the rollback");
+    assert!(cluster.ledger.checkpoints.rollback.is_some(), "a stale replica has completed the rollback");
+    free_disks_and_undo_rollback(cluster, saved_step);
 }
 
 #[test]
