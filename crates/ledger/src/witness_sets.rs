@@ -11,6 +11,7 @@ use super::{Ledger, MemberId, Refusal};
 use crate::admission::get_majority_size;
 use crate::encoding::is_default;
 use crate::feature::Feature;
+use crate::version::Position;
 
 /// A stage with more unretired sets than this merges its oldest two.
 const MAX_SET_COUNT: usize = 64;
@@ -24,6 +25,9 @@ struct WitnessSet {
     /// The union of several sets. Its only quorum is all of `members`.
     #[serde(default, skip_serializing_if = "is_default")]
     is_merged: bool,
+    /// The saved position at `first_index`, with [`Feature::LongRunRules`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    first_position: Option<Position>,
 }
 
 /// The unretired sets of each stage, oldest first. The last is the present one.
@@ -112,7 +116,9 @@ impl WitnessSets {
         for (stage_index, sets) in self.0.iter_mut().enumerate() {
             let members = ledger.get_witnesses(stage_index);
             if sets.last().is_none_or(|present| !members.clone().eq(present.members.iter().copied())) {
-                sets.push(WitnessSet { members: members.collect(), first_index: ledger.index, is_merged: false });
+                let first_position = ledger.get_saved_position().filter(|_| ledger.is_active(Feature::LongRunRules));
+                let (members, first_index) = (members.collect(), ledger.index);
+                sets.push(WitnessSet { members, first_index, is_merged: false, first_position });
             }
             // A removed member never runs again, and no restart has a majority of an empty set.
             let replaced_count = sets.len() - 1;
@@ -138,6 +144,11 @@ impl WitnessSets {
     /// Returns the lowest index whose confirmation retires a set.
     pub fn find_retirement_index(&self) -> Option<u64> {
         self.0.iter().filter_map(|sets| Some(sets.get(1)?.first_index)).min()
+    }
+
+    /// Returns the saved position at the last recorded replacement of a set that is still unretired.
+    pub fn find_replacement_position(&self) -> Option<Position> {
+        self.0.iter().flat_map(|sets| sets.iter().skip(1)).filter_map(|set| set.first_position).max()
     }
 
     /// Returns the members of all unretired sets of `stage_index`.

@@ -4,6 +4,7 @@
 //! loss, a recovery may also continue from this node's stored ledger, which must not name a deleted version.
 
 use crate::context::Context;
+use crate::ledger::WitnessSets;
 use crate::version::Position;
 
 #[derive(Clone, Copy)]
@@ -26,8 +27,12 @@ impl PendingDeletion {
     /// Later saves substitute for a confirmation that is unavailable, which bounds the number of retained files.
     fn needs_confirmation(self, context: &Context) -> bool {
         let confirmation = &context.environment.confirmation;
+        // A restarted process first sees a replaced set long after the position that the ledger has recorded.
+        let recorded_position =
+            context.ledger.get_recorded_witness_sets().and_then(WitnessSets::find_replacement_position);
+        let replacement_position = confirmation.replaced_set_position.into_iter().chain(recorded_position).min();
         let is_witnessed = self.ledger_index <= confirmation.witnessed_index
-            && confirmation.replaced_set_position.is_none_or(|position| self.position > Some(position));
+            && replacement_position.is_none_or(|position| self.position > Some(position));
         context.ledger.is_quorum_member(context.member_id)
             && self.ledger_index > confirmation.ledger_index
             && !is_witnessed

@@ -267,8 +267,7 @@ fn every_node_warns_of_dropped_periodic_checkpoints() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each restart retains more segments")]
-fn known_issue_restarts_in_an_unconfirmed_run_retain_no_further_segments() {
+fn restarts_in_an_unconfirmed_run_retain_no_further_segments() {
     let mut cluster = TestCluster::form(create_config(2, 5));
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
@@ -281,5 +280,5 @@ fn known_issue_restarts_in_an_unconfirmed_run_retain_no_further_segments() {
         cluster.wait_for_steps(20);
     }
     let [restarted_count, peer_count] = [0, 1].map(|offset| count_snapshots(&cluster, replicas[offset]));
-    assert!(restarted_count <= peer_count + 1, "known issue: each restart retains more segments");
+    assert!(restarted_count <= peer_count + 1, "restarted_count={restarted_count}, peer_count={peer_count}");
 }
