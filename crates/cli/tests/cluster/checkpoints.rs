@@ -8,13 +8,13 @@ use crate::outages::ENDLESS_RUN;
 use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
 
 /// Returns the step that answers, and its log-probabilities.
-fn probe_model(workspace: &Workspace) -> (u64, Vec<f64>) {
+pub fn probe_model(workspace: &Workspace) -> (u64, Vec<f64>) {
     let probe = wait_for("a probe", || workspace.query_json("probe", "cluster"));
     (probe["step"].as_u64().unwrap(), serde_json::from_value(probe["log_probabilities"].clone()).unwrap())
 }
 
 #[track_caller]
-fn assert_same_probe(workspace: &Workspace, (expected_step, expected): &(u64, Vec<f64>)) {
+pub fn assert_same_probe(workspace: &Workspace, (expected_step, expected): &(u64, Vec<f64>)) {
     let (step, actual) = probe_model(workspace);
     assert_eq!((step, actual.len()), (*expected_step, expected.len()));
     assert!(actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 1e-3));
@@ -24,7 +24,7 @@ pub fn propose_action(workspace: &Workspace, action: &str) {
     workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
 }
 
-fn has_checkpoint(status: &Value, step: u64, min_holder_count: usize) -> bool {
+pub fn has_checkpoint(status: &Value, step: u64, min_holder_count: usize) -> bool {
     let mut checkpoints = status["checkpoints"].as_array().into_iter().flatten();
     checkpoints.any(|checkpoint| checkpoint["step"] == step && checkpoint["min_holder_count"] == min_holder_count)
 }

@@ -1,6 +1,10 @@
 //! A vetter admits an operator, which adds and revokes machines while no founder's key is present.
 
+use shapeshift_node::NodeDirectory;
+
+use crate::checkpoints::{assert_same_probe, has_checkpoint, probe_model, propose_action};
 use crate::harness::{Workspace, wait_until};
+use crate::outages::ENDLESS_RUN;
 
 #[test]
 fn operator_adds_and_revokes_machines_without_founders() {
@@ -50,7 +54,7 @@ fn operator_adds_and_revokes_machines_without_founders() {
 
     // A first voter replaces its machine, whose successor must then vote for consensus to keep a majority.
     let voters = workspace.read_stage_nodes(0);
-    let voter_key = shapeshift_node::NodeDirectory(voters[1].data_dir.clone().into()).get_key_path();
+    let voter_key = NodeDirectory(voters[1].data_dir.clone().into()).get_key_path();
     let voter_options = format!("--data-dir second --operator-key {}", voter_key.display());
     let _successor = start_machine("successor", &voter_options, 0);
     workspace.wait_for_progress("successor");
@@ -59,5 +63,56 @@ fn operator_adds_and_revokes_machines_without_founders() {
     workspace.wait_for_progress("successor");
     voters[2].kill_process();
     workspace.wait_for_progress("successor");
+    workspace.check_history();
+}
+
+#[test]
+fn pinned_checkpoint_survives_the_revocation_of_all_its_first_holders() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(1);
+    ["pause", "checkpoint"].iter().for_each(|action| propose_action(&workspace, action));
+    let probe @ (step, _) = &probe_model(&workspace);
+    workspace.wait_for_status("cluster", |status| has_checkpoint(status, *step, 3));
+    propose_action(&workspace, "resume");
+    local.wait_for_step(step + 2);
+
+    let (voter_directory, old_nodes) = (&workspace.read_stage_nodes(0)[0].data_dir, workspace.read_stage_nodes(1));
+    let old_directories = Vec::from_iter(old_nodes.iter().map(|node| NodeDirectory(node.data_dir.clone().into())));
+    let file_names = old_directories[0].get_state_path().read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    let prefix = format!("checkpoint-stage-{step}-");
+    let file_name = Vec::from_iter(file_names.filter(|name| name.to_string_lossy().starts_with(&prefix))).remove(0);
+    // A directory with the checkpoint's file name makes its write fail, which stands for a long download.
+    let get_blocked_path = |index| workspace.get_path(&format!("new-{index}/state")).join(&file_name);
+    let format_options = |index: usize, directory: &str| {
+        format!("--data-dir {directory} --operator-key {}", old_directories[index].get_key_path().display())
+    };
+    let _new_nodes = [0, 1, 2].map(|index| {
+        let token =
+            workspace.run_successfully(&format!("invite {}", format_options(index, &old_nodes[index].data_dir)));
+        let process = workspace.spawn_process(&format!("node --data-dir new-{index} --threads 1 --invite {token}"));
+        wait_until("the state directory", || get_blocked_path(index).parent().unwrap().exists());
+        std::fs::create_dir(get_blocked_path(index)).unwrap();
+        workspace.wait_for_available_replica(&format!("new-{index}"));
+        process
+    });
+    let mut revocations = [0, 1, 2].map(|index| {
+        workspace.spawn_process(&format!(
+            "revoke-machine {} {}",
+            old_nodes[index].identity,
+            format_options(index, voter_directory)
+        ))
+    });
+    let expected_reason = format!("the checkpoint of step {step} of stage 1 has 1 of the 2");
+    workspace.wait_for_status(voter_directory, |status| {
+        assert!(!has_checkpoint(status, *step, 0), "the checkpoint of step {step} has lost all holders");
+        status["wait_reasons"].to_string().contains(&expected_reason)
+    });
+
+    (0..3).for_each(|index| std::fs::remove_dir(get_blocked_path(index)).unwrap());
+    revocations.iter_mut().for_each(|process| process.wait_for_success());
+    workspace.wait_for_progress(voter_directory);
+    ["pause", &format!("rollback --step {step}")].iter().for_each(|action| propose_action(&workspace, action));
+    assert_same_probe(&workspace, probe);
     workspace.check_history();
 }

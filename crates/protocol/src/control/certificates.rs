@@ -21,7 +21,10 @@ impl Votes {
     /// Returns the signers whose votes count in `ledger`, if they are a quorum of `stage_index`.
     fn find_quorum(&self, ledger: &Ledger, stage_index: usize) -> Option<BTreeSet<MemberId>> {
         let signers = self.signers.iter().filter(|(member_id, incarnation)| {
-            ledger.is_quorum_replica(**member_id) && ledger.members[member_id].incarnation == **incarnation
+            // A removed replica stays in its set until its eviction, but has exited with its copy.
+            !ledger.admission.is_removed(**member_id)
+                && ledger.is_quorum_replica(**member_id)
+                && ledger.members[member_id].incarnation == **incarnation
         });
         let holders: BTreeSet<_> = signers.map(|(member_id, _)| *member_id).collect();
         (holders.len() >= ledger.get_quorum_size(stage_index)).then_some(holders)

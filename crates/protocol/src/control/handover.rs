@@ -22,22 +22,67 @@ pub(crate) fn describe_handover_wait(
     if is_vetted && !is_ledger_current && (is_holder || !copies.checkpoints.is_empty()) {
         return Some(format!("no coordinator confirms that other replicas hold step {step} of stage {stage_index}"));
     }
-    let describe_shortage = |subject: String, holder_count: usize, required_count: usize| {
-        (holder_count < required_count).then(|| {
-            format!(
-                "without this node, {subject} of stage {stage_index} has {holder_count} of the {required_count} \
-                 reachable vetted holders that it needs"
-            )
-        })
-    };
     let holders = saved.stages[stage_index].holders.iter().filter(|id| **id != member_id && ledger.is_live(**id));
     let (holder_count, required_count) = (ledger.count_quorum_members(holders), ledger.get_quorum_size(stage_index));
-    describe_shortage(format!("step {step}"), holder_count, required_count).filter(|_| is_holder).or_else(|| {
+    let shortage = describe_shortage(format!("step {step}"), stage_index, holder_count, required_count);
+    let shortage = shortage.filter(|_| is_holder).or_else(|| {
         copies.checkpoints.iter().find_map(|checkpoint| {
-            let holder_count = count_checkpoint_holders(ledger, checkpoint, stage_index, |id| id != member_id);
-            let subject = format!("the checkpoint of step {}", checkpoint.saved.position.step);
-            describe_shortage(subject, holder_count, get_required_holder_count(checkpoint))
+            describe_checkpoint_shortage(ledger, checkpoint, stage_index, |id| id != member_id, usize::MAX)
         })
+    });
+    shortage.map(|shortage| format!("without this node, {shortage}"))
+}
+
+/// Says which copy the stage would lack without `targets` and `leavers`, if one of `targets` holds it. `reported_holders`
+/// hold the saved version, whether or not the ledger records that.
+pub(super) fn describe_copy_shortage(
+    ledger: &Ledger,
+    targets: &BTreeSet<MemberId>,
+    leavers: &BTreeSet<MemberId>,
+    reported_holders: &BTreeSet<MemberId>,
+) -> Option<String> {
+    let (saved, stage_index) = (ledger.saved.as_ref()?, ledger.get_member_stage(*targets.first()?)?);
+    let remains = |id: MemberId| !targets.contains(&id) && !leavers.contains(&id);
+    let holders = saved.stages[stage_index].holders.union(reported_holders).copied();
+    let mut holders = holders.filter(|id| ledger.is_active_quorum_member(*id));
+    if holders.clone().any(|id| targets.contains(&id)) && !holders.any(|id| remains(id) && ledger.is_live(id)) {
+        return describe_shortage(format!("step {}", saved.position.step), stage_index, 0, 1);
+    }
+    // Only available replicas download a checkpoint, so a removal does not wait for more copies than they can make.
+    let recipients =
+        ledger.get_available_replicas(stage_index).filter(|id| remains(*id) && ledger.is_quorum_member(*id));
+    let max_required_count = BTreeSet::from_iter(recipients.map(|id| ledger.get_operator(id))).len().max(1);
+    let is_held = |checkpoint: &&Checkpoint| {
+        ledger.get_checkpoint_holders(checkpoint, stage_index).any(|id| targets.contains(id))
+    };
+    let mut checkpoints = ledger.checkpoints.retained.iter().filter(is_held);
+    checkpoints.find_map(|checkpoint| {
+        describe_checkpoint_shortage(ledger, checkpoint, stage_index, remains, max_required_count)
+    })
+}
+
+fn describe_checkpoint_shortage(
+    ledger: &Ledger,
+    checkpoint: &Checkpoint,
+    stage_index: usize,
+    remains: impl Fn(MemberId) -> bool,
+    max_required_count: usize,
+) -> Option<String> {
+    let holder_count = count_checkpoint_holders(ledger, checkpoint, stage_index, remains);
+    let subject = format!("the checkpoint of step {}", checkpoint.saved.position.step);
+    describe_shortage(subject, stage_index, holder_count, get_required_holder_count(checkpoint).min(max_required_count))
+}
+
+fn describe_shortage(
+    subject: String,
+    stage_index: usize,
+    holder_count: usize,
+    required_count: usize,
+) -> Option<String> {
+    (holder_count < required_count).then(|| {
+        format!(
+            "{subject} of stage {stage_index} has {holder_count} of the {required_count} reachable vetted holders that it needs"
+        )
     })
 }
 

@@ -217,6 +217,11 @@ impl Membership {
         self.timeout_margin.saturating_add(if has_spares { timeout.min(FORMATION_EVICTION_TIMEOUT) } else { timeout })
     }
 
+    /// Whether `member_id` has reported no working disk for the eviction timeout.
+    pub fn has_contact_expired(&self, ledger: &Ledger, now: Instant, member_id: MemberId) -> bool {
+        now - self.start_time > self.get_eviction_timeout(ledger) && !self.contact_times.contains_key(&member_id)
+    }
+
     /// Ends the access of learners that have been silent for the eviction timeout, so that the draw replaces them.
     fn expire_learners(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
         if now - self.learner_check_time < REPORT_PRECEDENCE {
@@ -327,12 +332,11 @@ impl Membership {
             replicas
         };
 
-        let can_expire = now - self.start_time > self.get_eviction_timeout(ledger);
-        let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &leavers);
+        let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &(&leavers | &self.removal_targets));
         let stays = |id: &MemberId| {
             (!is_leaving(id) || checkpoint_sources.contains(id))
                 && ledger.admission.is_active(*id)
-                && (!can_expire || self.contact_times.contains_key(id))
+                && !self.has_contact_expired(ledger, now, *id)
         };
         let retain_replicas = |is_retained: &dyn Fn(&MemberId) -> bool| {
             add_trailing(extended.iter().copied().filter(is_retained).collect())

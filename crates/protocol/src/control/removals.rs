@@ -1,9 +1,11 @@
-//! Withholds a removal or a revocation while it would take the ledger's majority. Its target exits at the entry.
+//! Withholds a removal or a revocation while it would take the ledger's majority, or the last copies of the saved version or
+//! a checkpoint. Its target exits at the entry.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::membership::Membership;
+use super::handover::describe_copy_shortage;
+use super::membership::{Membership, ReceivedReport};
 use super::voter_survey::VoterSurvey;
 use crate::context::Context;
 use crate::io::SettledVoters;
@@ -15,7 +17,7 @@ const MAX_REMOVAL_COUNT: usize = 256;
 /// A removal that keeps a majority waits at most this long for its target's eviction, which the target could obstruct.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Returns the members of stage 0 that `proposal` removes.
+/// Returns the members that `proposal` removes.
 pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTreeSet<MemberId> {
     let targets = match proposal.terms.action {
         FounderAction::RemoveIdentity(key) => {
@@ -29,12 +31,23 @@ pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTre
     };
     targets
         .into_iter()
-        .filter(|id| ledger.get_member_stage(*id) == Some(0) && !ledger.admission.is_removed(*id))
+        .filter(|id| ledger.get_member_stage(*id).is_some() && !ledger.admission.is_removed(*id))
         .collect()
 }
 
 /// Says why the removal of `targets` is withheld, if the ledger shows it.
 pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
+    describe_majority_wait(ledger, targets).or_else(|| {
+        let shortage = describe_copy_shortage(ledger, targets, &BTreeSet::new(), &BTreeSet::new())?;
+        let target = targets.iter().find(|id| ledger.admission.is_active(**id))?;
+        Some(format!(
+            "the removal of member {} waits, because without it {shortage}",
+            ledger.members[target].public_key
+        ))
+    })
+}
+
+fn describe_majority_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
     let voter = ledger.get_voter_ids().find(|voter| targets.contains(voter) && !ledger.admission.is_removed(*voter))?;
     let remaining = ledger.get_voter_ids().filter(|id| !targets.contains(id) && ledger.is_live(*id)).collect();
     let (vote_count, majority_size) = ledger.count_votes(&remaining, &ledger.replicas[0]);
@@ -53,6 +66,18 @@ struct Removal {
     targets: BTreeSet<MemberId>,
     /// Since when the removal would keep a majority.
     majority_time: Option<Instant>,
+    /// Whether the stage still needs a copy that one of `targets` holds.
+    awaits_copies: bool,
+}
+
+impl Removal {
+    fn get_stage_index(&self, ledger: &Ledger) -> Option<usize> {
+        ledger.get_member_stage(*self.targets.first()?)
+    }
+
+    fn into_command(self) -> Command {
+        AdmissionCommand::Execute { proposal: self.proposal, unix_time: self.unix_time }.into()
+    }
 }
 
 #[derive(Default)]
@@ -66,7 +91,7 @@ impl PendingRemovals {
         self.removals.iter().map(|removal| &removal.targets)
     }
 
-    /// Keeps `command` if it removes a member of stage 0, and returns it otherwise.
+    /// Keeps `command` if it removes a member, and returns it otherwise.
     pub fn withhold_command(&mut self, ledger: &Ledger, command: Command) -> Option<Command> {
         let Command::Admission(AdmissionCommand::Execute { proposal, unix_time }) = &command else {
             return Some(command);
@@ -82,6 +107,7 @@ impl PendingRemovals {
                 unix_time: *unix_time,
                 targets,
                 majority_time: None,
+                awaits_copies: false,
             });
         }
         None
@@ -96,6 +122,25 @@ impl PendingRemovals {
         });
     }
 
+    /// Sets `awaits_copies`. The targets of the earlier removals that do not wait count as leavers.
+    fn check_copies(&mut self, Context { ledger, now, .. }: &Context, membership: &Membership) {
+        let (mut leavers, mut reported_holders) = (BTreeSet::new(), BTreeSet::new());
+        for (_, ReceivedReport { report, .. }) in membership.get_reports(*now) {
+            let is_same_position = report.saved_position == ledger.get_saved_position();
+            for member in &report.members {
+                leavers.extend(member.health.is_leaving.then_some(member.member_id));
+                reported_holders.extend((is_same_position && member.holds_saved_version).then_some(member.member_id));
+            }
+        }
+        for removal in &mut self.removals {
+            let Removal { targets, awaits_copies, .. } = removal;
+            // The machine may be lost or stolen, so its copies are given up after the eviction timeout.
+            *awaits_copies = targets.iter().any(|id| !membership.has_contact_expired(ledger, *now, *id))
+                && describe_copy_shortage(ledger, targets, &leavers, &reported_holders).is_some();
+            leavers.extend(targets.iter().filter(|_| !*awaits_copies));
+        }
+    }
+
     /// Returns one removal that may follow the commands of `entry`, and lets the targets of the others leave.
     pub fn take_safe_removal(
         &mut self,
@@ -108,6 +153,14 @@ impl PendingRemovals {
             return None;
         }
         let Context { ledger, now, .. } = *context;
+        self.check_copies(context, membership);
+        let ready = self.removals.iter().filter(|removal| !removal.awaits_copies);
+        let ready_targets = BTreeSet::from_iter(ready.flat_map(|removal| &removal.targets).copied());
+        membership.removal_targets.retain(|id| ready_targets.contains(id));
+        let needs_no_votes = |removal: &Removal| !removal.awaits_copies && removal.get_stage_index(ledger) != Some(0);
+        if let Some(index) = self.removals.iter().position(needs_no_votes) {
+            return Some(self.removals.remove(index).into_command());
+        }
         self.voter_survey.send_due_request(context);
         let settled = self.voter_survey.get_result(now)?;
         let (_, received) = membership.get_reports(now).find(|(stage_index, _)| *stage_index == 0)?;
@@ -119,8 +172,9 @@ impl PendingRemovals {
         let running: BTreeSet<_> =
             members.map(|member| member.member_id).filter(|id| !ledger.admission.is_removed(*id)).collect();
         let timeout = HANDOVER_TIMEOUT + context.environment.timeout_margin;
-        let index = self.removals.iter_mut().position(|Removal { targets, majority_time, .. }| {
-            let Some(spare_count) = count_spare_votes(ledger, settled, entry, &running, targets) else { return false };
+        let index = self.removals.iter_mut().position(|Removal { targets, majority_time, awaits_copies, .. }| {
+            let spare_count = count_spare_votes(ledger, settled, entry, &running, targets);
+            let Some(spare_count) = spare_count.filter(|_| !*awaits_copies) else { return false };
             let staying = &(&successors & &running) - targets;
             // Without a spare vote, one crash before the voters have changed would stop a stage that can tolerate it.
             let awaits_handover = (spare_count == 0 || has_evicted_witness(ledger, targets))
@@ -131,9 +185,9 @@ impl PendingRemovals {
         // A report lists a crashed voter until its timeout, and an eviction would count that voter as a successor.
         let silent_voters = settled.voters.difference(&settled.responders);
         if !silent_voters.filter_map(|key| ledger.find_member_id(key)).any(|id| running.contains(&id)) {
-            membership.removal_targets = self.list_targets().flatten().copied().collect();
+            membership.removal_targets = &ready_targets - removal.as_ref().map_or(&BTreeSet::new(), |it| &it.targets);
         }
-        removal.map(|Removal { proposal, unix_time, .. }| AdmissionCommand::Execute { proposal, unix_time }.into())
+        removal.map(Removal::into_command)
     }
 }
 

@@ -20,7 +20,7 @@ pub(super) struct Departure {
     /// Whether a ledger of this process has named it as a voter, so that consensus may still count on it.
     was_voter: bool,
     voter_survey: VoterSurvey,
-    /// The targets of the last removal of a member of stage 0 that was submitted through this node, and when.
+    /// The targets of the last removal of a member that was submitted through this node, and when.
     submitted_removal: Option<(BTreeSet<MemberId>, Instant)>,
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use shapeshift_protocol::io::ExitReason;
-use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::message::TransferMessage;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -248,4 +248,80 @@ fn former_provisional_members_pass_on_their_checkpoints() {
     set_checkpoint_transfers(&mut cluster, true);
     open_members.into_iter().for_each(|index| assert_eq!(cluster.wait_for_exit(index), ExitReason::Left));
     roll_back(&mut cluster, step, 0);
+}
+
+/// Adds a machine for each operator of `stage_index`, and returns the revocations of their first machines.
+fn add_replacement_machines(cluster: &mut TestCluster, stage_index: usize) -> Vec<Proposal> {
+    Vec::from_iter(cluster.list_replicas(stage_index).into_iter().map(|index| {
+        add_siblings::<1>(cluster, index);
+        let node = &cluster.nodes[index];
+        Proposal::create_machine_revocation(&cluster.run.genesis, &node.key, node.identity)
+    }))
+}
+
+/// Submits `proposals` through a node of stage 1 once a second, and returns whether all are executed within `timeout_seconds`.
+fn submit_proposals(cluster: &mut TestCluster, proposals: &[Proposal], timeout_seconds: u64) -> bool {
+    let submitter_index = cluster.list_replicas(1)[0];
+    (0..timeout_seconds).any(|_| {
+        for proposal in proposals {
+            if !cluster.ledger.has_executed_proposal(proposal) {
+                cluster.handle_input(submitter_index, Input::SubmitProposal(Box::new(proposal.clone())));
+            }
+        }
+        cluster.run_for(Duration::from_secs(1));
+        proposals.iter().all(|proposal| cluster.ledger.has_executed_proposal(proposal))
+    })
+}
+
+#[test]
+fn revocations_of_replaced_machines_wait_for_copies_of_pinned_checkpoint() {
+    for stage_index in [2, 0] {
+        let (mut cluster, step) = form_cluster_with_pin();
+        let submitter_index = cluster.list_replicas(1)[0];
+        set_checkpoint_transfers(&mut cluster, false);
+        let proposals = add_replacement_machines(&mut cluster, stage_index);
+        assert!(!submit_proposals(&mut cluster, &proposals, 60), "every holder of stage {stage_index} was revoked");
+        let reasons = cluster.get_status(submitter_index).wait_reasons.concat();
+        assert!(reasons.contains("the checkpoint of step"), "{reasons}");
+
+        set_checkpoint_transfers(&mut cluster, true);
+        let is_executed = submit_proposals(&mut cluster, &proposals, 60);
+        assert!(is_executed, "{:?}", cluster.get_status(submitter_index).wait_reasons);
+        cluster.execute_action(submitter_index, FounderAction::RollBack { step, skipped_step_count: 0 });
+        cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == step);
+    }
+}
+
+#[test]
+fn revocations_wait_for_another_holder_of_the_saved_version() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let old_indices = cluster.list_replicas(2);
+    let proposals = add_replacement_machines(&mut cluster, 2);
+    cluster.wait_for_steps(3);
+    let new_indices = Vec::from_iter(cluster.list_replicas(2).into_iter().filter(|index| !old_indices.contains(index)));
+    stop_nodes(&mut cluster, &new_indices);
+    cluster.wait_for_steps(1);
+    pause_run(&mut cluster);
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Transfer(_)));
+    new_indices.into_iter().for_each(|index| cluster.restart_node(index));
+    assert!(!submit_proposals(&mut cluster, &proposals, 20), "every holder of the saved version was revoked");
+    let reasons = cluster.get_status(cluster.list_replicas(1)[0]).wait_reasons.concat();
+    assert!(reasons.contains("the removal of member"), "{reasons}");
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    assert!(submit_proposals(&mut cluster, &proposals, 60));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(3);
+}
+
+#[test]
+fn revocation_of_a_silent_last_holder_waits_for_the_eviction_timeout() {
+    let (mut cluster, _) = form_cluster_with_pin();
+    let old_indices = cluster.list_replicas(2);
+    set_checkpoint_transfers(&mut cluster, false);
+    let proposals = add_replacement_machines(&mut cluster, 2);
+    stop_nodes(&mut cluster, &old_indices);
+    let timeout_seconds = cluster.ledger.get_config().membership.eviction_timeout.as_secs();
+    assert!(!submit_proposals(&mut cluster, &proposals, timeout_seconds / 2));
+    assert!(submit_proposals(&mut cluster, &proposals, timeout_seconds + 10));
 }
