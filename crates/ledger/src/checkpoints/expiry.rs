@@ -38,28 +38,59 @@ impl Ledger {
             let is_complete = checkpoint.is_complete || self.find_min_holder_count(checkpoint).0 >= 2;
             self.checkpoints.retained[index].is_complete = is_complete;
         }
+        while let Some(index) = self.find_holderless_successor() {
+            self.checkpoints.retained.remove(index);
+        }
+        let indices = 0..self.checkpoints.retained.len();
+        for index in Vec::from_iter(indices.rev().filter(|index| self.is_checkpoint_expired(*index))) {
+            self.checkpoints.retained.remove(index);
+        }
+    }
+
+    /// Returns the indices of the complete periodic checkpoints that count toward the expiry of the one at `index`.
+    fn list_successor_indices(&self, index: usize) -> impl Iterator<Item = usize> + Clone {
+        let (state, checkpoint) = (&self.checkpoints, &self.checkpoints.retained[index]);
+        let is_later = move |(other_index, other): &(usize, &Checkpoint)| {
+            if self.is_active(Feature::SafetyRules) {
+                return state.is_successor(other, checkpoint);
+            }
+            *other_index > index
+                && (checkpoint.kind == CheckpointKind::Periodic || other.saved.position > checkpoint.saved.position)
+        };
+        let later = state.retained.iter().enumerate().filter(is_later);
+        later.filter(|(_, other)| other.is_complete && other.kind == CheckpointKind::Periodic).map(|(index, _)| index)
+    }
+
+    fn is_checkpoint_in_use(&self, index: usize) -> bool {
         let state = &self.checkpoints;
         let positions_in_use = [
             state.rollback.as_ref().map(|rollback| rollback.position),
             state.get_served_checkpoint().map(|served| served.saved.position),
         ];
-        let is_expired = |(index, checkpoint): &(usize, &Checkpoint)| {
-            let is_later = |(other_index, other): &(usize, &Checkpoint)| {
-                if self.is_active(Feature::SafetyRules) {
-                    return state.is_successor(other, checkpoint);
-                }
-                other_index > index
-                    && (checkpoint.kind == CheckpointKind::Periodic || other.saved.position > checkpoint.saved.position)
-            };
-            let later = state.retained.iter().enumerate().filter(is_later);
-            let later = later.filter(|(_, other)| other.is_complete && other.kind == CheckpointKind::Periodic);
-            checkpoint.kind != CheckpointKind::Pinned
-                && later.count() >= self.get_config().checkpoints.periodic_count
-                && !positions_in_use.contains(&Some(checkpoint.saved.position))
+        positions_in_use.contains(&Some(state.retained[index].saved.position))
+    }
+
+    fn is_checkpoint_expired(&self, index: usize) -> bool {
+        self.checkpoints.retained[index].kind != CheckpointKind::Pinned
+            && self.list_successor_indices(index).count() >= self.get_config().checkpoints.periodic_count
+            && !self.is_checkpoint_in_use(index)
+    }
+
+    /// Returns the index of a checkpoint without a holder in some stage, if an earlier one with holders would expire only
+    /// because of it. Dropping it instead keeps the number of checkpoints, and so the bound on disk space.
+    fn find_holderless_successor(&self) -> Option<usize> {
+        let retained = &self.checkpoints.retained;
+        let has_holders = |index: &usize| {
+            (0..self.get_stage_count())
+                .all(|stage_index| self.get_checkpoint_holders(&retained[*index], stage_index).next().is_some())
         };
-        let expired_indices = Vec::from_iter(state.retained.iter().enumerate().filter(is_expired).map(|pair| pair.0));
-        for index in expired_indices.into_iter().rev() {
-            self.checkpoints.retained.remove(index);
-        }
+        let indices = (0..retained.len()).filter(|_| self.is_active(Feature::LongRunRules));
+        indices.filter(|index| self.is_checkpoint_expired(*index) && has_holders(index)).find_map(|index| {
+            let mut successors = self.list_successor_indices(index);
+            let is_replaced =
+                successors.clone().filter(has_holders).count() >= self.get_config().checkpoints.periodic_count;
+            successors
+                .find(|successor| !is_replaced && !has_holders(successor) && !self.is_checkpoint_in_use(*successor))
+        })
     }
 }

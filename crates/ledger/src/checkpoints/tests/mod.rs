@@ -1,6 +1,7 @@
 //! A ledger of two stages whose replicas hold every version and every checkpoint.
 
 mod divergence;
+mod expiry;
 mod model;
 mod replaced_version;
 mod rollbacks;
