@@ -20,7 +20,7 @@ pub fn get_quorum_size(replica_count: usize) -> usize {
 
 impl Ledger {
     /// Whether open members are excluded from quorums and bounded in number.
-    pub(crate) fn restricts_open_members(&self) -> bool {
+    pub fn restricts_open_members(&self) -> bool {
         self.is_active(Feature::VettedQuorums) && !self.get_config().placement.disable_defenses
     }
 

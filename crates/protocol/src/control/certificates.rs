@@ -27,7 +27,12 @@ impl Votes {
                 && ledger.members[member_id].incarnation == **incarnation
         });
         let holders: BTreeSet<_> = signers.map(|(member_id, _)| *member_id).collect();
-        (holders.len() >= ledger.get_quorum_size(stage_index)).then_some(holders)
+        // Provisional members may be a quorum, but must not have the only copies once a vetted replica works.
+        let is_vetted = |member_id: MemberId| ledger.admission.is_vetted(member_id);
+        let lacks_vetted_holder = !holders.iter().copied().any(is_vetted)
+            && ledger.restricts_open_members()
+            && ledger.get_quorum_replicas(stage_index).any(|id| is_vetted(id) && ledger.is_available(id));
+        (holders.len() >= ledger.get_quorum_size(stage_index) && !lacks_vetted_holder).then_some(holders)
     }
 }
 

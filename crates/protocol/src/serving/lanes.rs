@@ -20,8 +20,14 @@ pub(super) fn verifies_answers(ledger: &Ledger) -> bool {
 }
 
 /// Returns the operator that vouches for `member_id`. All open members share `None`, since one person may run them.
+/// Provisional members vouch for themselves only while their stage has no vetted replica, and could not answer otherwise.
 pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Option<PublicKey> {
-    ledger.get_operator(member_id).filter(|_| ledger.is_quorum_member(member_id))
+    let is_vetted = |id: &MemberId| ledger.admission.is_vetted(*id);
+    let defers_to_vetted_replica = !is_vetted(&member_id)
+        && ledger.is_active(Feature::LongRunRules)
+        && ledger.restricts_open_members()
+        && ledger.get_member_stage(member_id).is_some_and(|index| ledger.replicas[index].iter().any(is_vetted));
+    ledger.get_operator(member_id).filter(|_| ledger.is_quorum_member(member_id) && !defers_to_vetted_replica)
 }
 
 /// Returns the available replicas of `stage_index`, and its quarantined ones too if an answer needs their operators.
@@ -96,23 +102,33 @@ mod tests {
     use crate::ledger::Command;
     use crate::ledger::admission::InvitationTerms;
 
-    #[test]
-    #[should_panic(expected = "known issue: an open member is its own operator")]
-    fn known_issue_provisional_members_count_as_one_operator() {
+    /// Returns an upgraded ledger of protocol version 1, in which `open_count` of the three replicas of stage 0 are open.
+    fn create_upgraded_ledger(open_count: u32) -> Ledger {
         let (config, founders, dataset_digest, nonce) = Default::default();
         let voters = (0..3).map(|byte| Contact { public_key: PublicKey([byte; 32]), addresses: Vec::new() }).collect();
         let contents = GenesisContents { config, founders, voters, dataset_digest, nonce };
         let mut ledger = Ledger::new(Genesis::with_protocol_version(contents, 1).into());
-        let record = ledger.admission.records.get_mut(&MemberId(0)).unwrap();
-        record.invitation = Some(InvitationTerms::new(PublicKey([9; 32]), false, 0));
+        for index in 0..open_count {
+            let record = ledger.admission.records.get_mut(&MemberId(index)).unwrap();
+            record.invitation = Some(InvitationTerms::new(PublicKey([9 + index as u8; 32]), false, 0));
+        }
         let activation = Command::ActivateProtocolVersion(crate::feature::PROTOCOL_VERSION);
         ledger.apply_entry(1, &encode_versioned(&vec![activation])).unwrap();
         assert!(ledger.is_quorum_member(MemberId(0)));
-        assert!(get_vouching_operator(&ledger, MemberId(1)).is_some());
-        assert_eq!(
-            get_vouching_operator(&ledger, MemberId(0)),
-            None,
-            "known issue: an open member is its own operator"
-        );
+        ledger
+    }
+
+    #[test]
+    fn provisional_members_count_as_one_operator_beside_a_vetted_replica() {
+        let ledger = create_upgraded_ledger(2);
+        let has_operator = [0, 1, 2].map(|index| get_vouching_operator(&ledger, MemberId(index)).is_some());
+        assert_eq!(has_operator, [false, false, true]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an open member is its own operator")]
+    fn known_issue_provisional_members_count_as_one_operator_without_a_vetted_replica() {
+        let operator = get_vouching_operator(&create_upgraded_ledger(3), MemberId(0));
+        assert_eq!(operator, None, "known issue: an open member is its own operator");
     }
 }

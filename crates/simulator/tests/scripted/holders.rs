@@ -206,11 +206,29 @@ fn form_upgraded_cluster() -> (TestCluster, [usize; 3]) {
     (cluster, open_members)
 }
 
+fn invite_upgraded_node(cluster: &mut TestCluster) -> usize {
+    let index = cluster.invite_node(true);
+    cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
+    cluster.restart_node(index);
+    index
+}
+
 fn invite_upgraded_nodes(cluster: &mut TestCluster) {
-    for _ in 0..3 {
-        let index = cluster.invite_node(true);
-        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
-        cluster.restart_node(index);
+    (0..3).for_each(|_| _ = invite_upgraded_node(cluster));
+}
+
+#[test]
+fn first_vetted_replica_of_an_upgraded_stage_holds_every_save() {
+    let (mut cluster, _) = form_upgraded_cluster();
+    let index = invite_upgraded_node(&mut cluster);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    cluster.wait_for_steps(3);
+    assert_eq!(cluster.nodes[index].stage_index, Some(1));
+    let member_id = cluster.get_member_id(index).unwrap();
+    for _ in 0..40 {
+        cluster.wait_for_steps(1);
+        let saved = cluster.ledger.saved.as_ref().unwrap();
+        assert!(saved.stages[1].holders.contains(&member_id), "only open members hold {:?}", saved.position);
     }
 }
 
