@@ -343,3 +343,16 @@ fn revocation_of_a_silent_last_holder_waits_for_the_eviction_timeout() {
     assert!(!submit_proposals(&mut cluster, &proposals, timeout_seconds / 2));
     assert!(submit_proposals(&mut cluster, &proposals, timeout_seconds + 10));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a node leaves with the last copy of a dataset")]
+fn known_issue_leaver_waits_for_another_copy_of_the_dataset() {
+    let mut cluster = TestCluster::form(create_config(2, 4));
+    let [holder, others @ ..]: [usize; 4] = cluster.list_replicas(0).try_into().unwrap();
+    others.into_iter().for_each(|index| cluster.handle_input(index, Input::Datasets(Vec::new())));
+    cluster.run_for(Duration::from_secs(20));
+    cluster.wait_for_steps(3);
+    cluster.handle_input(holder, Input::Leave);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.nodes[holder].exit_reason, None, "known issue: a node leaves with the last copy of a dataset");
+}
