@@ -4,9 +4,9 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incompatibility, NetworkConfig, parity::MAX_STRIPE_COUNT};
+use crate::{Incompatibility, NetworkConfig, endpoint::Connection, parity::MAX_STRIPE_COUNT};
 
-pub(crate) const MAX_HELLO_BYTES: usize = 256;
+const MAX_HELLO_BYTES: usize = 256;
 
 /// Later protocol versions may only append fields, so that every version can report a mismatch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -34,6 +34,16 @@ impl Hello {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // Version 1 sends no `max_version`, and 0.2.0 no `max_stripe_count`. Unused appended bytes are ignored.
         postcard::from_bytes(&[bytes, &[1, 1]].concat()).ok()
+    }
+
+    pub async fn read_from(connection: &Connection) -> Option<Self> {
+        let mut stream = connection.accept_uni().await.ok()?;
+        Self::decode(&stream.read_to_end(MAX_HELLO_BYTES).await.ok()?)
+    }
+
+    /// Returns whether `other`, which has the same key, started later and in the same run.
+    pub fn is_superseded_by(&self, other: &Self) -> bool {
+        other.run_id == self.run_id && other.start_time > self.start_time
     }
 
     pub fn find_incompatibility(&self, remote: &Self) -> Option<Incompatibility> {

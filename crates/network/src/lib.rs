@@ -27,6 +27,7 @@ mod scheduler;
 mod session;
 mod statistics;
 mod stream;
+mod successor_probe;
 mod timers;
 
 pub use address::{format_emulated_address, is_emulated_address, is_relay_url, validate_address};

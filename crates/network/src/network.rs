@@ -29,6 +29,7 @@ use crate::{
     peer::PeerTable,
     receive_buffer::ReceiveBudget,
     scheduler::Scheduler,
+    successor_probe,
     timers::{Timer, Timers},
 };
 
@@ -119,6 +120,9 @@ impl Network {
             cancellation: CancellationToken::new(),
         });
         shared.spawn_task(acceptor::accept_connections(shared.clone()));
+        if shared.relay_url.is_some() {
+            shared.spawn_task(successor_probe::detect_successor(shared.clone()));
+        }
         tokio::spawn(run_maintenance(shared.clone()));
         let cancel_on_drop = Arc::new(shared.cancellation.clone().drop_guard());
         Ok((Self { shared, _cancel_on_drop: cancel_on_drop }, receiver))

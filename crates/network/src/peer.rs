@@ -310,7 +310,7 @@ impl PeerTable {
     }
 
     pub fn record_supersession(&self, id: PeerId) {
-        if let Some(peer) = self.state.lock().peers.get_mut(&id) {
+        if let Some(peer) = self.state.lock().activate_peer(id) {
             peer.supersession_time = Some(Instant::now());
         }
     }
@@ -381,6 +381,11 @@ impl PeerTable {
         let state = self.state.lock();
         let mut reachable_peers = state.peers.values().filter(|peer| peer.unreachable_since.is_none());
         reachable_peers.any(Peer::has_queued_messages)
+    }
+
+    pub fn has_unreachable_peer(&self) -> bool {
+        let state = self.state.lock();
+        state.active_peers.iter().filter_map(|id| state.peers.get(id)).any(|peer| peer.unreachable_since.is_some())
     }
 
     pub fn get_link_statistics(&self) -> Vec<(PeerId, LinkStatistics)> {

@@ -18,7 +18,7 @@ use tokio::{
 use crate::{
     PeerId, Priority,
     endpoint::{Connection, MIN_FULL_DATAGRAM_BYTES},
-    hello::{Hello, MAX_HELLO_BYTES},
+    hello::Hello,
     network::Shared,
     stream::{self, StreamError},
 };
@@ -292,7 +292,7 @@ impl Session {
             let (shared, session) = (shared.clone(), self.clone());
             writers.spawn(async move { stream::write_messages(&shared, &session, priority).await });
         }
-        let hello = tokio::time::timeout(HELLO_TIMEOUT, self.read_hello())
+        let hello = tokio::time::timeout(HELLO_TIMEOUT, Hello::read_from(&self.connection))
             .await
             .ok()
             .flatten()
@@ -327,10 +327,5 @@ impl Session {
         self.connection.close(INCOMPATIBLE_CLOSE_CODE, &local_hello.encode());
         shared.peers.record_incompatibility(self.peer, incompatibility);
         true
-    }
-
-    async fn read_hello(&self) -> Option<Hello> {
-        let mut stream = self.connection.accept_uni().await.ok()?;
-        Hello::decode(&stream.read_to_end(MAX_HELLO_BYTES).await.ok()?)
     }
 }

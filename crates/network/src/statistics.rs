@@ -17,7 +17,8 @@ pub struct LinkStatistics {
     pub is_relayed: bool,
     /// Why the last connection was refused, if it was.
     pub incompatibility: Option<Incompatibility>,
-    /// Whether the peer has said in the last minute that it now sends to a newer process with this node's key.
+    /// Whether the peer has said in the last minute that it now sends to a newer process with this node's key. A
+    /// link to this node's own key says that such a process has answered at its relay.
     pub is_superseded: bool,
 }
 

@@ -113,16 +113,16 @@ fn spare_volunteer_replaces_one_that_died_during_formation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the older relay-only process still runs")]
-fn known_issue_older_of_two_relay_only_processes_exits() {
+fn older_of_two_relay_only_processes_exits() {
     let collective = Collective::start(IPV4_HOST, &format!("--relay http://{IPV4_HOST}:3340"));
     let (workspace, older) = (&collective.workspace, collective.spawn_volunteer("older", "--relay-only"));
     workspace.wait_for_status("older", |status| status["is_registered"] == true);
     copy_directory(&workspace.get_path("older"), &workspace.get_path("newer"));
-    let _newer = collective.spawn_process("node --data-dir newer");
+    let newer = collective.spawn_process("node --data-dir newer");
     workspace.wait_for_status("newer", |status| status["is_registered"] == true);
     // With UDP, the older process exits 5 s after it has lost its peers.
     let deadline = Instant::now() + Duration::from_secs(15);
     wait_until("an exit or the deadline", || !is_running(older.get_id()) || Instant::now() > deadline);
-    assert!(!is_running(older.get_id()), "known issue: the older relay-only process still runs");
+    assert!(!is_running(older.get_id()), "the older relay-only process still runs");
+    assert!(is_running(newer.get_id()));
 }

@@ -155,6 +155,20 @@ impl Endpoint {
         Ok(Connection::Traversing(self.traversing.get_or_try_init(bind_free_port).await?.connect(target, ALPN).await?))
     }
 
+    /// Binds an endpoint that has a random key, this node's relay and no UDP socket.
+    pub async fn bind_temporary_endpoint(&self) -> Result<iroh::Endpoint, NetworkError> {
+        let (secret_key, advertise) = (rand::random(), Vec::new());
+        let config = NetworkConfig { secret_key, advertise, is_relay_only: true, ..self.config.clone() };
+        traversing::bind_endpoint(&config, &self.controller_factory).await
+    }
+
+    /// Dials this node's key at its relay from `temporary_endpoint`.
+    pub async fn connect_to_own_key(&self, temporary_endpoint: &iroh::Endpoint) -> Result<Connection, DialError> {
+        let relay = crate::address::parse_relay_url(self.config.relay.as_deref().ok_or("no relay")?)?;
+        let target = EndpointAddr::from_parts(EndpointId::from_bytes(&self.local_id)?, [TransportAddr::Relay(relay)]);
+        Ok(Connection::Traversing(temporary_endpoint.connect(target, ALPN).await?))
+    }
+
     /// Returns `None` once the endpoint is closed.
     pub async fn wait_for_handshake(&self) -> Option<Handshake> {
         Some(match &self.direct {

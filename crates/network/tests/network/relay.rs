@@ -28,6 +28,24 @@ async fn relay_only_node_exchanges_messages_with_a_node_without_a_relay() {
     assert!(public.get_link(hidden.id).is_relayed);
 }
 
+#[tokio::test]
+async fn older_relay_only_process_learns_that_it_is_superseded() {
+    let relay = start_relay().await;
+    let [server, clone] =
+        [1, 2].map(|key| NetworkConfig { relay: Some(relay.get_url()), is_relay_only: true, ..build_config(key) });
+    let (mut server, old_process) = Node::start_pair(server, clone.clone()).await;
+    old_process.deliver_text(&mut server, "old").await;
+    let new_process = Node::start(clone).await;
+    new_process.add_peer(&server);
+    new_process.deliver_text(&mut server, "new").await;
+    wait_until(|| {
+        old_process.send_text(server.id, "request");
+        old_process.get_link(old_process.id).is_superseded
+    })
+    .await;
+    assert!(!new_process.get_link(new_process.id).is_superseded);
+}
+
 /// Forwards TCP connections to `relay`. Returns its own URL, and the bytes that the relay has sent to its clients,
 /// which WebSocket does not mask.
 async fn start_recording_proxy(relay: &Relay) -> (String, Arc<Mutex<Vec<u8>>>) {

@@ -22,7 +22,9 @@ impl CloneDetector {
         let links = context.environment.links.iter();
         let witnesses =
             links.filter(|(peer, link)| link.is_superseded && context.ledger.find_member_id(peer).is_some());
-        let is_isolated = !has_coordinator_contact && witnesses.count() >= MIN_WITNESS_COUNT;
+        // Only a process with this node's secret key can answer on the link to that key.
+        let has_answered = context.get_link(context.member_id).is_some_and(|link| link.is_superseded);
+        let is_isolated = !has_coordinator_contact && (has_answered || witnesses.count() >= MIN_WITNESS_COUNT);
         self.isolation_time = is_isolated.then(|| self.isolation_time.unwrap_or(context.now));
         self.isolation_time.is_some_and(|time| context.now - time >= ISOLATION_TIMEOUT)
     }
