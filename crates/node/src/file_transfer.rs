@@ -18,6 +18,29 @@ const SIZE_REQUEST_OFFSET: u64 = u64::MAX;
 pub(crate) const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// The time to wait for a source's next chunk. It follows the recent waits, because a slow link needs longer than
+/// `CHUNK_TIMEOUT` for one chunk.
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkTimeout(pub Duration);
+
+impl Default for ChunkTimeout {
+    fn default() -> Self {
+        Self(CHUNK_TIMEOUT)
+    }
+}
+
+impl ChunkTimeout {
+    /// Covers three chunks in half of the lowest upload limit.
+    pub const MAX: Duration = Duration::from_secs(130);
+    const WAIT_FACTOR: u32 = 3;
+    const DECAY_PER_CHUNK: f64 = 0.95;
+
+    pub fn record_wait(&mut self, duration: Duration) {
+        self.0 =
+            self.0.mul_f64(Self::DECAY_PER_CHUNK).max(Self::WAIT_FACTOR * duration).clamp(CHUNK_TIMEOUT, Self::MAX);
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FileMessage {
     /// With `byte_count`, a missing file is answered by a `Chunk` whose `file_byte_count` is 0, which names the request.
@@ -54,6 +77,7 @@ impl FileChannel {
     pub async fn fetch_file(&mut self, name: &str, max_bytes: u64) -> Vec<u8> {
         // The blob's ID is its size, so that sources which disagree about it do not share chunks.
         let (mut downloader, mut previous_byte_count) = (Downloader::default(), None);
+        let mut timeout = ChunkTimeout::default();
         loop {
             if let Some((source, byte_count)) = self.find_source(name).await.filter(|(_, count)| *count <= max_bytes) {
                 if previous_byte_count.replace(byte_count) != Some(byte_count) {
@@ -61,7 +85,7 @@ impl FileChannel {
                     downloader.add_blob(byte_count, byte_count as usize);
                 }
                 downloader.add_source(byte_count, source, Instant::now());
-                self.fetch_chunks(&mut downloader, source, name, byte_count).await;
+                self.fetch_chunks(&mut downloader, source, name, byte_count, &mut timeout).await;
                 if downloader.is_complete(byte_count) {
                     let chunks = downloader.remove_blob(byte_count);
                     return crate::dataset::run_blocking(move || chunks.concat()).await;
@@ -78,7 +102,7 @@ impl FileChannel {
             source,
             FileMessage::Request { name: name.into(), offset: SIZE_REQUEST_OFFSET, byte_count: None },
         );
-        match self.receive_reply(source, name).await? {
+        match self.receive_reply(source, name, CHUNK_TIMEOUT).await? {
             FileMessage::Chunk { file_byte_count, .. } => Some((source, file_byte_count)),
             _ => None,
         }
@@ -91,13 +115,17 @@ impl FileChannel {
         source: PublicKey,
         name: &str,
         byte_count: u64,
+        timeout: &mut ChunkTimeout,
     ) {
         while !downloader.is_complete(byte_count) && downloader.has_source(byte_count, source) {
             for (_, _, index) in downloader.schedule_requests(Instant::now()) {
                 let offset = (index * CHUNK_SIZE) as u64;
                 (self.send_message)(source, FileMessage::Request { name: name.into(), offset, byte_count: None });
             }
-            let Some(FileMessage::Chunk { offset, bytes, .. }) = self.receive_reply(source, name).await else {
+            let start_time = tokio::time::Instant::now();
+            let reply = self.receive_reply(source, name, timeout.0).await;
+            timeout.record_wait(start_time.elapsed());
+            let Some(FileMessage::Chunk { offset, bytes, .. }) = reply else {
                 return downloader.remove_source(source);
             };
             let (index, now) = (offset as usize / CHUNK_SIZE, Instant::now());
@@ -109,9 +137,14 @@ impl FileChannel {
         }
     }
 
-    /// Returns `Unavailable` or a chunk of `expected_name` from `source`, or `None` after `CHUNK_TIMEOUT`.
-    async fn receive_reply(&mut self, source: PublicKey, expected_name: &str) -> Option<FileMessage> {
-        let deadline = tokio::time::Instant::now() + CHUNK_TIMEOUT;
+    /// Returns `Unavailable` or a chunk of `expected_name` from `source`, or `None` after `timeout`.
+    async fn receive_reply(
+        &mut self,
+        source: PublicKey,
+        expected_name: &str,
+        timeout: Duration,
+    ) -> Option<FileMessage> {
+        let deadline = tokio::time::Instant::now() + timeout;
         loop {
             match tokio::time::timeout_at(deadline, self.incoming.recv()).await.ok()?? {
                 (peer, FileMessage::Request { .. }) => (self.send_message)(peer, FileMessage::Unavailable),

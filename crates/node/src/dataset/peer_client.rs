@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
 use super::remote::FileRange;
-use crate::file_transfer::{CHUNK_TIMEOUT, FileMessage, RETRY_DELAY, SendFileMessage};
+use crate::file_transfer::{ChunkTimeout, FileMessage, RETRY_DELAY, SendFileMessage};
 
 /// The chunks of one range that are in transit: twice the bandwidth-delay product of 100 Mbit/s and 80 ms.
 const WINDOW_CHUNK_COUNT: usize = 8;
@@ -22,7 +23,21 @@ struct PendingRequest {
     peer: PublicKey,
     name: String,
     range: Range<u64>,
-    reply: oneshot::Sender<FileRange>,
+    /// When the request was sent, or `peer` last answered an earlier one.
+    progress_time: Arc<Mutex<Instant>>,
+    /// `None` once the reply to an equal request has answered it.
+    reply: Option<oneshot::Sender<FileRange>>,
+}
+
+impl PendingRequest {
+    fn is_awaited(&self) -> bool {
+        self.reply.as_ref().is_some_and(|reply| !reply.is_closed())
+    }
+
+    /// The chunk of an abandoned request still delays the later ones, so its arrival counts as progress.
+    fn may_be_answered(&self) -> bool {
+        self.is_awaited() || self.progress_time.lock().elapsed() < ChunkTimeout::MAX
+    }
 }
 
 pub(crate) struct PeerClient {
@@ -30,22 +45,24 @@ pub(crate) struct PeerClient {
     pub(super) peers: watch::Receiver<BTreeMap<PublicKey, bool>>,
     pub(super) send_message: SendFileMessage,
     requests: Mutex<Vec<PendingRequest>>,
-    /// When each peer last answered its oldest request.
-    progress_times: Mutex<BTreeMap<PublicKey, Instant>>,
+    timeouts: Mutex<BTreeMap<PublicKey, ChunkTimeout>>,
 }
 
 impl PeerClient {
     pub fn new(peers: watch::Receiver<BTreeMap<PublicKey, bool>>, send_message: SendFileMessage) -> Self {
-        Self { peers, send_message, requests: Mutex::default(), progress_times: Mutex::default() }
+        Self { peers, send_message, requests: Mutex::default(), timeouts: Mutex::default() }
     }
 
     /// Completes the requests that `reply` answers. Those for a file that `peer` lacks lose their sender.
     pub(super) fn handle_reply(&self, peer: PublicKey, reply: FileMessage) {
         let mut requests = self.requests.lock();
-        requests.retain(|request| !request.reply.is_closed());
+        requests.retain(PendingRequest::may_be_answered);
         let FileMessage::Chunk { name, offset, bytes, file_byte_count } = reply else {
             // The refusal names no file. A peer of 0.2.0 refuses only the requests for block hashes.
-            return match requests.iter().position(|request| request.peer == peer && is_hash_file_name(&request.name)) {
+            return match requests
+                .iter()
+                .position(|request| request.peer == peer && request.is_awaited() && is_hash_file_name(&request.name))
+            {
                 Some(index) => drop(requests.remove(index)),
                 None => requests.retain(|request| request.peer != peer),
             };
@@ -56,15 +73,19 @@ impl PeerClient {
             (request.peer, &request.name, request.range.start) == (peer, &name, offset)
                 && count_bytes(request) <= bytes.len()
         };
-        if requests.iter().find(|request| request.peer == peer).is_some_and(is_answered) {
-            let mut progress_times = self.progress_times.lock();
-            progress_times.retain(|_, time| time.elapsed() < CHUNK_TIMEOUT);
-            progress_times.insert(peer, Instant::now());
+        let Some(index) = requests.iter().position(is_answered) else { return };
+        let mut timeouts = self.timeouts.lock();
+        timeouts.entry(peer).or_default().record_wait(requests[index].progress_time.lock().elapsed());
+        timeouts.retain(|_, timeout| timeout.0 > ChunkTimeout::default().0);
+        for request in requests[index..].iter_mut().filter(|request| request.peer == peer) {
+            *request.progress_time.lock() = Instant::now();
+            if is_answered(request)
+                && let Some(reply) = request.reply.take().filter(|_| file_byte_count > 0)
+            {
+                let _ = reply.send(FileRange { bytes: bytes[..count_bytes(request)].to_vec(), file_byte_count });
+            }
         }
-        for request in requests.extract_if(.., |request| is_answered(request)).filter(|_| file_byte_count > 0) {
-            let bytes = bytes[..count_bytes(&request)].to_vec();
-            let _ = request.reply.send(FileRange { bytes, file_byte_count });
-        }
+        requests.remove(index);
     }
 
     pub(super) async fn read_range(&self, peer: PublicKey, name: &str, range: Range<u64>) -> io::Result<FileRange> {
@@ -82,20 +103,27 @@ impl PeerClient {
     async fn read_chunk(&self, peer: PublicKey, name: &str, range: Range<u64>) -> io::Result<FileRange> {
         let (offset, byte_count, (reply, mut receiver)) =
             (range.start, Some(range.end - range.start), oneshot::channel());
+        let progress_time = Arc::new(Mutex::new(Instant::now()));
         {
             let mut requests = self.requests.lock();
-            requests.retain(|request| !request.reply.is_closed());
-            requests.push(PendingRequest { peer, name: name.into(), range, reply });
+            requests.retain(PendingRequest::may_be_answered);
+            requests.push(PendingRequest {
+                peer,
+                name: name.into(),
+                range,
+                progress_time: progress_time.clone(),
+                reply: Some(reply),
+            });
         }
         (self.send_message)(peer, FileMessage::Request { name: name.into(), offset, byte_count });
         let get_availability = || self.peers.borrow().get(&peer).copied();
-        let (start_time, initial_availability) = (Instant::now(), get_availability());
+        let initial_availability = get_availability();
         loop {
             if let Ok(result) = tokio::time::timeout(RETRY_DELAY, &mut receiver).await {
                 return result.map_err(|_| ErrorKind::NotFound.into());
             }
-            let progress_time = self.progress_times.lock().get(&peer).map_or(start_time, |time| start_time.max(*time));
-            if progress_time.elapsed() > CHUNK_TIMEOUT || get_availability() < initial_availability {
+            let ChunkTimeout(timeout) = self.timeouts.lock().get(&peer).copied().unwrap_or_default();
+            if progress_time.lock().elapsed() > timeout || get_availability() < initial_availability {
                 return Err(ErrorKind::TimedOut.into());
             }
         }

@@ -1,9 +1,12 @@
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use shapeshift_data::{PrepareOptions, prepare_dataset};
+use shapeshift_protocol::blob::CHUNK_SIZE;
 
 use super::*;
+use crate::file_transfer::{FileChannel, SendFileMessage};
 
 const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 
@@ -124,6 +127,46 @@ async fn large_dataset_is_copied_before_training_if_no_peer_serves_block_hashes(
     loader.open_dataset(|_| was_copied_before_serving = Some(file.verify(&own_directory).is_ok())).await.unwrap();
     assert_eq!(was_copied_before_serving, Some(false));
     assert_eq!(manifest.find_missing_files(&own_directory), []);
+}
+
+const SLOW_FILE_BYTES: u64 = 16 * CHUNK_SIZE as u64;
+/// Three times the transfer time of that file.
+const SLOW_TRANSFER_TIMEOUT: Duration = Duration::from_secs(3 * 16 * 25);
+
+/// Starts a peer that answers its requests in order, and takes `get_chunk_seconds(reply_index)` for a whole chunk.
+fn start_slow_peer(get_chunk_seconds: fn(usize) -> u64) -> (SendFileMessage, mpsc::Receiver<(PublicKey, FileMessage)>) {
+    let ((request_sender, mut requests), (reply_sender, replies)) = (mpsc::unbounded_channel(), mpsc::channel(1024));
+    tokio::spawn(async move {
+        for reply_index in 0.. {
+            let Some((peer, FileMessage::Request { name, offset, .. })) = requests.recv().await else { return };
+            let bytes = vec![0; if offset < SLOW_FILE_BYTES { CHUNK_SIZE } else { 0 }];
+            tokio::time::sleep(Duration::from_secs(if bytes.is_empty() { 0 } else { get_chunk_seconds(reply_index) }))
+                .await;
+            let reply = FileMessage::Chunk { name, offset, bytes: bytes.into(), file_byte_count: SLOW_FILE_BYTES };
+            drop(reply_sender.send((peer, reply)).await);
+        }
+    });
+    (Box::new(move |peer, message| drop(request_sender.send((peer, message)))), replies)
+}
+
+#[tokio::test(start_paused = true)]
+async fn range_arrives_from_a_slow_peer_after_a_timeout() {
+    let cases: [fn(usize) -> u64; 2] = [|reply_index| if reply_index == 0 { 12 } else { 2 }, |_| 25];
+    for (case_index, get_chunk_seconds) in cases.into_iter().enumerate() {
+        let (send_message, replies) = start_slow_peer(get_chunk_seconds);
+        let client = PeerClient::new(watch::channel([(KEYS[0], true)].into()).1, send_message);
+        let client = DatasetExchange::start(client, replies).client.clone();
+        let read_file = async { while client.read_range(KEYS[0], "file", 0..SLOW_FILE_BYTES).await.is_err() {} };
+        assert!(tokio::time::timeout(SLOW_TRANSFER_TIMEOUT, read_file).await.is_ok(), "case_index={case_index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn imported_file_arrives_from_a_slow_peer() {
+    let (send_message, incoming) = start_slow_peer(|_| 25);
+    let mut channel = FileChannel { peers: watch::channel([KEYS[0]].into()).1, incoming, send_message };
+    let bytes = tokio::time::timeout(SLOW_TRANSFER_TIMEOUT, channel.fetch_file("file", SLOW_FILE_BYTES)).await;
+    assert_eq!(bytes.map(|bytes| bytes.len() as u64), Ok(SLOW_FILE_BYTES));
 }
 
 #[test]
