@@ -44,7 +44,7 @@ pub(crate) use self::coordinator_route::send_proposals;
 pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::handover::describe_handover_wait;
 pub(crate) use self::lead_penalties::ReportMonitor;
-pub(crate) use self::outage::{describe_broken_links, describe_outage, describe_quarantine};
+pub(crate) use self::outage::{describe_broken_links, describe_outage, describe_promotion_wait, describe_quarantine};
 pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
 pub(crate) use self::removals::{describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;

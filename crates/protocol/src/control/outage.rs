@@ -1,4 +1,4 @@
-//! What `status` says while no coordinator is reachable, a link is broken, or this node is quarantined.
+//! What `status` says while no coordinator is reachable, a link is broken, or this node gets no work.
 
 use std::time::Duration;
 
@@ -44,6 +44,19 @@ pub(crate) fn describe_broken_links(status: &mut Status, ledger: &Ledger, own_id
         if is_link_planned(ledger, own_id, *peer_id) { &mut status.wait_reasons } else { &mut status.warnings }
             .push(text);
     }
+}
+
+/// Tells the current learner `own_id` if it cannot be promoted while it trails the saved version by an update.
+pub(crate) fn describe_promotion_wait(ledger: &Ledger, own_id: MemberId, stage_index: usize) -> Option<String> {
+    let mut replicas = ledger.replicas[stage_index].clone();
+    let live_replicas = replicas.iter().copied().filter(|id| ledger.is_live(*id)).collect();
+    let is_learner = ledger.admission.is_active(own_id) && replicas.insert(own_id);
+    let (vote_count, majority_size) = ledger.count_votes(&live_replicas, &replicas);
+    (is_learner && ledger.is_training() && vote_count < majority_size).then(|| {
+        "this node has caught up, but the running replicas would be no majority of a stage that includes it; it becomes \
+         a replica once an absent one returns or is evicted, or once it holds a saved version in time"
+            .to_owned()
+    })
 }
 
 /// Tells a node that has published `addresses` why it gets no training work.

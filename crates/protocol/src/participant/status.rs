@@ -2,7 +2,7 @@
 
 use super::Participant;
 use crate::context::Environment;
-use crate::control::{describe_broken_links, describe_outage, describe_quarantine};
+use crate::control::{describe_broken_links, describe_outage, describe_promotion_wait, describe_quarantine};
 use crate::status::Status;
 
 impl Participant {
@@ -38,6 +38,13 @@ impl Participant {
         status.warnings.extend(self.superseded_history.as_ref().map(ToString::to_string));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
+        if self.is_registered && self.replica.is_current() {
+            status.wait_reasons.extend(describe_promotion_wait(
+                ledger,
+                self.process.member_id,
+                self.process.stage_index,
+            ));
+        }
         describe_broken_links(&mut status, ledger, self.process.member_id, &self.group.own_report.unreachable_members);
         let (run_version, max_version) = (ledger.get_protocol_version(), environment.max_protocol_version);
         if run_version < max_version {

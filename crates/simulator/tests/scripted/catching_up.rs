@@ -30,22 +30,33 @@ fn form_cluster(is_held: fn(&Message) -> bool) -> (TestCluster, mpsc::Receiver<H
     (cluster, held_messages)
 }
 
-#[test]
-fn catch_up_with_steps_that_are_shorter_than_a_round_trip() {
-    const ONE_WAY_TICK_COUNT: usize = 7;
-    let (mut cluster, held_messages) = form_cluster(|_| true);
-    let first_step = cluster.ledger.get_saved_step();
-    cluster.run_for(20 * ONE_WAY_TICK_COUNT as u32 * TICK_INTERVAL);
-    assert!(cluster.ledger.get_saved_step() > first_step + 10);
-    let (joiner, mut in_transit) = (cluster.invite_node(true), vec![Vec::new(); ONE_WAY_TICK_COUNT]);
-    let has_joined = (0..1200).any(|tick_index| {
+const ONE_WAY_TICK_COUNT: usize = 7;
+
+/// Delivers `held_messages` after `ONE_WAY_TICK_COUNT` ticks. Returns whether `is_finished` held within 1,200 ticks.
+fn run_with_delay(
+    cluster: &mut TestCluster,
+    held_messages: &mpsc::Receiver<HeldMessage>,
+    mut is_finished: impl FnMut(&mut TestCluster) -> bool,
+) -> bool {
+    let mut in_transit = vec![Vec::new(); ONE_WAY_TICK_COUNT];
+    (0..1200).any(|tick_index| {
         cluster.run_for(TICK_INTERVAL);
         let slot = &mut in_transit[tick_index % ONE_WAY_TICK_COUNT];
         for (sender, recipient, message) in std::mem::replace(slot, held_messages.try_iter().collect()) {
             cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[sender].identity, message });
         }
-        cluster.is_serving(joiner)
-    });
+        is_finished(cluster)
+    })
+}
+
+#[test]
+fn catch_up_with_steps_that_are_shorter_than_a_round_trip() {
+    let (mut cluster, held_messages) = form_cluster(|_| true);
+    let first_step = cluster.ledger.get_saved_step();
+    cluster.run_for(20 * ONE_WAY_TICK_COUNT as u32 * TICK_INTERVAL);
+    assert!(cluster.ledger.get_saved_step() > first_step + 10);
+    let joiner = cluster.invite_node(true);
+    let has_joined = run_with_delay(&mut cluster, &held_messages, |cluster| cluster.is_serving(joiner));
     assert!(has_joined, "{:?}", cluster.get_status(joiner));
 }
 
@@ -63,6 +74,32 @@ fn catch_up_while_bulk_messages_overtake_control_messages() {
         cluster.is_serving(joiner)
     });
     assert!(has_joined, "{:?}", cluster.get_status(joiner).activity);
+}
+
+#[test]
+fn distant_replacement_says_why_it_waits_and_joins_at_the_eviction() {
+    let mut config = create_config(2, 3);
+    (config.training.steps, config.membership.eviction_timeout) = (1_000_000, Duration::from_secs(20));
+    config.rotation.interval = Duration::from_secs(3600);
+    let (mut cluster, (held_sender, held_messages)) = (TestCluster::form(config), mpsc::channel());
+    cluster.wait_for_steps(2);
+    let replacement = cluster.invite_node(true);
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        let is_distant = [sender, recipient].contains(&replacement);
+        !is_distant || held_sender.send((sender, recipient, message.clone())).is_err()
+    });
+    let (mut has_reason, mut stopped) = (false, None);
+    let has_joined = run_with_delay(&mut cluster, &held_messages, |cluster| {
+        if let Some(stage_index) = cluster.nodes[replacement].stage_index.filter(|_| stopped.is_none()) {
+            stopped = cluster.list_replicas(stage_index).into_iter().rfind(|index| cluster.leader != Some(*index));
+            cluster.stop_node(stopped.unwrap());
+        }
+        let wait_reasons = cluster.get_status(replacement).wait_reasons;
+        has_reason |= wait_reasons.iter().any(|it| it.contains("has caught up"));
+        // The replacement's own ledger trails by the delay.
+        cluster.is_serving(replacement) && wait_reasons.is_empty()
+    });
+    assert!(has_joined && has_reason, "{:?}", cluster.get_status(replacement));
 }
 
 /// Returns a joiner's availability at each tick of 100 steps. The tensors and chunks that it receives wait in the queue
