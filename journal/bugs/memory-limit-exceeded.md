@@ -1,13 +1,23 @@
-# A node can exceed `--max-memory` (open)
+# A node can exceed `--max-memory` (partly open)
 
 **Found by** the project itself ([memory-budget.md](../memory-budget.md)).
 
-**Symptom.** The budget can be exceeded by a share of the batch above the equal one, by a large dataset manifest, and after a proposal that enlarges the batch.
+**Symptom.** Memory exceeded the budget after a proposal had raised the batch, with a share above the equal one, and with a large dataset manifest.
+In the last two cases `status` gave no warning.
 
-**Cause.** The limits bound tapes, versions and caches, but a replica keeps the boundary tensors of every microbatch of its share, and the planner does not know its budget.
-The manifest is not in the estimate.
+**Cause.** A replica keeps the boundary tensors of every microbatch of its share, but the estimate assumed an equal share of the batch. The manifest was not in it.
 
-**Not fixed.** Reports and plans would need each replica's largest share, and a rule for a stage whose replicas together cannot hold the batch. No attempt was made.
-`status` warns when the estimate exceeds the budget.
+**Fix.** A node whose lowest limits cannot hold an equal share of an enlarged batch takes no training work, as with enlarged microbatches. It still votes,
+and `status` names the setting. The estimate also follows the node's share in the plans and the shards of its manifests, so the other limits shrink
+to make room, and `status` warns if they cannot.
 
-**Test.** `memory::model::tests::known_issue_selected_limits_fit_the_budget_after_the_batch_has_grown`, on the estimate. The manifest has no test.
+**Cost.** If no replica of a stage can hold the enlarged batch, training waits until the founders lower it, even where the estimate was too high. A replica
+with a tight budget and a large share recomputes more tapes and keeps fewer unsaved updates.
+
+**Not fixed.** A budget near the requirement at admission is still exceeded by a much larger share or manifest. The genesis does not have the manifest's size.
+A replica that refused a large share would lose its work, be given it again, and refuse again, so plans would need each replica's largest share, and a rule
+for a stage whose replicas together cannot hold the batch. That was rejected by reading, not by trial.
+
+**Tests.** `scheduled_changes::founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter`, `large_datasets::status_says_when_the_manifest_exceeds_the_memory_budget`,
+and on the estimate, in `memory::model::tests`, `selected_limits_fit_the_budget_after_the_batch_has_grown`, `selected_limits_leave_room_for_a_larger_share` and
+`known_issue_required_memory_covers_a_share_above_the_equal_one`.

@@ -195,6 +195,12 @@ impl Driver {
             let links;
             (links, self.state.incompatibility) = self.transport.sample_links(self.settings.uplink_bits_per_second);
             self.handle_input(links);
+            if let Some(ledger) = self.node.get_ledger()
+                && let Some(member_id) = ledger.find_member_id(&self.identity)
+            {
+                let shard_count = self.state.stage_zero.as_ref().map_or(0, |it| it.datasets.count_shards());
+                self.memory_budget.update_workload(ledger, member_id, shard_count);
+            }
             self.update_memory_limits();
             self.state.run_log.handle_tick(&self.node, self.identity);
             self.tensorboard.iter_mut().for_each(|log| log.sample_status(&self.node));

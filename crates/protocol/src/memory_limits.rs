@@ -10,8 +10,8 @@ pub struct MemoryLimits {
     pub weight_tape_count: usize,
     /// The operands of one step's weight gradients that wait for a striped reduction.
     pub deferred_byte_count: usize,
-    /// The largest microbatch that these limits allow for. It is 0 if a proposal has made microbatches too large for
-    /// this node, which then takes no training work.
+    /// The largest microbatch that these limits allow for. It is 0 if a proposal has made microbatches or batches too
+    /// large for this node, which then takes no training work.
     pub microbatch_token_count: usize,
     /// The updates that are computed ahead of the saved step. At least 1.
     pub unsaved_update_count: usize,

@@ -119,6 +119,28 @@ fn trains_on_ranges_from_an_unreliable_http_server_without_copying_shards() {
 }
 
 #[test]
+fn status_says_when_the_manifest_exceeds_the_memory_budget() {
+    let workspace = Workspace::new();
+    let (directory, mut manifest) = prepare_large_dataset(&workspace);
+    manifest.training.resize(600_000, manifest.training[0].clone());
+    manifest.write(&directory).unwrap();
+    let (options, voters) = generate_genesis_keys(&workspace);
+    workspace.run_successfully(&format!("init --config config.toml --dataset dataset --stages 2 {options}"));
+    // The other voters fetch the manifest from their peers.
+    let _voters = [(0, "--dataset dataset"), (1, ""), (2, "")].map(|(index, source)| {
+        let options = format!("--genesis genesis.json --listen {} --max-memory 200MB {source}", voters[index].1);
+        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
+    });
+    for name in ["voter-2", "voter-1", "voter-0"] {
+        let status = workspace.wait_for_status(name, |status| status["warnings"].to_string().contains("can need"));
+        let warnings = status["warnings"].to_string();
+        let required_megabytes = warnings.split_once("can need ").unwrap().1.split(' ').next().unwrap();
+        let peak_bytes = status["peak_memory_bytes"].as_u64().unwrap();
+        assert!(peak_bytes <= required_megabytes.parse::<u64>().unwrap() * 1_000_000, "{status}");
+    }
+}
+
+#[test]
 fn init_prints_the_passes_over_the_data_and_the_unused_rows() {
     let workspace = Workspace::new();
     workspace.write_file("corpus.txt", &"123456789\n".repeat(1000));

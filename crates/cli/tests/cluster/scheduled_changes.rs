@@ -12,18 +12,31 @@ fn wait_for_text(workspace: &Workspace, directory: &str, field: &str, text: &str
 
 #[test]
 fn founders_can_undo_sequences_that_exceed_the_memory_of_every_voter() {
+    undo_oversized_settings(
+        "model.sequence_length=1048576 training.batch_tokens=1048576",
+        "microbatches of 1048576 tokens",
+        300,
+    );
+}
+
+#[test]
+fn founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter() {
+    undo_oversized_settings("training.batch_tokens=2097152", "batches of 2097152 tokens", 200);
+}
+
+fn undo_oversized_settings(settings: &str, expected_reason: &str, max_megabytes: u64) {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
     local.wait_for_output("Rotating and serving");
     let mut nodes = workspace.read_nodes();
-    nodes.iter_mut().for_each(|node| node.command.push("--max-memory=300MB".into()));
+    nodes.iter_mut().for_each(|node| node.command.push(format!("--max-memory={max_megabytes}MB")));
     kill_nodes(&nodes);
     let mut processes = Vec::from_iter(nodes.iter().map(|node| workspace.restart_node(node)));
     nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
 
-    propose_action(&workspace, "configure model.sequence_length=1048576 training.batch_tokens=1048576 --from-step 8");
+    propose_action(&workspace, &format!("configure {settings} --from-step 8"));
     propose_action(&workspace, "extend --steps 10");
-    wait_for_text(&workspace, &nodes[0].data_dir, "wait_reasons", "microbatches of 1048576 tokens");
+    wait_for_text(&workspace, &nodes[0].data_dir, "wait_reasons", expected_reason);
     drop(processes.remove(0));
     let _restarted = workspace.restart_node(&nodes[0]);
     workspace.wait_for_status(&nodes[0].data_dir, |status| status["is_registered"] == true);

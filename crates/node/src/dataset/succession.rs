@@ -158,6 +158,13 @@ impl DatasetTracker {
         TrackedDataset { status, opened_dataset: None, dataset: None, _task: task }
     }
 
+    /// Counts the shards in the manifests of the open datasets.
+    pub fn count_shards(&self) -> usize {
+        let state = self.state.lock();
+        let manifests = state.datasets.values().filter_map(|tracked| tracked.opened_dataset.as_ref()?.get_manifest());
+        manifests.map(|manifest| manifest.training.len() + manifest.validation.len()).sum()
+    }
+
     /// Returns the state of the datasets of the unsaved steps.
     pub fn get_status(&self) -> DatasetStatus {
         let state = self.state.lock();

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use shapeshift_protocol::{Genesis, MemoryLimits};
+use shapeshift_protocol::ledger::MemberId;
+use shapeshift_protocol::{Genesis, Ledger, MemoryLimits};
 
+use super::model::ReplicaWorkload;
 use super::{MemoryModel, Processor};
 use crate::resources::{get_available_memory_bytes, get_cgroup_memory_limit, get_total_memory_bytes};
 use crate::settings::{Limits, NodeSettings};
@@ -27,6 +29,8 @@ pub(crate) struct MemoryBudget {
     stage: Option<(Arc<Genesis>, usize)>,
     /// What the present limits assume.
     has_gpu: Option<bool>,
+    workload: ReplicaWorkload,
+    logged_limits: Option<MemoryLimits>,
     /// Present if the budget is below the stage's requirement.
     pub warning: Option<String>,
     /// Present while the node takes no training work.
@@ -47,6 +51,8 @@ impl MemoryBudget {
             max_bytes: machine_bytes.into_iter().chain(settings.limits.memory_bytes).min().unwrap_or(u64::MAX),
             stage: None,
             has_gpu: None,
+            workload: ReplicaWorkload::default(),
+            logged_limits: None,
             warning: None,
             wait_reason: None,
         }
@@ -62,40 +68,67 @@ impl MemoryBudget {
         }
     }
 
-    /// After a change of the stage, of its settings or of `has_gpu`, sets the budget of the allocator and of the buffer pools, and returns
-    /// the new limits of the protocol.
+    /// Follows the largest share that the plans give `member_id`, and the `shard_count` of the open datasets.
+    pub fn update_workload(&mut self, ledger: &Ledger, member_id: MemberId, shard_count: usize) {
+        let Some((genesis, stage_index)) = &self.stage else { return };
+        let stages = ledger.plans.iter().filter_map(|plan| plan.stages.get(*stage_index));
+        let counts = stages.map(|stage| stage.get_microbatch_owners().iter().filter(|id| **id == member_id).count());
+        let workload = ReplicaWorkload::new(&genesis.config, *stage_index, counts.max().unwrap_or(0), shard_count);
+        if std::mem::replace(&mut self.workload, workload) != workload {
+            self.has_gpu = None;
+        }
+    }
+
+    /// After a change of the stage, of its settings, of the workload or of `has_gpu`, sets the budget of the allocator and
+    /// of the buffer pools, and returns the new limits of the protocol.
     pub fn update_limits(&mut self, has_gpu: bool) -> Option<MemoryLimits> {
         let (genesis, stage_index) = self.stage.as_ref().filter(|_| self.has_gpu != Some(has_gpu))?;
         self.has_gpu = Some(has_gpu);
-        let model = MemoryModel::new(
-            &genesis.config,
-            *stage_index,
-            Processor::describe_local(&genesis.config, &self.limits, has_gpu),
-        );
+        let processor = Processor::describe_local(&genesis.config, &self.limits, has_gpu);
+        let mut model = MemoryModel::new(&genesis.config, *stage_index, processor);
+        // This precedes the workload, since a node that waits has no share.
+        self.wait_reason = self.find_wait_reason(genesis, &model);
+        model.set_workload(self.workload);
         let required_bytes = model.estimate_required_bytes();
         // A shortage at the start may be temporary, and must not delay the run's steps permanently.
         let default_bytes = self.available_bytes.clamp(required_bytes, model.estimate_preferred_bytes());
         let budget_bytes =
             self.limits.memory_bytes.unwrap_or(default_bytes).min(get_cgroup_memory_limit().unwrap_or(u64::MAX));
         let mut limits = model.limit_tapes(model.select_limits(budget_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
-        // Voters that ran out of memory at every start could not commit the proposal that corrects the settings.
         let token_count = genesis.config.get_microbatch_tokens();
-        self.wait_reason = None;
-        if token_count > genesis.get_original_config().get_microbatch_tokens() && required_bytes > self.max_bytes {
-            let [max, required] = [self.max_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
-            limits.microbatch_token_count = 0;
-            self.wait_reason = Some(format!(
-                "microbatches of {token_count} tokens need {required} MB of memory, but this node may use {max} MB; raise \
-                 its limit, or lower model.sequence_length or training.microbatch_sequences with `propose configure`"
-            ));
-        }
+        // Under the settings that admission has checked, a node trains even if its budget is below the estimate.
+        limits.microbatch_token_count = if self.wait_reason.is_some() { 0 } else { token_count };
         self.warning = (budget_bytes < required_bytes).then(|| {
             let [budget, required] = [budget_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
             format!("the memory budget is {budget} MB, but the stage can need {required} MB on this device")
         });
-        tracing::info!(budget_bytes, required_bytes, has_gpu, ?limits, "divided the memory budget");
+        if self.logged_limits.replace(limits) != Some(limits) {
+            tracing::info!(budget_bytes, required_bytes, has_gpu, ?limits, "divided the memory budget");
+        }
         BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
         shapeshift_model::limit_buffer_pools(limits.pool_byte_count);
         Some(limits)
+    }
+
+    /// Returns why the node cannot train under the settings of a proposal. Voters that ran out of memory at every start
+    /// could not commit the proposal that corrects them.
+    fn find_wait_reason(&self, genesis: &Genesis, model: &MemoryModel) -> Option<String> {
+        let (original, required_bytes) = (genesis.get_original_config(), model.estimate_required_bytes());
+        let (token_count, batch_tokens) =
+            (genesis.config.get_microbatch_tokens(), genesis.config.training.batch_tokens);
+        let (subject, settings) = if token_count > original.get_microbatch_tokens() && required_bytes > self.max_bytes {
+            (format!("microbatches of {token_count}"), "model.sequence_length or training.microbatch_sequences")
+        } else if batch_tokens > original.training.batch_tokens
+            && model.select_limits(self.max_bytes).microbatch_token_count == 0
+        {
+            (format!("batches of {batch_tokens}"), "training.batch_tokens")
+        } else {
+            return None;
+        };
+        let [max, required] = [self.max_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
+        Some(format!(
+            "{subject} tokens need {required} MB of memory, but this node may use {max} MB; raise its limit, or lower \
+             {settings} with `propose configure`"
+        ))
     }
 }

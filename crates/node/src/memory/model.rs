@@ -22,6 +22,10 @@ const MAX_PINNED_VERSION_COUNT: usize = 4;
 const MAX_CLOSED_STEP_COUNT: usize = 16;
 const MAX_CLOSED_STEP_BYTES: usize = 24 << 20;
 const MIN_CACHE_BYTES: usize = 16 << 20;
+/// One shard's entry in a manifest, in its JSON text while that is parsed or served, and in the indices of the shards.
+const MANIFEST_BYTES_PER_SHARD: usize = 640;
+/// A share is rounded up to a multiple of this fraction of the equal one, so that the limits rarely change with a plan.
+const SHARE_FRACTION_DIVISOR: usize = 4;
 /// The resolution of the limits between the minimal and the preferred ones.
 const LEVEL_COUNT: usize = 256;
 
@@ -40,6 +44,33 @@ impl Processor {
     }
 }
 
+/// What a replica learns only after its admission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ReplicaWorkload {
+    /// The shards in the manifests of its open datasets.
+    pub shard_count: usize,
+    /// The tokens of its share of a batch beyond an equal share.
+    pub extra_token_count: usize,
+}
+
+fn count_equal_share_tokens(config: &RunConfig, stage_index: usize) -> usize {
+    config.training.batch_tokens.div_ceil(config.placement.get_formation_size(stage_index))
+}
+
+impl ReplicaWorkload {
+    pub fn new(config: &RunConfig, stage_index: usize, microbatch_count: usize, shard_count: usize) -> Self {
+        let (equal_count, microbatch_tokens) =
+            (count_equal_share_tokens(config, stage_index), config.get_microbatch_tokens());
+        let extra_count = (microbatch_count * microbatch_tokens).saturating_sub(equal_count);
+        // A batch that the replicas cannot divide evenly leaves some of them part of a microbatch more.
+        let extra_count = if extra_count < microbatch_tokens { 0 } else { extra_count };
+        Self {
+            shard_count,
+            extra_token_count: extra_count.next_multiple_of(equal_count.div_ceil(SHARE_FRACTION_DIVISOR)),
+        }
+    }
+}
+
 pub struct MemoryModel<'a> {
     config: &'a RunConfig,
     stage_index: usize,
@@ -49,6 +80,7 @@ pub struct MemoryModel<'a> {
     version_bytes: usize,
     /// The scratch space of the matrices that are updated at the same time.
     update_bytes: usize,
+    workload: ReplicaWorkload,
 }
 
 impl<'a> MemoryModel<'a> {
@@ -76,7 +108,12 @@ impl<'a> MemoryModel<'a> {
         let mut scratch_counts = Vec::from_iter(layout.get_trainable_matrices().iter().map(count_scratch_values));
         scratch_counts.sort_unstable();
         let update_bytes = 4 * scratch_counts.iter().rev().take(processor.thread_count).sum::<usize>();
-        Self { config, stage_index, processor, sizes, encoded_gradient_bytes, version_bytes, update_bytes }
+        let workload = ReplicaWorkload::default();
+        Self { config, stage_index, processor, sizes, encoded_gradient_bytes, version_bytes, update_bytes, workload }
+    }
+
+    pub(crate) fn set_workload(&mut self, workload: ReplicaWorkload) {
+        self.workload = workload;
     }
 
     /// Returns the memory with which the replica delays no step, although it recomputes every tape.
@@ -112,13 +149,13 @@ impl<'a> MemoryModel<'a> {
         MAX_SCRATCH_BYTES.min(64 * self.sizes.parameter_count + 8 * self.sizes.weight_tape_value_count)
     }
 
-    /// Returns the largest limits that fit in `budget_bytes`, or the lowest ones if none do.
+    /// Returns the largest limits that fit in `budget_bytes`, or else the lowest ones without training work.
     pub fn select_limits(&self, budget_bytes: u64) -> MemoryLimits {
         let required = self.interpolate_limits(0);
         let reduced =
             (1..required.unsaved_update_count).map(|count| MemoryLimits { unsaved_update_count: count, ..required });
         let mut candidates = reduced.chain((0..=LEVEL_COUNT).map(|level| self.interpolate_limits(level)));
-        let lowest = candidates.next().unwrap_or(required);
+        let lowest = MemoryLimits { microbatch_token_count: 0, ..candidates.clone().next().unwrap_or(required) };
         let mut limits = candidates.rfind(|limits| self.estimate_peak_bytes(limits) <= budget_bytes).unwrap_or(lowest);
         let surplus_bytes = budget_bytes.saturating_sub(self.estimate_preferred_bytes());
         limits.tape_byte_count += surplus_bytes as usize / (2 * self.count_computing_steps());
@@ -182,14 +219,18 @@ impl<'a> MemoryModel<'a> {
     }
 
     pub fn estimate_peak_bytes(&self, limits: &MemoryLimits) -> u64 {
+        let has_work = limits.microbatch_token_count > 0;
         let parts = [
             BASE_BYTES + self.get_scratch_bytes() + limits.pool_byte_count,
             self.count_version_bytes(limits),
             self.count_pass_bytes(limits),
             self.count_transition_bytes(),
-            self.count_open_steps(limits) * self.count_tensor_bytes(),
-            usize::from(self.config.training.verify_work) * limits.closed_step_count * self.count_closed_step_bytes(),
+            usize::from(has_work) * self.count_open_steps(limits) * self.count_tensor_bytes(),
+            usize::from(has_work && self.config.training.verify_work)
+                * limits.closed_step_count
+                * self.count_closed_step_bytes(),
             limits.cache_byte_count,
+            self.workload.shard_count * MANIFEST_BYTES_PER_SHARD,
             // The file and the state of a checkpoint that is being transferred, or the gradient sums of proofs.
             2 * SNAPSHOT_BYTES_PER_PARAMETER as usize * self.sizes.parameter_count,
         ];
@@ -235,12 +276,12 @@ impl<'a> MemoryModel<'a> {
         max_count.min(limits.unsaved_update_count + self.count_computing_steps())
     }
 
-    /// A replica keeps the activations and gradients of both its boundaries until their step is saved. The count is for
-    /// an equal share in a stage of the formation size.
+    /// A replica keeps the activations and gradients of both its boundaries until their step is saved. Without a
+    /// workload, the count is for an equal share in a stage of the formation size.
     fn count_tensor_bytes(&self) -> usize {
         let Self { config, stage_index, .. } = *self;
         let boundary_count = usize::from(stage_index > 0) + usize::from(stage_index + 1 < config.model.stage_count);
-        let row_count = config.training.batch_tokens.div_ceil(config.placement.get_formation_size(stage_index));
+        let row_count = count_equal_share_tokens(config, stage_index) + self.workload.extra_token_count;
         let count_bytes = |bits| get_encoded_byte_count(row_count, config.model.get_activation_width(), bits);
         let boundary_bytes = count_bytes(config.codec.activation_bits) + count_bytes(config.codec.gradient_bits);
         boundary_count * boundary_bytes
@@ -265,6 +306,8 @@ mod tests {
         let (required_bytes, preferred_bytes) = (model.estimate_required_bytes(), model.estimate_preferred_bytes());
         let lowest = model.select_limits(0);
         assert_eq!((lowest.tape_byte_count, lowest.weight_tape_count, lowest.unsaved_update_count), (0, 1, 1));
+        let lowest_with_work = MemoryLimits { microbatch_token_count: config.get_microbatch_tokens(), ..lowest };
+        assert_ne!(model.select_limits(model.estimate_peak_bytes(&lowest_with_work)).microbatch_token_count, 0);
         let mut previous_bytes = 0;
         for budget_bytes in (required_bytes..2 * preferred_bytes).step_by(500 << 20) {
             let peak_bytes = model.estimate_peak_bytes(&model.select_limits(budget_bytes));
@@ -276,14 +319,42 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: no limit bounds the tensors of a replica's share")]
-    fn known_issue_selected_limits_fit_the_budget_after_the_batch_has_grown() {
+    fn selected_limits_fit_the_budget_after_the_batch_has_grown() {
         let processor = Processor { thread_count: 4, has_gpu: false, has_bf16: true };
         let mut config = RunConfig::default();
         let budget_bytes = MemoryModel::new(&config, 1, processor).estimate_required_bytes();
         config.training.batch_tokens *= 64;
         let model = MemoryModel::new(&config, 1, processor);
         let peak_bytes = model.estimate_peak_bytes(&model.select_limits(budget_bytes));
-        assert!(peak_bytes <= budget_bytes, "known issue: no limit bounds the tensors of a replica's share");
+        assert!(peak_bytes <= budget_bytes, "{peak_bytes} of {budget_bytes}");
+    }
+
+    #[test]
+    fn selected_limits_leave_room_for_a_larger_share() {
+        let processor = Processor { thread_count: 4, has_gpu: false, has_bf16: true };
+        let mut config = RunConfig::default();
+        config.training.batch_tokens *= 64;
+        let mut model = MemoryModel::new(&config, 1, processor);
+        let budget_bytes = model.estimate_preferred_bytes();
+        let equal_share_limits = model.select_limits(budget_bytes);
+        model.set_workload(ReplicaWorkload::new(&config, 1, config.get_microbatch_count() as usize, 0));
+        assert!(model.estimate_peak_bytes(&equal_share_limits) > budget_bytes);
+        let limits = model.select_limits(budget_bytes);
+        assert!(limits.microbatch_token_count > 0 && model.estimate_peak_bytes(&limits) <= budget_bytes);
+    }
+
+    /// The planner gives a stage's only working replica the whole batch, whatever its budget.
+    #[test]
+    #[should_panic(expected = "known issue: the required memory assumes an equal share")]
+    fn known_issue_required_memory_covers_a_share_above_the_equal_one() {
+        let processor = Processor { thread_count: 4, has_gpu: false, has_bf16: true };
+        let mut config = RunConfig::default();
+        config.training.batch_tokens *= 64;
+        let mut model = MemoryModel::new(&config, 1, processor);
+        let budget_bytes = model.estimate_required_bytes();
+        let microbatch_token_count = config.get_microbatch_tokens();
+        model.set_workload(ReplicaWorkload::new(&config, 1, config.get_microbatch_count() as usize, 0));
+        let peak_bytes = model.estimate_peak_bytes(&MemoryLimits { microbatch_token_count, ..model.select_limits(0) });
+        assert!(peak_bytes <= budget_bytes, "known issue: the required memory assumes an equal share");
     }
 }
