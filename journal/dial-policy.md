@@ -15,7 +15,8 @@ invitee's default.
 The cost is that two nodes behind NAT with different private relays no longer reach each other by default. They need
 `--allow-relay`.
 
-Private UDP addresses stay allowed, because two volunteers in one home reach each other there. Hole-punching candidates
+Private UDP addresses stay allowed on nodes that use iroh, because two volunteers in one home reach each other there
+([later narrowed](bugs/published-addresses-are-dialed.md) for the others). Hole-punching candidates
 travel inside iroh and do not pass the filter. They cause only QUIC probes, and a relay-only node has no socket for them.
 
 ## A replaced process that never exited

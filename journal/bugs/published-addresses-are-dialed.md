@@ -1,11 +1,22 @@
-# A member chooses where nodes send QUIC packets (open)
+# A member chooses where nodes send QUIC packets (partly open)
 
 **Found by** the project itself ([dial-policy.md](../dial-policy.md)). It needs a hostile member or relay path.
 
-**Symptom.** Nodes send handshakes to any unicast address that a member publishes, private ones included, and hole-punching candidates bypass the filter. A relay's
+**Symptom.** Nodes sent handshakes to any unicast address that a member published, private ones included. Hole-punching candidates bypass the filter, and a relay's
 address discovery accepts any certificate.
 
-**Why it stays.** Only a packet can show who owns an address, and volunteers in one home reach each other at private ones. iroh exchanges the candidates internally. A
-relay has no certificate authority and a new certificate at each start; a false answer can only make hole punching fail. No attempt was made.
+**Fix.** A node with plain QUIC, which is a server with a fixed address, dials a private address only if the genesis, its invitation, `--listen` or `--advertise` has one.
+In a run without a relay, no member can then direct its packets into its private network.
 
-**Tests.** `dial_policy::tests::known_issue_untrusted_private_address_is_not_dialed`, `relay::tests::known_issue_certificate_of_another_host_is_refused`. Neither sends a packet.
+**Cost.** Such a node no longer dials a member in its own private network, unless it listens on its private address. That member still dials it.
+
+**Not fixed.** These options were rejected by reading iroh 1.7, not by trial:
+
+| Option | Why not |
+| --- | --- |
+| The same rule on nodes that use iroh | Two volunteers in one home without a relay would lose their only path, and a connected peer could still name the address as a candidate |
+| Filter the candidates | iroh's address filter covers only what a node publishes. Its hooks and its path selector do not see a candidate before the probe |
+| Pin the relay's certificate | A relay's URL has no key, so every genesis and invitation would change. Whoever can answer in the relay's place is on the path, and can instead rewrite the query's source address, for which the real relay then gives the same false answer |
+
+**Tests.** `dial_policy::tests::node_with_plain_quic_dials_private_addresses_only_if_one_is_trusted`. Expected to fail: `dial_policy::tests::known_issue_untrusted_private_address_is_not_dialed` and
+`relay::tests::known_issue_certificate_of_another_host_is_refused`. None sends a packet.

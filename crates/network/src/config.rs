@@ -68,6 +68,12 @@ impl NetworkConfig {
         }
     }
 
+    /// Returns whether the node needs neither a relay nor address detection, and so accepts connections with plain QUIC.
+    pub(crate) fn uses_plain_quic(&self) -> bool {
+        let has_fixed_address = !self.advertise.is_empty() || !self.listen.ip().is_unspecified();
+        self.emulated_link.is_some() || (has_fixed_address && self.relay.is_none())
+    }
+
     /// Checks the values that do not depend on the machine.
     pub fn validate(&self) -> Result<(), NetworkError> {
         validate_rate("upload_limit_bits_per_second", self.upload_limit_bits_per_second)?;

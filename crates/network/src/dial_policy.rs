@@ -7,13 +7,14 @@ use parking_lot::Mutex;
 
 use crate::{
     NetworkConfig,
-    address::{parse_relay_url, resolve_udp_addresses},
+    address::{is_relay_url, parse_relay_url, resolve_udp_addresses},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AddressScope {
-    /// Public and private unicast addresses. Peers in one home network reach each other at private ones.
-    Routable,
+    Public,
+    /// RFC 1918, the shared address space of RFC 6598, and IPv6 unique local addresses.
+    Private,
     Loopback,
     LinkLocal,
     NotUnicast,
@@ -26,12 +27,16 @@ fn get_scope(ip: IpAddr) -> AddressScope {
         IpAddr::V4(ip) if ip.is_broadcast() => AddressScope::NotUnicast,
         IpAddr::V4(ip) if ip.is_link_local() => AddressScope::LinkLocal,
         IpAddr::V6(ip) if ip.is_unicast_link_local() => AddressScope::LinkLocal,
-        _ => AddressScope::Routable,
+        IpAddr::V4(ip) if ip.is_private() || matches!(ip.octets(), [100, 64..128, ..]) => AddressScope::Private,
+        IpAddr::V6(ip) if ip.is_unique_local() => AddressScope::Private,
+        _ => AddressScope::Public,
     }
 }
 
 pub(crate) struct DialPolicy {
     is_relay_only: bool,
+    /// The scopes that need no trusted address.
+    default_scopes: &'static [AddressScope],
     /// The addresses that the node's configuration or the genesis names.
     trusted_addresses: Mutex<BTreeSet<String>>,
 }
@@ -39,7 +44,15 @@ pub(crate) struct DialPolicy {
 impl DialPolicy {
     pub fn new(config: &NetworkConfig) -> Self {
         let own_addresses = config.relay.iter().cloned().chain([config.listen.to_string()]);
-        Self { is_relay_only: config.is_relay_only, trusted_addresses: Mutex::new(own_addresses.collect()) }
+        let advertised_addresses = config.advertise.iter().filter(|address| !is_relay_url(address)).cloned();
+        // Peers in one home network reach each other at private addresses, and hole punching would probe those anyway.
+        let default_scopes: &[_] = if config.uses_plain_quic() {
+            &[AddressScope::Public]
+        } else {
+            &[AddressScope::Public, AddressScope::Private]
+        };
+        let trusted_addresses = Mutex::new(own_addresses.chain(advertised_addresses).collect());
+        Self { is_relay_only: config.is_relay_only, default_scopes, trusted_addresses }
     }
 
     pub fn trust_addresses(&self, addresses: impl IntoIterator<Item = String>) {
@@ -57,7 +70,7 @@ impl DialPolicy {
     pub async fn resolve_addresses(&self, addresses: &[String]) -> Vec<TransportAddr> {
         // Even a name lookup would identify a relay-only node's resolver to the owner of the name.
         let mut udp_addresses = if self.is_relay_only { Vec::new() } else { resolve_udp_addresses(addresses).await };
-        if udp_addresses.iter().any(|address| get_scope(address.ip()) != AddressScope::Routable) {
+        if udp_addresses.iter().any(|address| !self.default_scopes.contains(&get_scope(address.ip()))) {
             let scopes = self.list_allowed_scopes().await;
             udp_addresses.retain(|address| scopes.contains(&get_scope(address.ip())));
         }
@@ -69,7 +82,7 @@ impl DialPolicy {
     async fn list_allowed_scopes(&self) -> Vec<AddressScope> {
         let trusted_addresses: Vec<_> = self.trusted_addresses.lock().iter().cloned().collect();
         let scopes = resolve_udp_addresses(&trusted_addresses).await.into_iter().map(|address| get_scope(address.ip()));
-        scopes.filter(|scope| *scope != AddressScope::NotUnicast).chain([AddressScope::Routable]).collect()
+        scopes.filter(|scope| *scope != AddressScope::NotUnicast).chain(self.default_scopes.iter().copied()).collect()
     }
 }
 
@@ -95,6 +108,24 @@ mod tests {
         }
         for address in ["http://192.0.2.1:3341", "224.0.0.1:1", "255.255.255.255:1", "[::]:1"] {
             assert!(!is_allowed(address).await, "{address}");
+        }
+    }
+
+    /// The addresses are literals and are only filtered, so nothing is sent.
+    #[tokio::test]
+    async fn node_with_plain_quic_dials_private_addresses_only_if_one_is_trusted() {
+        let addresses = ["10.0.0.1:1", "[::ffff:192.168.0.1]:1", "100.64.0.1:1", "[fd00::1]:1"].map(String::from);
+        for (listen, advertised_address, contact_address, expected_count) in [
+            ("[::]:7000", "192.0.2.1:7000", "192.0.2.2:7000", 0),
+            ("10.0.0.2:7000", "192.0.2.1:7000", "192.0.2.2:7000", addresses.len()),
+            ("[::]:7000", "10.0.0.2:7000", "192.0.2.2:7000", addresses.len()),
+            ("[::]:7000", "192.0.2.1:7000", "10.0.0.2:7000", addresses.len()),
+        ] {
+            let mut config = NetworkConfig::new([1; 32], [0; 32], 1);
+            (config.listen, config.advertise) = (listen.parse().unwrap(), vec![advertised_address.to_owned()]);
+            let policy = DialPolicy::new(&config);
+            policy.trust_addresses([contact_address.to_owned()]);
+            assert_eq!(policy.resolve_addresses(&addresses).await.len(), expected_count, "{listen} {contact_address}");
         }
     }
 

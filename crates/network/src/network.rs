@@ -157,8 +157,9 @@ impl Network {
             .send_if_modified(|hello| std::mem::replace(&mut hello.min_version, min_version) != min_version);
     }
 
-    /// Allows dials to the relays among `addresses`, and to loopback or link-local addresses if one of them is such.
-    /// Pass only what the node's configuration or the genesis names. `relay` and `listen` are trusted from the start.
+    /// Allows dials to the relays among `addresses`, and to private, loopback or link-local addresses if one of them is such.
+    /// Pass only what the node's configuration or the genesis names. `relay`, `listen` and the UDP addresses in
+    /// `advertise` are trusted from the start.
     pub fn trust_addresses(&self, addresses: impl IntoIterator<Item = String>) {
         self.shared.dial_policy.trust_addresses(addresses);
     }

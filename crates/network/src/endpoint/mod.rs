@@ -108,9 +108,8 @@ impl Endpoint {
     ) -> Result<Self, NetworkError> {
         let local_id = *iroh::SecretKey::from_bytes(&config.secret_key).public().as_bytes();
         let controller_factory = build_controller_factory(config.congestion_control, estimator.clone());
-        let has_fixed_address = !config.advertise.is_empty() || !config.listen.ip().is_unspecified();
         let (mut direct, mut traversing) = (None, None);
-        if emulator.is_some() || (has_fixed_address && config.relay.is_none()) {
+        if config.uses_plain_quic() {
             let endpoint = DirectEndpoint::bind(config, &local_id, emulator, &controller_factory, estimator, timers);
             direct = Some(endpoint.map_err(|error| NetworkError::from_bind_error(config.listen, &error))?);
         } else {
