@@ -89,7 +89,7 @@ trip. Neither run was completed there.
 That is **3.1 times sooner, against a goal of 5**. I had predicted 4 s a step from the middle stages' bytes. But the last
 stage's head kept its two vCPUs busy for 6 s, and then stage 0 took 3.5 s to reduce its embedding. The baseline used only
 half of its link, so a better transport would lower the ratio. At 2 Mbit/s the narrow model took 22 to 27 s. The baseline
-saved no step in 300 s there: four live replicas became unavailable. That was not investigated.
+saved no step in 300 s there: four live replicas became unavailable. It [did not recur](bugs/full-width-run-at-2-mbit.md) in later versions.
 
 ### Finished runs
 
