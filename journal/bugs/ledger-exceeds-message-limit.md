@@ -18,5 +18,13 @@ stage, operator, invitation and credit. Those are random bytes, and exceed one m
 **Cost:** The ledger still grows, up to 1 GiB, and each copy also holds its encoding in memory. The checks of memory and
 disk before a join do not count it.
 
+**Measured** with ten processes on four cores of an AMD EPYC, in the test profile, on a machine with a load average above 100. The times count from the start of the
+surviving voter. The command is `SHAPESHIFT_TEST_DEPARTED_COUNT=200000 cargo test --test cluster large_ledgers -- --nocapture`.
+
+| Identities | Proposals | Ledger | Loaded | All replicas back after a recovery | Joiner available | Voter restarted | Runs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 65,000 (the default) | 325,000 | 36 MB | 0.5 to 0.7 s | 7.6 to 8.7 s | 9.4 to 13.4 s | 13.5 to 15.7 s | 3 |
+| 200,000 | 1,000,000 | 111 MB | 1.7 s | 16.0 s | 19.5 s | 27.4 s | 1 |
+
 **Test:** The scripted `large_ledgers::joiner_accepts_the_ledger_of_200_000_identities`, which also has a million executed
 proposals, its neighbors, and `large_ledgers` in the cluster tests.
