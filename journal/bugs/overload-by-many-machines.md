@@ -1,11 +1,26 @@
-# Very many nodes on few cores lose the coordinator (open)
+# Very many machines in one stage lose the coordinator
 
 **Found by** the project's own runs ([audit-sources.md](../audit-sources.md), [headroom.md](../headroom.md)).
 
 **Symptom.** One operator's 197 further machines lost the coordinator, with 285 processes on one core. A run of 288 nodes whose first voters had 2% of a core each did not form.
 
-**Cause.** The voters starve for CPU time. An operator may put 1,024 machines in one stage, whose traffic grows with the square of its size.
+**Reproduction.** A run of 3 stages of 3 nodes gets 200 machines of one operator at once. Each row is one run of real processes in the test profile, on a loaded AMD EPYC.
 
-**Not fixed,** and no attempt was made. A lower limit would refuse runs that work on separate machines.
+| Stage | Cores | Coordinator | Training | Available replicas |
+| --- | --- | --- | --- | --- |
+| 1 | One for all 209 processes | Unreachable in 2 of 8 samples | 6 steps in 99 s | 67 after 99 s |
+| 1 | One for the run, three for the machines | Kept | No step for over 30 s, then up to 2 a second | 199 after 114 s |
+| 0 | The same | Kept, but one `status` took about 20 s | 4 steps in 54 s, then up to 2 a second | 191 after 114 s |
 
-**Test.** None. The failure needs hundreds of real processes on an overloaded machine, which is neither deterministic nor within CI's time, and the simulator charges no CPU time for messages.
+In the scripted simulator, which charges no CPU time, a stage of 200 keeps its coordinator and outlives 199 crashes. With 64, 128 and 192 machines in stage 0, the coordinator
+sends about 780, 1,310 and 1,750 messages a second.
+
+**Cause.** The voters starve for CPU time when they share it with the machines. Nothing bounded a stage: its traffic grows with the square of its size, each operator could add
+1,024 machines, and by the estimate in `size_limits.rs` the report of two such operators exceeds a control message.
+
+**Fix.** With `LongRunRules`, a stage admits 256 machines beyond each operator's first, and always an operator's second. That is near the largest size that has been run. Active
+machines of an upgraded run stay.
+
+**Open.** Voters without CPU time still lose their coordinator, and a surge of joiners still stalls its stage. That needs hundreds of processes on an overloaded machine, so it has no test.
+
+**Test.** `operators::bound_the_further_machines_of_a_stage`.

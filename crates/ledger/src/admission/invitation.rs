@@ -116,6 +116,8 @@ pub enum InvitationError {
     UnknownVetter(PublicKey),
     #[error("vetter {vetter} has reached its quota of {quota} operators")]
     VetterQuotaReached { vetter: PublicKey, quota: usize },
+    #[error("the operator's stage has reached the limit of {limit} machines beyond each operator's first")]
+    StageLimitReached { limit: usize },
 }
 
 /// A key that is not a founder's key in the run of the value to sign.

@@ -16,6 +16,11 @@ use crate::{Ledger, MemberId};
 
 /// Bounds an operator's part of the ledger: the sum of its machine identities and revocations.
 const MAX_MACHINE_COUNT: usize = 1024;
+/// Bounds the present machines of a stage beyond each operator's first. The messages of a stage grow with the square of its
+/// size, and its report must fit one control message.
+pub(super) const MAX_FURTHER_MACHINE_COUNT: usize = 256;
+/// An operator may always have this many present machines, so that it can replace one.
+const GUARANTEED_MACHINE_COUNT: usize = 2;
 
 impl AdmissionState {
     /// Returns a superset of the members' and candidates' delegations whose operator or vetter is `key`.
@@ -58,6 +63,19 @@ impl Ledger {
         member_id.map_or_else(|| self.has_vetted_machine(identity), |member_id| self.admission.is_vetted(member_id))
     }
 
+    /// Whether the stage of `operator` admits none of its further machines.
+    pub(super) fn has_reached_stage_limit(&self, operator: PublicKey) -> bool {
+        let machine_count = self.list_machines(operator).filter(|member_id| self.is_present(*member_id)).count();
+        if !self.is_active(Feature::LongRunRules) || machine_count < GUARANTEED_MACHINE_COUNT {
+            return false;
+        }
+        let stage_index = self.find_operator_stage(operator);
+        let member_ids =
+            self.admission.records.list_present_ids().filter(|id| self.get_member_stage(*id) == stage_index);
+        let operators = Vec::from_iter(member_ids.map(|member_id| self.get_operator(member_id)));
+        operators.len() - BTreeSet::from_iter(&operators).len() >= MAX_FURTHER_MACHINE_COUNT
+    }
+
     fn is_operator_removed(&self, operator: PublicKey) -> bool {
         let is_removal = |proposal: &Proposal| proposal.terms.action == FounderAction::RemoveIdentity(operator);
         self.admission.removals.values().any(is_removal)
@@ -95,6 +113,9 @@ impl Ledger {
         let is_revoked = |keys: &BTreeSet<PublicKey>| keys.contains(&terms.key) || keys.contains(&identity);
         if admission.revoked_machines.get(&operator).is_some_and(is_revoked) {
             return Err(InvitationError::Revoked(terms.key));
+        }
+        if self.find_member_id(&identity).is_none() && self.has_reached_stage_limit(operator) {
+            return Err(InvitationError::StageLimitReached { limit: MAX_FURTHER_MACHINE_COUNT });
         }
         let Some(delegation) = terms.delegation else { return Ok(()) };
         let machine_count = admission.list_delegations(operator).filter(|other| other.operator == operator).count();

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::draw::DrawInputs;
+use super::invitation::InvitationError;
+use super::operators::MAX_FURTHER_MACHINE_COUNT;
 use super::stage_capacities::StageCapacities;
 use super::state::MemberRecord;
 use crate::feature::Feature;
@@ -54,11 +56,20 @@ impl Ledger {
         self.count_stage_members(|member_id| self.is_present(member_id) && !self.fills_vetted_slot(member_id))
     }
 
-    /// Whether `member_id` is open and its stage admits no further open member.
-    pub fn lacks_vacancy(&self, member_id: MemberId) -> bool {
+    /// Says why the stage of `member_id` admits no further member of its kind, if that is so.
+    pub fn describe_missing_vacancy(&self, member_id: MemberId) -> Option<String> {
+        if self.has_reached_stage_limit(self.get_operator(member_id)?) {
+            let error = InvitationError::StageLimitReached { limit: MAX_FURTHER_MACHINE_COUNT };
+            return Some(format!("waiting for a machine to leave: {error}"));
+        }
         let open_limit = self.get_config().placement.max_open_members_per_stage;
-        !self.fills_vetted_slot(member_id)
-            && self.get_member_stage(member_id).is_some_and(|index| self.get_open_sizes()[index] >= open_limit)
+        let stage_index = self.get_member_stage(member_id)?;
+        (!self.fills_vetted_slot(member_id) && self.get_open_sizes()[stage_index] >= open_limit)
+            .then(|| describe_vacancy_wait(open_limit))
+    }
+
+    pub fn lacks_vacancy(&self, member_id: MemberId) -> bool {
+        self.describe_missing_vacancy(member_id).is_some()
     }
 
     /// Whether any unguarded stage admits a further open member.

@@ -23,7 +23,7 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::admission::{
     AdmissionCommand, AdmissionStatus, Attestation, Certificate, CertificateError, InvitationError,
-    MINIMUM_VOTER_COUNT, Proposal, Redemption, VOTER_SET_DOMAIN, VoterSet, describe_vacancy_wait, get_majority_size,
+    MINIMUM_VOTER_COUNT, Proposal, Redemption, VOTER_SET_DOMAIN, VoterSet, get_majority_size,
 };
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
@@ -451,10 +451,9 @@ impl AdmissionRole {
             )
         } else if let Some(epoch) = ledger.get_suspension_end(member_id) {
             format!("suspended until epoch {epoch}: peers repeatedly refused this node's tensors; check its hardware")
-        } else if !ledger.admission.is_active(member_id) && ledger.lacks_vacancy(member_id) {
-            describe_vacancy_wait(ledger.get_config().placement.max_open_members_per_stage)
         } else if !ledger.admission.is_active(member_id) {
-            "rejoining the same stage after an absence".to_owned()
+            let reason = ledger.describe_missing_vacancy(member_id);
+            reason.unwrap_or_else(|| "rejoining the same stage after an absence".to_owned())
         } else if !ledger.is_replica(member_id) && ledger.admission.get_proposed_voter_ids().any(|id| *id == member_id)
         {
             "waiting for a majority of voters to sign the voter set that includes this node".to_owned()

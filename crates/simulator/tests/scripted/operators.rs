@@ -8,7 +8,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::{
-    Appointment, Candidate, FounderAction, InvitationError, InvitationToken, Proposal, Vetting,
+    AdmissionCommand, Appointment, Candidate, FounderAction, InvitationError, InvitationToken, Proposal, Vetting,
 };
 use shapeshift_protocol::{Input, PublicKey, SecretKey};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
@@ -79,6 +79,37 @@ fn give_200_machines_of_one_operator_one_stage_and_one_vote() {
     let [stage_index] = Vec::from_iter(driver.get_stages(machines))[..] else { panic!("several stages were drawn") };
     assert_eq!(driver.ledger.get_quorum_replicas(stage_index).count(), 4);
     assert_eq!(driver.ledger.get_quorum_size(stage_index), 3);
+}
+
+#[test]
+fn bound_the_further_machines_of_a_stage() {
+    let mut driver = LedgerDriver::form(create_config(2, 3), 0);
+    let [operator, other_operator] = [0, 1].map(|index| driver.run.voters[index].clone());
+    let create_tokens = |driver: &mut LedgerDriver, operator: &SecretKey, count| {
+        let vetting = Vetting::from_genesis(&driver.run.genesis, operator.get_public_key()).unwrap();
+        Vec::from_iter((0..count).map(|_| invite_machine(&mut driver.run, operator, vetting.clone())))
+    };
+    let draw_machines = |driver: &mut LedgerDriver, tokens: &[InvitationToken]| {
+        let identities = Vec::from_iter(tokens.iter().map(|_| PublicKey(driver.run.rng.random())));
+        let candidates = identities.iter().zip(tokens).map(|(identity, token)| create_candidate(*identity, token));
+        driver.draw_candidates(candidates.collect(), [0, 0]);
+        Vec::from_iter(identities.iter().filter_map(|identity| driver.ledger.find_member_id(identity)))
+    };
+    let tokens = create_tokens(&mut driver, &operator, 300);
+    let machines = draw_machines(&mut driver, &tokens);
+    assert_eq!(machines.len(), 256);
+    let result = driver.ledger.check_operator(PublicKey([1; 32]), &tokens[299].get_terms(), 0);
+    assert_eq!(result, Err(InvitationError::StageLimitReached { limit: 256 }));
+
+    // A refused invitation takes the vacancy of an absent machine, which then waits.
+    driver.commit_commands(vec![AdmissionCommand::ExpireLearner(machines[0]).into()]);
+    assert_eq!(draw_machines(&mut driver, &tokens[299..]).len(), 1);
+    driver.commit_commands(vec![AdmissionCommand::RequestAccess(machines[0]).into()]);
+    assert!(!driver.ledger.admission.is_active(machines[0]));
+    assert!(driver.ledger.describe_missing_vacancy(machines[0]).unwrap().contains("limit of 256"));
+
+    let tokens = create_tokens(&mut driver, &other_operator, 2);
+    assert_eq!(draw_machines(&mut driver, &tokens).len(), 1, "another operator can replace its machine");
 }
 
 fn create_candidate(identity: PublicKey, token: &InvitationToken) -> Candidate {
