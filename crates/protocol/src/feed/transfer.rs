@@ -16,9 +16,10 @@ use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapsh
 use crate::size_limits::MAX_LEDGER_BYTES;
 
 const MAX_UNCHUNKED_BYTES: usize = 1 << 20;
-const CHUNK_BYTES: usize = 256 << 10;
-const WINDOW_BYTES: usize = 8 * CHUNK_BYTES;
-/// After this long without a chunk, the first missing one is requested again.
+/// A source with 1 Mbit/s and `MAX_UPLOAD_COUNT` uploads gives each one a chunk in about 4 s.
+const CHUNK_BYTES: usize = 16 << 10;
+const WINDOW_BYTES: usize = 2 << 20;
+/// After this long without a chunk, a download repeats requests. A slow source raises it, up to half of `IDLE_TIMEOUT`.
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// After this long without a chunk or a request, a transfer is abandoned.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -106,9 +107,23 @@ struct Download {
     next_offset: usize,
     progress_time: Instant,
     request_time: Instant,
+    retry_interval: Duration,
 }
 
 impl Download {
+    /// Requests the chunks that a later one has overtaken. Without such evidence of a loss they may be in the source's
+    /// queue, so it requests only the last one, whose arrival reveals the others.
+    fn repeat_requests(&mut self, environment: &mut Environment, key: TransferKey) {
+        let Some(&end_offset) = self.early_chunks.keys().next_back() else {
+            return self.request_chunk(environment, key, self.next_offset - CHUNK_BYTES);
+        };
+        for offset in (self.bytes.len()..end_offset).step_by(CHUNK_BYTES) {
+            if !self.early_chunks.contains_key(&offset) {
+                self.request_chunk(environment, key, offset);
+            }
+        }
+    }
+
     fn request_chunk(&mut self, environment: &mut Environment, (peer, kind): TransferKey, offset: usize) {
         self.request_time = environment.now;
         self.next_offset = self.next_offset.max(offset + CHUNK_BYTES);
@@ -138,8 +153,8 @@ impl SnapshotDownloads {
         });
         for (key, download) in &mut self.downloads {
             self.busy_period.get_or_insert((now, now)).1 = now;
-            if now - download.request_time.max(download.progress_time) >= RETRY_INTERVAL {
-                download.request_chunk(environment, *key, download.bytes.len());
+            if now - download.request_time.max(download.progress_time) >= download.retry_interval {
+                download.repeat_requests(environment, *key);
             }
         }
         self.busy_period.take_if(|(_, end_time)| now - *end_time >= IDLE_TIMEOUT);
@@ -150,7 +165,7 @@ impl SnapshotDownloads {
         let duration = self.busy_period.map_or(Duration::ZERO, |(start_time, _)| now - start_time);
         let is_open = |peer: &PublicKey| ledger.is_some_and(|ledger| !is_vetted_peer(ledger, peer));
         let is_replaceable = |(source, _): &TransferKey, download: &Download| {
-            !is_open(&peer) && (is_open(source) || now - download.progress_time >= RETRY_INTERVAL)
+            !is_open(&peer) && (is_open(source) || now - download.progress_time >= download.retry_interval)
         };
         let running_count = self.downloads.iter().filter(|(key, download)| !is_replaceable(key, download)).count();
         if running_count >= MAX_DOWNLOAD_COUNT || duration < PARALLEL_DOWNLOAD_DELAY * running_count as u32 {
@@ -189,6 +204,7 @@ impl SnapshotDownloads {
                     next_offset: 0,
                     progress_time: now,
                     request_time: now,
+                    retry_interval: RETRY_INTERVAL,
                 };
                 self.downloads.entry(key).or_insert(download).request_chunk(environment, key, 0);
                 None
@@ -209,7 +225,10 @@ impl SnapshotDownloads {
                     environment.reject_message(peer, reason);
                     return None;
                 }
-                download.progress_time = now;
+                let delay = now - std::mem::replace(&mut download.progress_time, now);
+                if offset == download.bytes.len() && download.early_chunks.is_empty() {
+                    download.retry_interval = (2 * delay).clamp(RETRY_INTERVAL, IDLE_TIMEOUT / 2);
+                }
                 download.early_chunks.insert(offset, bytes);
                 while let Some(chunk) = download.early_chunks.remove(&download.bytes.len()) {
                     download.bytes.extend_from_slice(&chunk);

@@ -1,7 +1,7 @@
 //! Runs with the generated ledger of weeks of churn.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -158,6 +158,38 @@ fn joiner_copies_a_large_ledger_despite_lost_and_altered_chunks() {
     let joiner = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(joiner));
     assert!(cluster.nodes[joiner].rejections.concat().contains("no valid signature"));
+}
+
+#[test]
+fn joiner_copies_a_large_ledger_once_from_a_source_with_a_slow_uplink() {
+    // 1 Mbit/s, shared by 32 uploads.
+    const BYTES_PER_SECOND: f64 = 1e6 / 8.0 / 32.0;
+    let mut cluster = form_aged_cluster(4_000);
+    cluster.execute_action(0, FounderAction::Pause);
+    let (queue, mut first_source) = (Rc::new(RefCell::new(VecDeque::new())), None);
+    let source_queue = queue.clone();
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        let Some(byte_count) = get_chunk_bytes(message).map(|bytes| bytes.len()) else { return true };
+        if *first_source.get_or_insert(sender) == sender {
+            source_queue.borrow_mut().push_back((sender, byte_count, message.clone()));
+        }
+        false
+    });
+    let joiner = cluster.invite_node(true);
+    let mut sent_byte_count = 0;
+    while cluster.get_process(joiner).unwrap().get_ledger().is_none() {
+        cluster.wait_until(|_| !queue.borrow().is_empty());
+        let (source, byte_count, message) = queue.borrow_mut().pop_front().unwrap();
+        cluster.run_for(Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND));
+        let peer = cluster.nodes[source].identity;
+        cluster.handle_input(joiner, Input::Message { peer, message });
+        sent_byte_count += byte_count;
+        assert!(
+            sent_byte_count < cluster.ledger.count_bytes() * 11 / 10,
+            "the source has sent {sent_byte_count} bytes"
+        );
+    }
+    assert!(sent_byte_count > 1 << 20);
 }
 
 #[test]
