@@ -31,6 +31,18 @@ pub async fn request_ledger(directory: &Path) -> anyhow::Result<Ledger> {
     }
 }
 
+/// Like [`fetch_ledger`], but the ledger has every entry that was committed before this call.
+pub(super) fn fetch_synchronized_ledger(directory: &Path) -> anyhow::Result<Ledger> {
+    crate::runtime::block_on(async {
+        let node_directory = crate::target::find_node(directory).await?;
+        let request = ControlRequest::SynchronizeLedger(CONFIRMATION_TIMEOUT);
+        let is_synchronized: bool = ControlClient::query_node(&node_directory, &request).await?;
+        let path = node_directory.display();
+        ensure!(is_synchronized, "the node in {path} has reached no coordinator within {CONFIRMATION_TIMEOUT:?}");
+        Ok(ControlClient::get_ledger(&node_directory).await?)
+    })
+}
+
 /// Returns the ledger once an upgraded run has activated [`Feature::Accounting`], or else after a timeout.
 pub async fn wait_for_accounting(directory: &Path) -> anyhow::Result<Ledger> {
     let deadline = Instant::now() + ACTIVATION_TIMEOUT;

@@ -13,6 +13,8 @@ use shapeshift_node::create_private_directory;
 use shapeshift_protocol::ledger::admission::Proposal;
 
 const RECORD_DIRECTORY_NAME: &str = "pending-proposals";
+/// Starts the file name of a record whose ID the user has supplied, by `--id` or in a signed proposal.
+const SUPPLIED_ID_PREFIX: &str = "supplied-";
 const RECORD_EXTENSION: &str = "txt";
 
 /// One record. It stays locked while this value exists, so that concurrent commands are not taken for repetitions.
@@ -28,11 +30,12 @@ fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
 
 impl PendingProposal {
     /// Records `proposal` in `data_directory`.
-    pub fn create(data_directory: &Path, proposal: &Proposal) -> anyhow::Result<Self> {
+    pub fn create(data_directory: &Path, proposal: &Proposal, has_generated_id: bool) -> anyhow::Result<Self> {
+        let prefix = if has_generated_id { "proposal-" } else { SUPPLIED_ID_PREFIX };
         let directory = data_directory.join(RECORD_DIRECTORY_NAME);
         create_private_directory(&directory)?;
         let write_record = || {
-            let mut file = tempfile::Builder::new().prefix("proposal-").tempfile_in(&directory)?;
+            let mut file = tempfile::Builder::new().prefix(prefix).tempfile_in(&directory)?;
             file.as_file().lock()?;
             writeln!(file, "{proposal}")?;
             file.as_file().sync_all()?;
@@ -46,6 +49,19 @@ impl PendingProposal {
 
     /// Returns a record that satisfies `is_match` and that no running command holds.
     pub fn find(data_directory: &Path, is_match: impl Fn(&Proposal) -> bool) -> anyhow::Result<Option<Self>> {
+        Self::find_by_name(data_directory, |_| true, is_match)
+    }
+
+    /// Like [`Self::find`], among the records whose ID a command has generated. A supplied ID names its own payment.
+    pub fn find_generated(data_directory: &Path, is_match: impl Fn(&Proposal) -> bool) -> anyhow::Result<Option<Self>> {
+        Self::find_by_name(data_directory, |name| !name.starts_with(SUPPLIED_ID_PREFIX), is_match)
+    }
+
+    fn find_by_name(
+        data_directory: &Path,
+        is_matching_name: impl Fn(&str) -> bool,
+        is_match: impl Fn(&Proposal) -> bool,
+    ) -> anyhow::Result<Option<Self>> {
         let directory = data_directory.join(RECORD_DIRECTORY_NAME);
         if !directory.exists() {
             return Ok(None);
@@ -53,6 +69,7 @@ impl PendingProposal {
         for entry in directory.read_dir().with_context(|| format!("cannot list {}", directory.display()))? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == RECORD_EXTENSION)
+                && path.file_name().is_some_and(|name| is_matching_name(&name.to_string_lossy()))
                 && let Some(record) = Self::lock_record(&path, &is_match)
                     .with_context(|| format!("cannot read the pending proposal {}", path.display()))?
             {

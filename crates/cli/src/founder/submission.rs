@@ -11,7 +11,7 @@ use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 
 use super::key_changes::write_founder_changes;
-use super::ledger::confirm_ledger;
+use super::ledger::{confirm_ledger, fetch_synchronized_ledger};
 use super::pending::PendingProposal;
 use super::{Founders, fetch_ledger, get_unix_time};
 use crate::target::find_node;
@@ -35,8 +35,8 @@ pub enum Execution {
     Replayed,
 }
 
-/// Signs `action` and submits it. Without `id`, it continues an equivalent proposal whose outcome is unknown, and never
-/// signs a second one.
+/// Signs `action` and submits it. Without `id`, it continues an equivalent proposal whose outcome is unknown, if that had
+/// no supplied ID either.
 pub fn submit_action(
     directory: &Path,
     (genesis, founders): (&Genesis, &Founders),
@@ -46,12 +46,13 @@ pub fn submit_action(
 ) -> anyhow::Result<Execution> {
     let description = founders.describe_action(genesis, action)?;
     let ledger = fetch_ledger(directory)?;
-    let record = PendingProposal::find(directory, |pending| {
-        id.map_or_else(|| ledger.is_repetition(pending, action), |id| pending.terms.id == id)
-    })?;
+    let record = match id {
+        Some(id) => PendingProposal::find(directory, |pending| pending.terms.id == id)?,
+        None => PendingProposal::find_generated(directory, |pending| ledger.is_repetition(pending, action))?,
+    };
     let reused_id = id.or(record.as_ref().map(|record| record.proposal.terms.id));
     let proposal = founders.create_proposal(genesis, action.clone(), reused_id, validity)?;
-    let execution = execute_proposal(directory, &proposal, &description, record)?;
+    let execution = execute_proposal(directory, &proposal, &description, record, reused_id.is_none())?;
     ensure!(execution != Execution::Replayed, describe_replay(&proposal));
     Ok(execution)
 }
@@ -72,18 +73,22 @@ pub fn check_retry_age(recorded_description: &str, submitted_at: SystemTime) -> 
 pub fn submit_proposal(directory: &Path, proposal: &Proposal) -> anyhow::Result<Execution> {
     let action = &proposal.terms.action;
     let record = PendingProposal::find(directory, |pending| pending.terms.id == proposal.terms.id)?;
-    if record.is_none()
-        && action.is_cumulative()
-        && let ledger = fetch_ledger(directory)?
-        && let Some(earlier) = PendingProposal::find(directory, |pending| ledger.is_repetition(pending, action))?
-    {
-        let (id, path) = (hex::encode(earlier.proposal.terms.id), earlier.path.display());
-        bail!(
-            "cannot {action}: the equal proposal {id} was submitted with an unknown outcome, and both would count. \
-             Submit {path} first, or if that has expired, create it again with `propose --id {id}`"
-        );
+    let check_duplicates = |ledger: &Ledger| {
+        if !ledger.has_executed_proposal(proposal)
+            && let Some(earlier) = PendingProposal::find(directory, |pending| ledger.is_repetition(pending, action))?
+        {
+            let (id, path) = (hex::encode(earlier.proposal.terms.id), earlier.path.display());
+            bail!(
+                "the equal proposal {id} was submitted with an unknown outcome, and both would count. Submit {path} \
+                 first, or if that has expired, create it again with `propose --id {id}`"
+            );
+        }
+        Ok(())
+    };
+    if record.is_none() && action.is_cumulative() {
+        fetch_checked_ledger(directory, &action.to_string(), false, check_duplicates)?;
     }
-    execute_proposal(directory, proposal, &action.to_string(), record)
+    execute_proposal(directory, proposal, &action.to_string(), record, false)
 }
 
 /// Returns the message for [`Execution::Replayed`].
@@ -91,40 +96,72 @@ pub fn describe_replay(proposal: &Proposal) -> String {
     format!("a proposal with the ID {} was already executed, so nothing has changed", hex::encode(proposal.terms.id))
 }
 
+/// Returns the node's ledger if it passes `check_ledger`. A node that is behind may refuse a proposal that has taken
+/// effect, so without `has_new_id` only a synchronized ledger refuses it.
+fn fetch_checked_ledger(
+    directory: &Path,
+    description: &str,
+    has_new_id: bool,
+    check_ledger: impl Fn(&Ledger) -> anyhow::Result<()>,
+) -> anyhow::Result<Ledger> {
+    let mut ledger = fetch_ledger(directory)?;
+    let mut result = check_ledger(&ledger);
+    if !has_new_id && let Err(refusal) = result {
+        ledger = fetch_synchronized_ledger(directory).with_context(|| {
+            format!(
+                "the outcome of the proposal to {description} is unknown, and an earlier attempt may have committed. \
+                 This command has submitted nothing, because a ledger that may be outdated refuses it ({refusal:#}). \
+                 The cause"
+            )
+        })?;
+        result = check_ledger(&ledger);
+    }
+    result.map(|()| ledger).with_context(|| format!("cannot {description}"))
+}
+
+/// `has_new_id` means that no earlier attempt can have had the ID of `proposal`.
 fn execute_proposal(
     directory: &Path,
     proposal: &Proposal,
     description: &str,
     record: Option<PendingProposal>,
+    has_new_id: bool,
 ) -> anyhow::Result<Execution> {
     let id = hex::encode(proposal.terms.id);
-    let ledger = fetch_ledger(directory)?;
-    let was_executed = ledger.has_executed_proposal(proposal) && !ledger.has_executed_other_action(proposal);
-    let record = match record {
+    let is_retry =
+        |ledger: &Ledger, record: &PendingProposal| ledger.is_repetition(&record.proposal, &proposal.terms.action);
+    let has_executed_action =
+        |ledger: &Ledger| ledger.has_executed_proposal(proposal) && !ledger.has_executed_other_action(proposal);
+    let ledger = fetch_checked_ledger(directory, description, has_new_id, |ledger| match &record {
+        Some(record) if is_retry(ledger, record) || has_executed_action(ledger) => Ok(()),
+        Some(record) => bail!("the ID {id} belongs to the pending proposal to {}", record.proposal.terms.action),
+        // Another action's execution is not final until it is confirmed.
+        None if ledger.has_executed_proposal(proposal) => Ok(()),
+        None => Ok(ledger.check_proposal(proposal, get_unix_time())?),
+    })?;
+    let was_executed = has_executed_action(&ledger);
+    let record = match record.filter(|record| is_retry(&ledger, record)) {
         Some(record) => record,
         None if was_executed => {
             crate::runtime::block_on(wait_for_commit(directory, proposal))
                 .and_then(|ledger| check_executed_action(&ledger, proposal, description))?;
             return Ok(Execution::Replayed);
         }
-        None => {
-            // Another action's execution is not final until it is confirmed.
-            if !ledger.has_executed_proposal(proposal) {
-                ledger.check_proposal(proposal, get_unix_time()).with_context(|| format!("cannot {description}"))?;
-            }
-            PendingProposal::create(directory, proposal)?
-        }
+        None => PendingProposal::create(directory, proposal, has_new_id)?,
     };
     let recorded_action = &record.proposal.terms.action;
-    ensure!(
-        ledger.is_repetition(&record.proposal, &proposal.terms.action),
-        "cannot {description}: the ID {id} belongs to the pending proposal to {recorded_action}"
-    );
     // Even a refusal is not final now: a copy of the proposal may be in the log of a voter that is unreachable.
     let ledger = crate::runtime::block_on(wait_for_commit(directory, proposal)).with_context(|| {
+        let retry = match proposal.terms.action {
+            FounderAction::TopUp { .. } => "`top-up` with the same --id".to_owned(),
+            FounderAction::RevokeMachine { .. } => {
+                "`revoke-machine`".to_owned()
+            }
+            _ => format!("`propose --id {id}`"),
+        };
         format!(
             "the outcome of the proposal to {description} is unknown, and it may still commit. Repeating this command \
-             with the same --data-dir applies it at most once; so does `propose --id {id}` anywhere. The cause"
+             with the same --data-dir applies it at most once; so does {retry} anywhere. The cause"
         )
     })?;
     if let Err(error) = check_executed_action(&ledger, proposal, description) {

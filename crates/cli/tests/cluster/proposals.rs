@@ -53,6 +53,8 @@ struct MockNode {
     history: History,
     /// Replaces `history` when the next confirmation is requested.
     winning_history: Option<History>,
+    /// Replaces `history` when the ledger is synchronized.
+    newer_history: Option<History>,
     /// One for each submission.
     faults: VecDeque<Fault>,
     can_synchronize: bool,
@@ -103,6 +105,7 @@ async fn serve_request(mut connection: Connection, node: &Mutex<MockNode>) -> st
                 (bytes.len().into(), bytes)
             }
             ControlRequest::SynchronizeLedger(_) if node.can_synchronize => {
+                node.history = node.newer_history.take().unwrap_or_else(|| node.history.clone());
                 if node.faults.pop_front_if(|fault| matches!(fault, Fault::Fork)).is_some() {
                     node.prepare_fork();
                     node.history.append_entry(1, None);
@@ -145,7 +148,13 @@ impl MockRun {
         let genesis = shapeshift_node::read_json(&workspace.get_path("genesis.json")).unwrap();
         let mut history = History { ledger: Ledger::new(Arc::new(genesis)), execution_count: 0 };
         history.append_entry(1, None);
-        let node = MockNode { history, winning_history: None, faults: VecDeque::new(), can_synchronize: true };
+        let node = MockNode {
+            history,
+            winning_history: None,
+            newer_history: None,
+            faults: VecDeque::new(),
+            can_synchronize: true,
+        };
         let node = Arc::new(Mutex::new(node));
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(async { Listener::bind(&workspace.get_path("node")).unwrap() });
@@ -182,6 +191,15 @@ impl MockRun {
         let old_key = self.workspace.run_successfully(&format!("keygen --show {old_name}.key"));
         let new_key = self.workspace.run_successfully(&format!("keygen --output successor-of-{old_name}.key"));
         format!("replace-founder {old_key} {new_key}")
+    }
+
+    /// Creates the billing key `name`.key, and returns its command for one payment of alice or bob.
+    fn prepare_top_up(&self, name: &str) -> String {
+        let key = self.workspace.run_successfully(&format!("keygen --output {name}.key"));
+        self.workspace.run_successfully(&format_proposal_command(&format!("billing-key {key} --allowance 100")));
+        let account_id =
+            self.node.lock().unwrap().history.ledger.metering.create_report().members[0].account_id.clone();
+        format!("top-up --data-dir node --billing-key {name}.key --account {account_id} --deposit 5 --id payment")
     }
 
     /// Repeats `command` while its outcome is unknown. Returns whether it has succeeded, and its last messages.
@@ -286,6 +304,76 @@ fn usage_has_a_notice_for_a_replaced_ledger_and_for_a_node_that_cannot_synchroni
     run.workspace.assert_exit_code(command, &[0], "Too few replicas confirm");
     run.node.lock().unwrap().can_synchronize = false;
     run.workspace.assert_exit_code(command, &[0], "has not compared its ledger");
+}
+
+#[test]
+fn node_that_is_behind_does_not_deny_a_committed_proposal() {
+    let run = MockRun::start();
+    let stale_history = run.node.lock().unwrap().history.clone();
+    let top_up = run.prepare_top_up("billing");
+    run.workspace.run_successfully(&top_up);
+    {
+        let node = &mut *run.node.lock().unwrap();
+        (node.newer_history, node.can_synchronize) = (Some(std::mem::replace(&mut node.history, stale_history)), false);
+    }
+    run.workspace.assert_failure(&top_up, "is unknown");
+    run.node.lock().unwrap().can_synchronize = true;
+    run.workspace.assert_failure(&top_up, "already executed, so nothing has changed");
+}
+
+#[test]
+fn pending_proposal_does_not_deny_one_that_another_node_has_committed() {
+    for has_same_id in [false, true] {
+        let run = MockRun::start();
+        let committed = run.sign_offline("account alice --deposit 5 --id payment");
+        let pending = if has_same_id { "account bob --deposit 5 --id payment" } else { "account alice --deposit 5" };
+        run.inject_faults([Fault::LostRequest]);
+        run.workspace.assert_failure(&format_proposal_command(pending), "is unknown");
+        {
+            let node = &mut *run.node.lock().unwrap();
+            node.newer_history.insert(node.history.clone()).append_entry(1, Some(committed.clone()));
+        }
+        run.workspace.assert_failure(&format!("submit --data-dir node {committed}"), "so nothing has changed");
+    }
+}
+
+#[test]
+fn retry_of_a_top_up_with_another_billing_key_is_the_same_payment() {
+    let run = MockRun::start();
+    let [first, second] = ["first", "second"].map(|name| run.prepare_top_up(name));
+    run.inject_faults([Fault::LostReply]);
+    run.workspace.assert_failure(&first, "so does `top-up` with the same --id anywhere");
+    run.workspace.assert_exit_code(&second, &[0], "Committed by an earlier attempt");
+    run.workspace.assert_failure(&second, "already executed, so nothing has changed");
+    run.workspace.assert_failure(&second.replace("--deposit 5", "--deposit 6"), "needs another --id");
+}
+
+#[test]
+fn deposit_without_an_id_does_not_take_the_supplied_id_of_a_pending_one() {
+    let run = MockRun::start();
+    let deposit = format_proposal_command("account alice --deposit 5");
+    let submission = format!("submit --data-dir node {}", run.sign_offline("account alice --deposit 5"));
+    for first_payment in [format!("{deposit} --id payment"), submission] {
+        let expected_count = run.get_execution_count() + 2;
+        run.inject_faults([Fault::LostRequest]);
+        run.workspace.assert_failure(&first_payment, "is unknown");
+        for command in [&deposit, &first_payment] {
+            run.workspace.assert_exit_code(command, &[0], "Committed: ");
+        }
+        assert_eq!(run.get_execution_count(), expected_count);
+    }
+}
+
+#[test]
+fn file_of_equal_deposits_is_submitted_again_after_an_interruption() {
+    let run = MockRun::start();
+    let proposals = [(); 3].map(|()| run.sign_offline("account alice --deposit 5").to_string());
+    let expected_count = run.get_execution_count() + 3;
+    run.workspace.run_successfully(&format!("submit --data-dir node {}", proposals[0]));
+    run.inject_faults([Fault::LostRequest]);
+    run.workspace.assert_failure(&format!("submit --data-dir node {}", proposals[1]), "is unknown");
+    run.workspace.run_successfully(&format!("submit --data-dir node {}", proposals.join(" ")));
+    assert_eq!(run.get_execution_count(), expected_count);
 }
 
 const REMAINING_FOUNDER_OPTIONS: &str = "--data-dir node --key founder-1.key --key founder-2.key";

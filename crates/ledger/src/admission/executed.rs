@@ -1,5 +1,6 @@
 //! The record of which action each executed proposal ID had.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde_bytes::ByteArray;
@@ -7,7 +8,7 @@ use serde_bytes::ByteArray;
 use super::proposal::{FounderAction, Proposal};
 use crate::Ledger;
 use crate::feature::Feature;
-use crate::identity::compute_digest;
+use crate::identity::{PublicKey, compute_digest};
 
 type ShortDigest = ByteArray<8>;
 
@@ -16,6 +17,17 @@ pub(super) type ExecutedActions = BTreeMap<ByteArray<16>, (ShortDigest, Option<S
 
 fn truncate_digest(digest: [u8; 32]) -> ShortDigest {
     ByteArray::new(std::array::from_fn(|index| digest[index]))
+}
+
+/// A top-up has the same effect whichever billing key signs it.
+fn erase_billing_key(action: &FounderAction) -> Cow<'_, FounderAction> {
+    let mut action = Cow::Borrowed(action);
+    if matches!(*action, FounderAction::TopUp { .. })
+        && let FounderAction::TopUp { billing_key, .. } = action.to_mut()
+    {
+        *billing_key = PublicKey([0; 32]);
+    }
+    action
 }
 
 impl Ledger {
@@ -29,16 +41,19 @@ impl Ledger {
     /// executed before [`Feature::SafetyRules`], whose action is not recorded.
     pub fn has_executed_other_action(&self, proposal: &Proposal) -> bool {
         self.admission.executed_actions.get(&proposal.terms.id).is_some_and(|(effect, account)| {
-            let (own_effect, own_account) = self.compute_action_digests(&proposal.terms.action);
+            let action = &proposal.terms.action;
+            let (own_effect, own_account) = self.compute_action_digests(&erase_billing_key(action));
+            // Before `Feature::LongRunRules`, the recorded digest covers the billing key.
+            let has_same_effect = own_effect == *effect || self.compute_action_digests(action).0 == *effect;
             // A name that a replaced founder has sealed matches no account once the names are resealed.
-            own_effect != *effect || (own_account.is_some() && own_account != *account)
+            !has_same_effect || (own_account.is_some() && own_account != *account)
         })
     }
 
     /// Whether `action` repeats `proposal`. Once that is executed, it also recognizes a name that has been resealed.
     pub fn is_repetition(&self, proposal: &Proposal, action: &FounderAction) -> bool {
         let executed_digests = self.admission.executed_actions.get(&proposal.terms.id);
-        proposal.terms.action.is_equivalent(action)
+        erase_billing_key(&proposal.terms.action).is_equivalent(&erase_billing_key(action))
             || (executed_digests == Some(&self.compute_action_digests(action))
                 && !self.has_executed_other_action(proposal))
     }
@@ -46,7 +61,10 @@ impl Ledger {
     /// Records `proposal` after its action, which may have created its account.
     pub fn record_execution(&mut self, proposal: &Proposal) {
         if self.is_active(Feature::SafetyRules) {
-            let digests = self.compute_action_digests(&proposal.terms.action);
+            let action = &proposal.terms.action;
+            let action =
+                if self.is_active(Feature::LongRunRules) { erase_billing_key(action) } else { Cow::Borrowed(action) };
+            let digests = self.compute_action_digests(&action);
             self.admission.executed_actions.insert(proposal.terms.id.into(), digests);
         } else {
             self.admission.executed_proposals.insert(proposal.terms.id);
