@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use serde_json::value::RawValue;
 use shapeshift_node::NodeDirectory;
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::metering::Metering;
@@ -105,32 +106,50 @@ impl ReportOptions {
     /// Prints `report`. Only the table format has `heading`.
     pub fn print_report(&self, heading: &str, report: &impl Serialize, columns: &Columns) -> anyhow::Result<()> {
         let text = match if self.json { Format::Json } else { self.format } {
-            Format::Table => format!("{heading}\n{}", format_tables(&serde_json::to_value(report)?, columns)),
+            Format::Table => format!("{heading}\n{}", format_tables(report, columns)?),
             Format::Json => serde_json::to_string_pretty(report)? + "\n",
-            Format::Csv => format_csv(&serde_json::to_value(report)?, columns)?,
+            Format::Csv => format_csv(report, columns)?,
         };
         Ok(std::io::stdout().write_all(text.as_bytes())?)
     }
 }
 
-/// Returns the given fields of each record as text. An absent field is empty.
-fn select_cells(records: &Value, columns: &[&str], format_text: fn(&str) -> String) -> Vec<Vec<String>> {
-    let format_cell = |value: &Value| match value {
-        Value::Null => String::new(),
-        Value::String(text) => format_text(text),
-        Value::Number(number) if number.is_f64() => format!("{:.6}", number.as_f64().unwrap_or_default()),
-        other => other.to_string(),
-    };
-    let format_record = |record: &Value| columns.iter().map(|column| format_cell(&record[column])).collect();
-    records.as_array().into_iter().flatten().map(format_record).collect()
+/// The fields stay JSON text, because a `Value` cannot hold an integer below `i64::MIN` or above `u64::MAX`.
+type Record = BTreeMap<String, Box<RawValue>>;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct ReportRecords {
+    members: Vec<Record>,
+    volunteers: Vec<Record>,
 }
 
-fn format_tables(report: &Value, columns: &Columns) -> String {
+fn extract_records(report: &impl Serialize) -> serde_json::Result<ReportRecords> {
+    serde_json::from_str(&serde_json::to_string(report)?)
+}
+
+/// Returns the given fields of each record as text. An absent field is empty.
+fn select_cells(records: &[Record], columns: &[&str], format_text: fn(&str) -> String) -> Vec<Vec<String>> {
+    let format_cell = |json: &str| match serde_json::from_str(json) {
+        Ok(Value::Null) => String::new(),
+        Ok(Value::String(text)) => format_text(&text),
+        Ok(Value::Number(number)) if json.parse::<i128>().is_err() => {
+            format!("{:.6}", number.as_f64().unwrap_or_default())
+        }
+        _ => json.to_owned(),
+    };
+    let format_field =
+        |record: &Record, column: &str| format_cell(record.get(column).map_or("null", |json| json.get()));
+    records.iter().map(|record| columns.iter().map(|column| format_field(record, column)).collect()).collect()
+}
+
+fn format_tables(report: &impl Serialize, columns: &Columns) -> anyhow::Result<String> {
+    let ReportRecords { members, volunteers } = extract_records(report)?;
     let mut text = String::new();
-    for (list_name, columns) in [("members", columns.members), ("volunteers", columns.volunteers)] {
+    for (records, columns) in [(members, columns.members), (volunteers, columns.volunteers)] {
         let mut table = comfy_table::Table::new();
         table.load_preset(comfy_table::presets::NOTHING).set_header(columns).add_rows(select_cells(
-            &report[list_name],
+            &records,
             columns,
             str::to_owned,
         ));
@@ -139,15 +158,16 @@ fn format_tables(report: &Value, columns: &Columns) -> String {
             text += &format!("\n{}\n", table.trim_fmt());
         }
     }
-    text
+    Ok(text)
 }
 
-fn format_csv(report: &Value, columns: &Columns) -> anyhow::Result<String> {
+fn format_csv(report: &impl Serialize, columns: &Columns) -> anyhow::Result<String> {
+    let ReportRecords { members, volunteers } = extract_records(report)?;
     let columns = [columns.members, columns.volunteers].concat();
     let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(["kind"].iter().chain(&columns))?;
-    for (kind, list_name) in [("member", "members"), ("volunteer", "volunteers")] {
-        for row in select_cells(&report[list_name], &columns, escape_formula) {
+    for (kind, records) in [("member", members), ("volunteer", volunteers)] {
+        for row in select_cells(&records, &columns, escape_formula) {
             writer.write_record([kind.to_owned()].into_iter().chain(row))?;
         }
     }

@@ -376,6 +376,22 @@ fn file_of_equal_deposits_is_submitted_again_after_an_interruption() {
     assert_eq!(run.get_execution_count(), expected_count);
 }
 
+#[test]
+fn statement_prints_a_reversal_above_the_range_of_i64_in_every_format() {
+    let run = MockRun::start();
+    let amount = u64::MAX - 1;
+    for action in
+        [&format!("account alice --deposit {amount}"), "close-period", &format!("reverse-deposit alice {amount}")]
+    {
+        run.workspace.run_successfully(&format_proposal_command(action));
+    }
+    for format in ["table", "csv", "json"] {
+        let text =
+            run.workspace.run_successfully(&format!("statement --data-dir node --key founder-0.key --format {format}"));
+        assert!(text.contains(&format!("-{amount}")), "{text}");
+    }
+}
+
 const REMAINING_FOUNDER_OPTIONS: &str = "--data-dir node --key founder-1.key --key founder-2.key";
 
 #[test]
