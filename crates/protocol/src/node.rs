@@ -187,7 +187,10 @@ impl Node {
         let is_member =
             |ledger: &Ledger| ledger.find_member_id(&peer).is_some_and(|id| !ledger.admission.is_removed(id));
         let is_source = self.applicant.as_ref().is_some_and(|(applicant, _)| applicant.is_ledger_source(&peer));
-        if !is_source && !self.get_ledger().is_some_and(is_member) {
+        let is_search_source = kind == SnapshotKind::Admission
+            && !matches!(message, SnapshotTransfer::ChunkRequest { .. })
+            && self.participant.as_ref().is_some_and(|participant| participant.is_ledger_source(&peer));
+        if !is_source && !is_search_source && !self.get_ledger().is_some_and(is_member) {
             return;
         }
         let (environment, key) = (&mut self.environment, (peer, kind));
@@ -200,8 +203,9 @@ impl Node {
             }
             return self.uploads.send_chunk(environment, key, transfer_id, offset);
         }
+        self.participant.iter_mut().for_each(|participant| participant.renew_ledger_source(peer));
         let ledger = self.participant.as_ref().map(Participant::get_ledger);
-        if let Some(message) = self.downloads.handle_message(environment, ledger, key, message) {
+        if let Some(message) = self.downloads.handle_message(environment, ledger, key, is_search_source, message) {
             self.dispatch_input(Input::Message { peer, message });
         }
     }

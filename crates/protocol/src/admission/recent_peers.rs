@@ -17,6 +17,14 @@ impl RecentPeers {
         }
     }
 
+    /// Makes `peer` the newest, if the set contains it.
+    pub fn renew_peer(&mut self, peer: PublicKey) {
+        if let Some(index) = self.0.iter().position(|recorded| *recorded == peer) {
+            self.0.remove(index);
+            self.0.push_front(peer);
+        }
+    }
+
     pub fn list_peers(&self) -> impl Iterator<Item = PublicKey> + Clone + '_ {
         self.0.iter().copied()
     }

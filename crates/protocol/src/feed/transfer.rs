@@ -185,6 +185,7 @@ impl SnapshotDownloads {
         environment: &mut Environment,
         ledger: Option<&Ledger>,
         key @ (peer, kind): TransferKey,
+        is_search_source: bool,
         message: SnapshotTransfer,
     ) -> Option<Message> {
         let now = environment.now;
@@ -217,7 +218,10 @@ impl SnapshotDownloads {
                         && bytes.len() == total_byte_count.saturating_sub(offset).clamp(1, CHUNK_BYTES)
                 })?;
                 // Open identities cost nothing, so they may not make a member allocate much more than its ledger.
-                let open_limit = ledger.filter(|ledger| !is_vetted_peer(ledger, &peer)).map(|it| 2 * it.count_bytes());
+                // The ledger of a member that searches for the voters may be of any age, and shows neither the present
+                // size nor the present vetted members.
+                let is_limited = |ledger: &&Ledger| !is_search_source && !is_vetted_peer(ledger, &peer);
+                let open_limit = ledger.filter(is_limited).map(|ledger| 2 * ledger.count_bytes());
                 let max_byte_count = open_limit.unwrap_or(MAX_LEDGER_BYTES);
                 if total_byte_count > max_byte_count {
                     self.downloads.remove(&key);

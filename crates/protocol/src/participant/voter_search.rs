@@ -47,6 +47,16 @@ impl Participant {
         self.voter_search.fallback_contacts.extend_from_slice(contacts);
     }
 
+    /// Whether the running search has asked `peer` for its ledger. This node's ledger need not name `peer`.
+    pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {
+        self.voter_search.ledger_sources.list_peers().any(|source| source == *peer)
+    }
+
+    /// Keeps a source that delivers chunks among the `ledger_sources`, while the search asks further peers.
+    pub fn renew_ledger_source(&mut self, peer: PublicKey) {
+        self.voter_search.ledger_sources.renew_peer(peer);
+    }
+
     /// Says what a first voter can do that has only the genesis, although its run has begun.
     pub(super) fn describe_lost_ledger(&self) -> Option<String> {
         let search = &self.voter_search;

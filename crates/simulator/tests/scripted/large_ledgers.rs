@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::feature::PROTOCOL_VERSION;
+use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::{SecretKey, compute_digest};
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
 use shapeshift_protocol::ledger::admission::{AdmissionStatus, FounderAction, InvitationError, InvitationTerms};
@@ -204,6 +205,26 @@ fn joiner_copies_a_large_ledger_after_its_source_has_stalled() {
     });
     let joiner = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(joiner));
+}
+
+#[test]
+fn member_copies_a_large_ledger_from_a_contact_that_its_own_does_not_name() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let (returner, known_count) = (cluster.list_replicas(1)[2], cluster.nodes.len());
+    cluster.stop_node(returner);
+    while cluster.list_voters().len() == 3 {
+        let joiner = cluster.invite_node(true);
+        cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    }
+    cluster.forge_ledger(|ledger| add_departed_members(ledger, 10_000));
+    let contact = Contact { public_key: cluster.nodes[known_count].identity, addresses: Vec::new() };
+    cluster.nodes[returner].invitation.as_mut().unwrap().contacts = vec![contact];
+    cluster.interceptor = Box::new(move |sender, recipient, _| recipient != returner || sender >= known_count);
+    cluster.restart_node(returner);
+    let get_index = |cluster: &TestCluster| cluster.get_process(returner).unwrap().get_ledger().unwrap().index;
+    let expected_index = cluster.ledger.index;
+    assert!(get_index(&cluster) < expected_index);
+    cluster.wait_until(|cluster| get_index(cluster) >= expected_index);
 }
 
 #[test]
