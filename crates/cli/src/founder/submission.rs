@@ -154,7 +154,7 @@ fn execute_proposal(
     let ledger = crate::runtime::block_on(wait_for_commit(directory, proposal)).with_context(|| {
         let retry = match proposal.terms.action {
             FounderAction::TopUp { .. } => "`top-up` with the same --id".to_owned(),
-            FounderAction::RevokeMachine { .. } => {
+            FounderAction::RevokeMachine { .. } | FounderAction::RevokeFirstMachine { .. } => {
                 "`revoke-machine`".to_owned()
             }
             _ => format!("`propose --id {id}`"),

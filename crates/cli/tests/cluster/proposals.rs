@@ -392,6 +392,28 @@ fn statement_prints_a_reversal_above_the_range_of_i64_in_every_format() {
     }
 }
 
+#[test]
+fn operator_cannot_revoke_the_invitation_of_another() {
+    let run = MockRun::start();
+    let invitation = run.workspace.run_successfully("invite --genesis genesis.json --operator-key voter-0.key");
+    let command = format!("revoke-machine {invitation} --data-dir node --operator-key");
+    run.workspace.assert_failure(&format!("{command} voter-1.key"), "not an invitation of operator");
+    run.workspace.assert_exit_code(&format!("{command} voter-0.key"), &[0], "Committed");
+}
+
+#[test]
+fn operator_revokes_an_invitation_before_its_first_machine_has_joined() {
+    let run = MockRun::start();
+    let operator = run.workspace.run_successfully("keygen --output operator.key");
+    let invite = "invite --genesis genesis.json";
+    let vetting = run.workspace.run_successfully(&format!("{invite} --vetted {operator} {FOUNDER_KEYS}"));
+    let invitation =
+        run.workspace.run_successfully(&format!("{invite} --operator-key operator.key --vetting {vetting}"));
+    let command = format!("revoke-machine {invitation} --data-dir node --operator-key operator.key");
+    run.workspace.assert_exit_code(&command, &[0], "Committed");
+    run.workspace.assert_exit_code(&command, &[0], "already revoked");
+}
+
 const REMAINING_FOUNDER_OPTIONS: &str = "--data-dir node --key founder-1.key --key founder-2.key";
 
 #[test]

@@ -77,6 +77,8 @@ pub enum AdmissionRefusal {
     UnknownIdentity(PublicKey),
     #[error("no vetted machine of operator {0} has joined the run")]
     UnknownOperator(PublicKey),
+    #[error("a machine of operator {0} has joined the run in the meantime; repeat the command")]
+    JoinedOperator(PublicKey),
     #[error("machine {machine} does not belong to operator {operator}")]
     ForeignMachine { machine: PublicKey, operator: PublicKey },
     #[error("invitation {invitation} was already used by identity {identity}; remove that identity instead")]

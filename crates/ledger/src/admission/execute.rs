@@ -76,6 +76,7 @@ impl Ledger {
             FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
             FounderAction::AppointVetter(appointment) => self.appoint_vetter(appointment, proposal)?,
             FounderAction::RevokeMachine { operator, machine } => self.revoke_machine(*operator, *machine, proposal)?,
+            FounderAction::RevokeFirstMachine { vetting, machine } => self.revoke_first_machine(vetting, *machine)?,
             FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label })
                 if self.is_active(Feature::SafetyRules) =>
             {

@@ -8,7 +8,7 @@ use super::command::AdmissionRefusal;
 use super::invitation::{InvitationError, InvitationTerms};
 use super::proposal::{FounderAction, Proposal};
 use super::state::{AdmissionState, AdmissionStatus};
-use super::vetting::Delegation;
+use super::vetting::{Delegation, Vetting};
 use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::view::borrow_run_view;
@@ -167,6 +167,32 @@ impl Ledger {
         if let Some(member_id) = member_id.filter(|member_id| !self.admission.is_removed(*member_id)) {
             self.remove_member(member_id, proposal);
         }
+        Ok(())
+    }
+
+    /// Revokes the invitation ID `machine` of the operator in `vetting`, of which no machine has joined.
+    pub(super) fn revoke_first_machine(
+        &mut self,
+        vetting: &Vetting,
+        machine: PublicKey,
+    ) -> Result<(), AdmissionRefusal> {
+        let Delegation { operator, vetter, .. } = vetting.get_delegation();
+        if self.genesis.verify_with_any_founders(|genesis| vetting.verify_signatures(genesis)).is_err()
+            || vetter.is_some_and(|vetter| self.admission.check_vetter(vetter, operator, None).is_err())
+        {
+            let requirement = "vetted by the founders, or by a vetter with remaining quota".to_owned();
+            return Err(AdmissionRefusal::InvalidValue { name: "operator", value: operator.to_string(), requirement });
+        }
+        // Only `revoke_machine` removes a member, so it must handle a machine that has joined in the meantime.
+        if self.has_vetted_machine(operator) {
+            return Err(AdmissionRefusal::JoinedOperator(operator));
+        }
+        // A vetter can sign any number of vettings, so all operators without a member share one limit.
+        let revocations = self.admission.revoked_machines.iter().filter(|(key, _)| !self.has_vetted_machine(**key));
+        if revocations.map(|(_, machines)| machines.len()).sum::<usize>() >= MAX_MACHINE_COUNT {
+            return Err(AdmissionRefusal::UnknownOperator(operator));
+        }
+        self.admission.revoked_machines.entry(operator).or_default().insert(machine);
         Ok(())
     }
 

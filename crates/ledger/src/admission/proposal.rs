@@ -12,6 +12,7 @@ use super::invitation::{InvitationTerms, NotFounderError, add_founder_signature}
 use super::signatures::{QuorumError, SignatureSet};
 use super::text::{TextError, decode_text, encode_text};
 use super::vetters::Appointment;
+use super::vetting::Vetting;
 use crate::amendments::{self, LearningRateChange, ScheduledChange};
 use crate::feature::Feature;
 use crate::genesis::Genesis;
@@ -89,6 +90,8 @@ pub enum FounderAction {
     RollBackTo { position: Position, skipped_step_count: u64 },
     /// Like `ReleaseCheckpoint`, for one of several checkpoints of a step.
     ReleaseCheckpointAt(Position),
+    /// Like `RevokeMachine`, for an operator without a member. `vetting` proves that the signer is an operator.
+    RevokeFirstMachine { vetting: Box<Vetting>, machine: PublicKey },
 }
 
 impl FounderAction {
@@ -96,7 +99,9 @@ impl FounderAction {
     pub fn get_required_feature(&self) -> Option<Feature> {
         match self {
             Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
-            Self::Metering(MeteringCommand::CreateSealedAccount(_)) => Some(Feature::LongRunRules),
+            Self::Metering(MeteringCommand::CreateSealedAccount(_)) | Self::RevokeFirstMachine { .. } => {
+                Some(Feature::LongRunRules)
+            }
             Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
             Self::Metering(MeteringCommand::ReverseDeposit { .. } | MeteringCommand::ReversePayouts(_)) => {
                 Some(Feature::Reversals)
@@ -176,6 +181,12 @@ impl ProposalTerms {
     }
 }
 
+/// The ID omits the vetting, so that a vetter cannot make the ledger record one revocation under many IDs.
+fn derive_first_revocation_id(operator: PublicKey, machine: PublicKey) -> [u8; 16] {
+    let digest = compute_digest("shapeshift first machine revocation v1", &(operator, machine));
+    std::array::from_fn(|index| digest[index])
+}
+
 /// A billing key must not use up an ID that the founders are going to choose.
 fn derive_top_up_id(reference: &[u8; 16]) -> [u8; 16] {
     let digest = compute_digest("shapeshift top-up v1", reference);
@@ -198,6 +209,18 @@ impl Proposal {
     /// Creates the fully signed proposal to revoke `machine`, which is an identity or an invitation ID.
     pub fn create_machine_revocation(genesis: &Genesis, operator: &SecretKey, machine: PublicKey) -> Self {
         Self::sign_alone(genesis, ProposalTerms::for_machine_revocation(operator.get_public_key(), machine), operator)
+    }
+
+    /// Like [`Self::create_machine_revocation`], before a machine of `operator` has joined.
+    pub fn create_first_machine_revocation(
+        genesis: &Genesis,
+        operator: &SecretKey,
+        vetting: Vetting,
+        machine: PublicKey,
+    ) -> Self {
+        let id = derive_first_revocation_id(vetting.operator, machine);
+        let action = FounderAction::RevokeFirstMachine { vetting: Box::new(vetting), machine };
+        Self::sign_alone(genesis, ProposalTerms { id, expires_at: u64::MAX, action }, operator)
     }
 
     fn sign_alone(genesis: &Genesis, terms: ProposalTerms, key: &SecretKey) -> Self {
@@ -224,6 +247,11 @@ impl Proposal {
                 if self.terms == ProposalTerms::for_machine_revocation(*operator, *machine) =>
             {
                 std::slice::from_ref(operator)
+            }
+            FounderAction::RevokeFirstMachine { vetting, machine }
+                if self.terms.id == derive_first_revocation_id(vetting.operator, *machine) =>
+            {
+                std::slice::from_ref(&vetting.operator)
             }
             FounderAction::TopUp { billing_key, reference, .. } if self.terms.id == derive_top_up_id(reference) => {
                 std::slice::from_ref(billing_key)
@@ -270,6 +298,9 @@ impl fmt::Display for FounderAction {
             }
             Self::RevokeMachine { operator, machine } => {
                 write!(formatter, "revoke machine {machine} of operator {operator}")
+            }
+            Self::RevokeFirstMachine { vetting, machine } => {
+                write!(formatter, "revoke machine {machine} of operator {}", vetting.operator)
             }
             Self::Metering(command) => formatter.write_str(&command.describe_command(None)),
             Self::SetLearningRate(LearningRateChange { factor, first_step, warmup_step_count }) => {

@@ -74,7 +74,7 @@ impl Vetting {
     }
 
     /// A vetter's appointment is checked separately, against the proposal that the ledger holds.
-    fn verify_signatures(&self, genesis: &Genesis) -> Result<(), QuorumError> {
+    pub(super) fn verify_signatures(&self, genesis: &Genesis) -> Result<(), QuorumError> {
         let (operator, expires_at) = (self.operator, self.expires_at);
         match &self.authority {
             VettingAuthority::Genesis => require_signature(genesis.get_voter_keys().contains(&operator)),

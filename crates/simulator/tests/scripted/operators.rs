@@ -124,6 +124,39 @@ fn create_operator(run: &mut TestRun) -> (PublicKey, InvitationToken) {
 }
 
 #[test]
+fn revoke_an_invitation_before_the_first_machine_has_joined() {
+    let mut driver = LedgerDriver::form(create_config(2, 3), 0);
+    let (genesis, operator, stranger) = (driver.run.genesis.clone(), driver.run.create_key(), driver.run.create_key());
+    let vetting = driver.run.invite_identity(operator.get_public_key(), true).get_vetting().unwrap();
+    let [revoked, used] = [(); 2].map(|()| invite_machine(&mut driver.run, &operator, vetting.clone()));
+    let create_revocation = |key, vetting: &Vetting, token: &InvitationToken| {
+        Proposal::create_first_machine_revocation(&genesis, key, vetting.clone(), token.get_terms().key)
+    };
+    let mut forged_vetting = vetting.clone();
+    forged_vetting.operator = stranger.get_public_key();
+    for vetting in [&vetting, &forged_vetting] {
+        assert!(driver.ledger.check_proposal(&create_revocation(&stranger, vetting, &revoked), 0).is_err());
+    }
+    driver.ledger.execute_proposal(&create_revocation(&operator, &vetting, &revoked), 0).unwrap();
+    let result = driver.ledger.check_operator(PublicKey([1; 32]), &revoked.get_terms(), 0);
+    assert_eq!(result, Err(InvitationError::Revoked(revoked.get_terms().key)));
+
+    let mut ledger = driver.ledger.clone();
+    let results = (0..1024).map(|_| {
+        let machine = PublicKey(driver.run.rng.random());
+        ledger.execute_proposal(
+            &Proposal::create_first_machine_revocation(&genesis, &operator, vetting.clone(), machine),
+            0,
+        )
+    });
+    assert_eq!(results.filter(Result::is_ok).count(), 1023);
+
+    driver.draw_candidates(vec![create_candidate(PublicKey([1; 32]), &used)], [0, 0]);
+    let refusal = driver.ledger.check_proposal(&create_revocation(&operator, &vetting, &used), 0).unwrap_err();
+    assert!(refusal.to_string().contains("repeat the command"), "{refusal}");
+}
+
+#[test]
 fn refuse_an_open_invitation_for_the_key_of_an_operator() {
     let mut driver = LedgerDriver::form(create_config(4, 3), 0);
     let (operator, machine_token) = create_operator(&mut driver.run);
