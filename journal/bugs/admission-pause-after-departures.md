@@ -7,8 +7,20 @@ for 10 minutes.
 
 **Cause:** The quorums for a pledge are counted from the largest sizes of the last 10 minutes.
 
-**Fix:** None was tried. The delay keeps a Byzantine coordinator from evicting voters and getting one identity two
-stages, as `equivocation::shrunken_voter_set_and_its_predecessor_do_not_both_sign` shows. Ending it early needs a
-departure that the leaver signs and the voters verify, and would not help after crashes.
+**Why it stays:** The delay keeps a Byzantine coordinator from evicting voters and getting one identity two stages, as
+`equivocation::shrunken_voter_set_and_its_predecessor_do_not_both_sign` shows.
+
+**Failed attempt:** A leaving voter sent the digest of its pledge records as it exited, and each voter with the same records
+lowered its floor for a witnessed quorum by one. That was written and withdrawn, because a leaver can restart. With seven voters,
+an honest and a Byzantine one then pledge one stage, with witnesses and the leaver's notice. The leaver restarts, a forged ledger hides that
+from the honest voter, and the other six pledge a second stage without witnesses. Only the Byzantine voter has recorded both. This
+sequence comes from reading the code, and was not run.
+
+| Repair | Obstacle |
+| --- | --- |
+| A leaver answers no pledge for 10 minutes | Restarting the voters one by one would cause the same pause. |
+| A leaver stores its departure, and its answers need witnesses for 10 minutes | Not built. It adds a stored record and a third kind of answer to the quorum rules. |
+
+No notice helps after evictions, which only the coordinator attests, or after half of the witnesses have left.
 
 **Test:** `departures::known_issue_joiner_is_admitted_after_most_voters_have_left`, which is expected to fail.
