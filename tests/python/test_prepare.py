@@ -216,6 +216,40 @@ def test_unknown_tokenizer_class_is_refused(tmp_path: Path) -> None:
     assert 'tokenizer_class is "CLIPTokenizer"' in result.stderr
 
 
+@pytest.mark.parametrize("class_name", [None, "GPT2Tokenizer", "PreTrainedTokenizerFast"])
+def test_every_model_type_gives_the_tokens_of_transformers_or_is_refused(
+    tmp_path: Path, class_name: str | None
+) -> None:
+    model_directory = tmp_path / "model"
+    save_byte_level_tokenizer(model_directory, **({"tokenizer_class": class_name} if class_name else {}))
+    write_files(tmp_path, {"a.txt": PARAGRAPH + "e\u0301\n", "b.txt": "b\n"})
+    accepted_types = []
+    for model_type in ["llama", *TRANSFORMERS.models.auto.tokenization_auto.TOKENIZER_MAPPING_NAMES]:
+        update_json(model_directory / "config.json", model_type=model_type)
+        corpora = ["--corpus", tmp_path / "a.txt", "--validation-corpus", tmp_path / "b.txt"]
+        result = try_command("prepare", *corpora, "--tokenizer", model_directory, "--output", tmp_path / model_type)
+        if result.returncode != 0:
+            assert "save_pretrained" in result.stderr, model_type
+            continue
+        config = TRANSFORMERS.PreTrainedConfig(model_type=model_type) if class_name else None
+        tokenizer = TRANSFORMERS.AutoTokenizer.from_pretrained(model_directory, config=config)
+        expected = tokenizer.encode((tmp_path / "a.txt").read_text())
+        assert read_tokens(tmp_path / model_type, "training") in (expected, [*expected, tokenizer.eos_token_id]), (
+            model_type
+        )
+        accepted_types.append(model_type)
+    assert {"gpt2", "llama", "mistral", "qwen2"} <= set(accepted_types)
+
+
+def test_added_token_that_a_class_drops_is_refused(tmp_path: Path) -> None:
+    tokens = {"0": {"content": "<unk>", "special": True}}
+    save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="GPT2Tokenizer", added_tokens_decoder=tokens)
+    assert len(TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode("<s>")) > 1
+    result = try_command("prepare", "--tokenizer", tmp_path / "model", "--output", tmp_path / "dataset")
+    assert result.returncode == 1
+    assert 'added_tokens has ["<s>"]' in result.stderr
+
+
 def test_cohere_class_gives_the_tokens_of_transformers(tmp_path: Path) -> None:
     save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
     # The class normalizes to NFC, and tokenizer.json does not.

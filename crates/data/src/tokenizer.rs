@@ -67,8 +67,8 @@ impl Tokenizer {
         Self::parse_definition(&path, definition.as_bytes(), config, Rules::Current)
     }
 
-    /// Refuses the `tokenizer.json` at `path` if it lacks a token that the files beside it declare, or if they select
-    /// an unsupported class.
+    /// Refuses the `tokenizer.json` at `path` if it and the files beside it declare different tokens, or if they may
+    /// select an unsupported class.
     pub fn check_settings(path: &Path) -> Result<(), DataError> {
         read_tokenizer_files(path, Rules::Current)?.check_settings(path)
     }

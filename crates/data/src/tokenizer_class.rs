@@ -9,10 +9,12 @@ use crate::version_1::Rules;
 /// The classes that apply `tokenizer.json` as it is.
 const GENERIC_CLASS_NAMES: [&str; 3] = ["PreTrainedTokenizer", "TokenizersBackend", "PythonBackend"];
 /// The `model_type`s of text models for which `AutoTokenizer` selects each class by default.
-const MODEL_TYPES: [(&str, &[&str]); 11] = [
-    ("CodeLlamaTokenizer", &["code_llama"]),
+const MODEL_TYPES: [(&str, &[&str]); 12] = [
     ("CohereTokenizer", &["cohere", "cohere2"]),
-    ("GPT2Tokenizer", &["codegen", "dbrx", "gpt2", "gpt_neo", "gptj", "opt", "phi", "starcoder2"]),
+    (
+        "GPT2Tokenizer",
+        &["codegen", "dbrx", "gpt2", "gpt_neo", "gptj", "hyperclovax_vision_v2", "opt", "phi", "starcoder2"],
+    ),
     ("GPTNeoXTokenizer", &["falcon_mamba", "gpt_neox", "mamba", "mamba2", "mpt", "olmo", "olmoe", "rwkv"]),
     ("GemmaTokenizer", &["gemma", "gemma2", "gemma3", "gemma3_text", "recurrent_gemma"]),
     ("Qwen2Tokenizer", &["qwen2", "qwen2_moe", "qwen3", "qwen3_moe", "qwen3_next"]),
@@ -20,12 +22,17 @@ const MODEL_TYPES: [(&str, &[&str]); 11] = [
     ("T5Tokenizer", &["mt5", "t5"]),
     ("XLMRobertaTokenizer", &["xlm-roberta"]),
     ("BertTokenizer", &["bert", "distilbert"]),
+    ("Qwen3_5Tokenizer", &["qwen3_5", "qwen3_5_moe", "qwen3_5_moe_text", "qwen4_exp"]),
+    ("Siglip2Tokenizer", &["siglip2"]),
     // For these types, `AutoTokenizer` also ignores the class that the files name.
     (
         "TokenizersBackend",
         &["granite", "internlm2", "jamba", "mistral", "mixtral", "nemotron", "olmo2", "phi3", "stablelm"],
     ),
 ];
+/// The further types whose default class replaces the one that the files name.
+const OVERRIDING_MODEL_TYPES: [&str; 7] =
+    ["hyperclovax_vision_v2", "qwen2", "qwen3_5", "qwen3_5_moe", "qwen3_5_moe_text", "qwen4_exp", "siglip2"];
 const QWEN2_PATTERN: &str =
     r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 const END_OF_TEXT: &str = "<|endoftext|>";
@@ -47,6 +54,22 @@ pub(crate) enum TokenizerClass {
     XlmRoberta,
 }
 
+fn find_declared_name<'a>(settings: &'a Value, model: &'a Value) -> Option<&'a str> {
+    Some(settings["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str())?.trim_end_matches("Fast"))
+}
+
+fn find_default_name(model_type: &str) -> Option<&'static str> {
+    MODEL_TYPES.iter().find(|(_, types)| types.contains(&model_type)).map(|(name, _)| *name)
+}
+
+/// Returns the `model_type` if [`MODEL_TYPES`] lacks it and it may affect the class that `AutoTokenizer` selects.
+pub(crate) fn find_unknown_model_type<'a>(settings: &Value, model: &'a Value) -> Option<&'a str> {
+    let is_generic = find_declared_name(settings, model).is_some_and(|name| GENERIC_CLASS_NAMES.contains(&name));
+    // `llama` has no default class.
+    let is_known = |model_type| model_type == "llama" || find_default_name(model_type).is_some();
+    model["model_type"].as_str().filter(|model_type| !is_generic && !is_known(model_type))
+}
+
 /// Returns the class that `AutoTokenizer` selects, or `None` if it applies `tokenizer.json` as it is.
 pub(crate) fn find_class_name<'a>(
     settings: &'a Value,
@@ -54,11 +77,11 @@ pub(crate) fn find_class_name<'a>(
     definition: &Value,
     rules: Rules,
 ) -> Option<&'a str> {
-    let declared_name = settings["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str());
     let model_type = model["model_type"].as_str().filter(|_| rules == Rules::Current).unwrap_or_default();
-    let default_name = MODEL_TYPES.iter().find(|(_, types)| types.contains(&model_type)).map(|(name, _)| *name);
-    let overrides_declared_name = default_name == Some("TokenizersBackend") || model_type == "qwen2";
-    let name = declared_name.filter(|_| !overrides_declared_name).or(default_name)?.trim_end_matches("Fast");
+    let default_name = find_default_name(model_type);
+    let overrides_declared_name =
+        default_name == Some("TokenizersBackend") || OVERRIDING_MODEL_TYPES.contains(&model_type);
+    let name = find_declared_name(settings, model).filter(|_| !overrides_declared_name).or(default_name)?;
     let is_byte_level =
         ["pre_tokenizer", "decoder"].iter().any(|key| definition[key].to_string().contains("\"ByteLevel\""));
     let is_generic = GENERIC_CLASS_NAMES.contains(&name) || (name == "LlamaTokenizer" && is_byte_level);

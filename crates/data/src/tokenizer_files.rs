@@ -9,7 +9,7 @@ use crate::error::{DataError, WithPath};
 use crate::manifest::{DatasetManifest, TOKENIZER_FILE_NAME};
 use crate::source::read_text_file;
 use crate::tokenizer::TokenizerConfig;
-use crate::tokenizer_class::{SPECIAL_TOKEN_NAMES, TokenizerClass, find_class_name};
+use crate::tokenizer_class::{SPECIAL_TOKEN_NAMES, TokenizerClass, find_class_name, find_unknown_model_type};
 use crate::unigram_scores::{scale_scores, serialize_with_source_scores};
 use crate::version_1::Rules;
 
@@ -33,21 +33,47 @@ pub(crate) struct TokenizerFiles {
     pub(crate) unknown_class: Option<String>,
     /// The declared tokens that `definition` lacks. `transformers` appends them to the vocabulary.
     pub(crate) missing_tokens: BTreeSet<String>,
+    /// A `model_type` for which `transformers` may select another class.
+    unknown_model_type: Option<String>,
+    /// The added tokens that only `tokenizer.json` has, and that a class of `transformers` therefore drops.
+    undeclared_tokens: Vec<String>,
 }
 
 impl TokenizerFiles {
     /// Returns the files of a tokenizer whose settings are already applied.
     pub(crate) fn from_definition(definition: String, config: TokenizerConfig) -> Self {
-        Self { definition, config, unknown_class: None, missing_tokens: BTreeSet::new() }
+        Self {
+            definition,
+            config,
+            unknown_class: None,
+            missing_tokens: BTreeSet::new(),
+            unknown_model_type: None,
+            undeclared_tokens: Vec::new(),
+        }
     }
 
-    /// Refuses a tokenizer with an `unknown_class` or `missing_tokens`. The error names `path`.
+    /// Refuses a tokenizer whose tokens may differ from those of `transformers`. The error names `path`.
     pub(crate) fn check_settings(&self, path: &Path) -> Result<(), DataError> {
         if let Some(class) = &self.unknown_class {
             let reason = format!(
                 "tokenizer_class is {class:?}, which is unsupported for this file and may give other tokens; write the \
                  tokenizer with `save_pretrained` of `AutoTokenizer`, then set tokenizer_class to \
                  \"PreTrainedTokenizerFast\" in tokenizer_config.json"
+            );
+            return Err(DataError::from_invalid_file(path, reason));
+        }
+        if let Some(model_type) = &self.unknown_model_type {
+            let reason = format!(
+                "model_type in config.json is {model_type:?}, whose tokenizer class is unknown; write the tokenizer to \
+                 a new directory with `save_pretrained` of `AutoTokenizer`"
+            );
+            return Err(DataError::from_invalid_file(path, reason));
+        }
+        if !self.undeclared_tokens.is_empty() {
+            let reason = format!(
+                "added_tokens has {:?}, which added_tokens_decoder in tokenizer_config.json lacks; declare them there, \
+                 or remove them",
+                self.undeclared_tokens
             );
             return Err(DataError::from_invalid_file(path, reason));
         }
@@ -93,9 +119,18 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         class.replace_pipeline(&mut definition, &settings);
     }
     let mut special_tokens = collect_special_tokens(&settings, class);
+    let unknown_model_type = find_unknown_model_type(&settings, &model).map(str::to_owned);
+    let undeclared_tokens = if class.is_some() && has_added_tokens {
+        find_undeclared_tokens(&definition, &settings, &special_tokens)
+    } else {
+        Vec::new()
+    };
     register_added_tokens(&mut definition, &settings, &special_tokens);
     if let Some(class) = class {
         class.replace_post_processor(&mut definition, &special_tokens);
+    }
+    if class == Some(TokenizerClass::Gemma) {
+        definition["model"]["unk_token"] = special_tokens.get("unk_token").cloned().into();
     }
     let reads_added_tokens = !has_added_tokens && rules == Rules::Current;
     let added_tokens = if reads_added_tokens { read_optional_object(&added_tokens_path)? } else { Value::Null };
@@ -135,7 +170,7 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         Ok(definition.to_string())
     };
     let definition = definition.map_err(|error| DataError::from_invalid_file(path, error))?;
-    Ok(TokenizerFiles { definition, config, unknown_class, missing_tokens })
+    Ok(TokenizerFiles { definition, config, unknown_class, missing_tokens, unknown_model_type, undeclared_tokens })
 }
 
 /// Returns the tokenizer of the dataset to which `path` belongs, unless its directory has settings of its own.
@@ -220,6 +255,20 @@ fn find_missing_tokens(
         .filter(|text| !text.is_empty() && !known_tokens.contains(text))
         .map(str::to_owned)
         .collect()
+}
+
+/// Returns the added tokens of `definition` that are neither in `added_tokens_decoder` nor special tokens of `settings`.
+fn find_undeclared_tokens(
+    definition: &Value,
+    settings: &Value,
+    special_tokens: &BTreeMap<String, String>,
+) -> Vec<String> {
+    let listed_tokens = list_entries(&settings["added_tokens_decoder"]).filter_map(|(_, token)| get_token_text(token));
+    let declared_tokens = BTreeSet::from_iter(
+        listed_tokens.chain(special_tokens.values().map(String::as_str)).chain(list_unnamed_tokens(settings)),
+    );
+    let tokens = definition["added_tokens"].as_array().into_iter().flatten().filter_map(get_token_text);
+    tokens.filter(|text| !declared_tokens.contains(text)).map(str::to_owned).collect()
 }
 
 fn get_token_text(token: &Value) -> Option<&str> {
