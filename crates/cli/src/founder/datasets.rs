@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 use shapeshift_data::{Dataset, DatasetManifest, get_hash_file_name};
-use shapeshift_node::{create_private_directory, locate_dataset};
+use shapeshift_node::locate_dataset;
 use shapeshift_protocol::Feature;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::amendments::Mixture;
@@ -108,7 +108,7 @@ fn link_file(source_path: &Path, path: &Path) -> std::io::Result<()> {
 
 fn link_dataset(manifest: &DatasetManifest, directory: &Path, destination: &Path) -> anyhow::Result<()> {
     Dataset::open(directory)?;
-    create_private_directory(destination)?;
+    std::fs::create_dir_all(destination).with_context(|| format!("cannot create {}", destination.display()))?;
     for file in manifest.find_missing_files(destination) {
         let hash_file_name = Some(get_hash_file_name(&file.hash)).filter(|name| directory.join(name).exists());
         for name in hash_file_name.into_iter().chain([file.name]) {

@@ -201,6 +201,11 @@ fn run_continues_on_a_proposed_dataset_that_one_voter_supplies() {
         "does not hold the manifest",
     );
     workspace.run_successfully(&format!("propose dataset periodic --first-dataset {voter_dataset} --data-dir cluster"));
+    // Like the output of `prepare`, the new subdirectory must follow the umask.
+    let get_permissions = |path: &std::path::Path| path.metadata().unwrap().permissions();
+    let paths = std::fs::read_dir(&voter_dataset).unwrap().map(|entry| entry.unwrap().path());
+    let permissions = Vec::from_iter(paths.filter(|path| path.is_dir()).map(|path| get_permissions(&path)));
+    assert_eq!(permissions, [get_permissions(&workspace.get_path("periodic"))]);
     workspace.run_successfully("propose extend --steps 40 --data-dir cluster");
     let status = workspace.wait_for_status("cluster", |status| status["confirmed_step"] == 40);
     // The first dataset's entropy is far above this.
