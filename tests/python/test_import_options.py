@@ -83,6 +83,16 @@ def test_resumption_refuses_another_model_or_context() -> None:
     run_command(*command, "--import=model")
 
 
+def test_resumption_compares_the_corpus_after_the_import_is_deleted() -> None:
+    for name in ["first", "second"]:
+        Path(f"{name}.txt").write_text(f"The {name} corpus.\n" * 2000)
+    command = ["local", "--data-dir=data", "--stages=2", "--replicas=2", "--import=model", "--steps=1"]
+    run_command(*command, "--batch-tokens=200", "--corpus=first.txt")
+    shutil.rmtree("data/import")
+    run_command(*command, "--corpus=first.txt")
+    assert "the tokens differ" in try_command(*command, "--corpus=second.txt").stderr
+
+
 def test_proposal_cannot_exceed_the_context_limit(tmp_path: Path) -> None:
     with run_cluster(tmp_path, 0, "--import", "model", "--context-length=32") as cluster:
         command = ["propose", "configure", "--data-dir", cluster.directory]

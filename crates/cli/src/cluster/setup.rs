@@ -257,7 +257,11 @@ fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scen
     );
     let mut differences = Vec::new();
     let stored_dataset = Dataset::open(&directory.get_dataset_path())?;
-    if options.corpus.is_specified() && !options.get_corpus(directory).matches_dataset(&directory.get_dataset_path())? {
+    // The import's directory may have been deleted, but the dataset has a copy of its tokenizer.
+    let tokenizer_path = directory.get_dataset_path().join("tokenizer.json");
+    let tokenizer_path = (is_imported && tokenizer_path.exists()).then_some(tokenizer_path);
+    let corpus = options.get_corpus(directory).with_default_tokenizer(tokenizer_path);
+    if options.corpus.is_specified() && !corpus.matches_dataset(&directory.get_dataset_path())? {
         differences.push("the tokens differ from those of --corpus and --validation-corpus".to_owned());
     }
     match &options.import {
