@@ -145,7 +145,22 @@ The validation loss of the defaults over that without compression, with width 25
 | Built-in sample | 2 | 40 | **+5.1%, +5.5%, +6.9%** |
 
 The last row misses the bound, and was the first that I tried for the test. Its loss is still falling steeply. On seed 1,
-a step of 0.6 gives +2.9%, 0.3 gives +0.5%, and no feedback +4.7%. The defaults are unchanged, because real text meets the bound.
+a step of 0.6 gives +2.9%, 0.3 gives +0.5%, and no feedback +4.7%.
+
+So a run below 300 steps now defaults to a step of 0.2, which costs an estimated 4.7 instead of 1.9 or 2.4 bits a value. The
+cluster test keeps 1.0, the coarser default of longer runs. On the built-in sample with two stages, by seed:
+
+| Steps | Earlier default | Range with it | With a step of 0.2 |
+| --- | --- | --- | --- |
+| 20 | 1.5 | +1.7% to +3.5% | +0.5%, -0.2%, 0.0% |
+| 40 | 1.0 | +6.9% to +8.6% | +0.5%, +0.3%, +1.4% |
+| 70 | 1.0 | +3.6% to +7.2% | +0.2%, +0.2%, **+2.8%** |
+| 100 | 1.0 | +3.4% to +4.9% | +1.6%, -0.8%, +0.8% |
+| 200 | 1.0 | Not measured | +1.2%, +0.7%, -0.3% |
+| 300 | 1.0, unchanged | +1.0% to +2.0% | |
+| 600 | 1.5, unchanged | +1.4% to **+2.7%** | |
+
+Any perturbation moves a single run of this small sample by about 1.5%, as the negative values show.
 
 ## Feedback after clipping
 

@@ -245,6 +245,7 @@ pub mod tests {
     fn overlap_lowers_the_default_whitening_step() {
         let file = tempfile::NamedTempFile::new().unwrap();
         for (settings, expected) in [
+            ("training = { steps = 299, overlap_steps = true }", (0.2, 1.0 / 3.0)),
             ("training.steps = 999", (1.5, 1.0)),
             ("training.steps = 1000", (0.6, 1.0)),
             ("training = { steps = 999, overlap_steps = true }", (0.6, 1.0)),

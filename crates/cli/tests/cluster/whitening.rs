@@ -10,7 +10,7 @@ use crate::founders::generate_genesis_keys;
 use crate::harness::{Workspace, send_signal};
 use crate::quorums::spawn_joiner;
 
-/// The model is far below the default threshold. The other codec settings are the defaults.
+/// The model is far below the default threshold. The step is the default of a longer run, which is coarser.
 const CONFIG: &str = "
 [model]
 stage_count = 3
@@ -21,6 +21,7 @@ sequence_length = 16
 
 [codec]
 whitening_threshold = 0
+whitening_step = 1.0
 
 [training]
 batch_tokens = 256
@@ -72,16 +73,26 @@ fn trains_like_one_process_despite_a_crash_a_join_and_a_restart() {
 
 #[test]
 fn default_whitening_costs_at_most_two_percent_on_each_of_three_seeds() {
+    check_default_whitening(100, 1);
+}
+
+#[test]
+fn default_whitening_costs_at_most_two_percent_while_the_loss_falls_steeply() {
+    check_default_whitening(40, 2);
+}
+
+fn check_default_whitening(step_count: u64, stage_count: usize) {
     let workspace = Workspace::new();
     // About the smallest stage that is whitened by default. With f32, the result is the same on every CPU.
     let model = "stage_count = 2, width = 256, ffn_width = 1024, sequence_length = 32, training_precision = \"f32\"";
     workspace.write_file("cluster/config.toml", &format!("model = {{ {model} }}"));
     workspace.run_successfully("prepare --output dataset");
-    let (keys, options) = (generate_genesis_keys(&workspace).0, "--dataset dataset --steps 100 --batch-tokens 1024");
+    let keys = generate_genesis_keys(&workspace).0;
+    let options = format!("--dataset dataset --steps {step_count} --batch-tokens 1024");
     workspace
         .run_successfully(&format!("init --config cluster/config.toml --output cluster/genesis.json {options} {keys}"));
     let (mut config, dataset) = (read_config(&workspace), Dataset::open(&workspace.get_path("dataset")).unwrap());
-    config.model.stage_count = 1;
+    config.model.stage_count = stage_count;
     assert!(matches!(ReductionCodec::new(&config.model, 0, &config.codec), ReductionCodec::Whitened(_)));
     let validation = dataset.read_validation_sequences(512, config.model.sequence_length).unwrap();
     let whitened = ClusterEmulation { codec: config.codec, replica_count: 3, ..Default::default() };

@@ -25,6 +25,8 @@ const DEFAULT_WHITENING_FEEDBACK: f32 = 1.0 / 3.0;
 const COARSE_WHITENING_STEP: f32 = 1.5;
 /// Gives about 3.1 bits a value.
 const FINE_WHITENING_STEP: f32 = 0.6;
+/// Gives about 4.7 bits a value.
+const SHORT_RUN_WHITENING_STEP: f32 = 0.2;
 
 /// Bits per value on each kind of link: 2 to 8, 16, or 32 for uncompressed f32. `journal/codecs.md` gives the cost in
 /// loss of each width.
@@ -93,9 +95,9 @@ impl CodecConfig {
     /// (`journal/whitened-reduction.md`).
     pub fn fit_to_length(self, step_count: u64) -> Self {
         match step_count {
-            // The first gradients lie almost entirely in their dominant directions.
-            ..=20 => Self { whitening_step: COARSE_WHITENING_STEP, ..self },
-            21..600 => self,
+            // While the loss falls steeply, a small delay from rounding noise costs several percent.
+            ..300 => Self { whitening_step: SHORT_RUN_WHITENING_STEP, ..self },
+            300..600 => self,
             // Full feedback adds noise to each update, which only the higher momentum of a long run averages out.
             600.. => Self { whitening_step: COARSE_WHITENING_STEP, whitening_feedback: 1.0, ..self },
         }
@@ -104,7 +106,7 @@ impl CodecConfig {
     /// Chooses the reduction of a run with overlapped steps, whose staleness already costs over 1% of loss
     /// (`journal/whitened-reduction.md`).
     pub fn fit_to_overlap(self) -> Self {
-        Self { whitening_step: FINE_WHITENING_STEP, ..self }
+        Self { whitening_step: self.whitening_step.min(FINE_WHITENING_STEP), ..self }
     }
 
     /// Checks that every bit width is supported.
