@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use super::missing_inputs::can_be_live;
 use crate::context::Context;
 use crate::feature::Feature;
 use crate::ledger::{Command, Ledger, MemberId};
@@ -28,7 +29,9 @@ impl ReportMonitor {
     pub fn check_own_state(&mut self, context: &mut Context, health: Health, coordinator_id: Option<MemberId>) {
         let Context { ledger, member_id, now, .. } = *context;
         let is_misreported = !ledger.is_live(member_id)
-            && health == Health { is_current: true, ..Health::default() }
+            && can_be_live(ledger, health)
+            && !health.has_storage_failed
+            && !health.is_leaving
             && context.is_registered()
             && ledger.is_quorum_replica(member_id)
             && ledger.is_active(Feature::WithheldWork);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::grace_periods::{GracePeriods, get_grace_period};
 use super::handover::select_checkpoint_sources;
-use super::missing_inputs::waive_missing_input;
+use super::missing_inputs::{can_be_live, waive_missing_input};
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
@@ -319,7 +319,8 @@ impl Membership {
         let leavers = members.iter().filter(|member| member.health.is_leaving);
         let leavers = BTreeSet::from_iter(leavers.map(|member| member.member_id));
         let is_leaving = |id: &MemberId| leavers.contains(id) || self.removal_targets.contains(id);
-        let followers = members.iter().filter(|member| member.health.is_current && !is_leaving(&member.member_id));
+        let followers =
+            members.iter().filter(|member| can_be_live(ledger, member.health) && !is_leaving(&member.member_id));
         let (promoted, trailing): (Vec<_>, Vec<_>) =
             followers.map(|member| member.member_id).partition(|member_id| holders.contains(member_id));
         let extended: BTreeSet<_> = current.iter().copied().chain(promoted).collect();

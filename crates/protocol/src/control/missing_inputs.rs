@@ -1,7 +1,13 @@
 //! Finds a stage that cannot train because none of its replicas has the data or the memory.
 
+use crate::feature::Feature;
 use crate::ledger::Ledger;
-use crate::message::{MemberSummary, MissingInput, StageReport};
+use crate::message::{Health, MemberSummary, MissingInput, StageReport};
+
+/// Whether a replica with `health` is live. Without `Feature::SafetyRules`, one with a missing input is not.
+pub(super) fn can_be_live(ledger: &Ledger, health: Health) -> bool {
+    health.is_current || (health.follows_saved_version() && ledger.is_active(Feature::SafetyRules))
+}
 
 /// Returns what the vetted replicas in `report` lack, if none of them can train. Its members that lack nothing else
 /// then count as current, so that they stay available for rotation and serving.
@@ -15,6 +21,6 @@ pub(super) fn waive_missing_input(ledger: &Ledger, report: &mut StageReport) -> 
     });
     let has_current_worker = workers.clone().any(|member| member.health.is_current);
     let input = workers.find_map(|member| member.health.missing_input).filter(|_| !has_current_worker)?;
-    report.members.iter_mut().for_each(|member| member.health.is_current |= member.health.missing_input.is_some());
+    report.members.iter_mut().for_each(|member| member.health.is_current = member.health.follows_saved_version());
     Some(input)
 }

@@ -105,6 +105,13 @@ pub struct Health {
     pub missing_input: Option<MissingInput>,
 }
 
+impl Health {
+    /// Whether the member can vote, rotate and serve, with or without the inputs of training.
+    pub fn follows_saved_version(&self) -> bool {
+        self.is_current || self.missing_input.is_some()
+    }
+}
+
 /// What a replica needs only for training.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MissingInput {

@@ -45,7 +45,7 @@ impl Participant {
         }
         let is_voter =
             self.departure.voter_survey.get_result(now).is_some_and(|it| it.contains_member(ledger, member_id));
-        let is_promotable = self.replica.is_current() && ledger.admission.is_active(member_id);
+        let is_promotable = self.replica.follows_saved_version() && ledger.admission.is_active(member_id);
         // The entry that has replaced a set is confirmed only with that set's members.
         let witness_sets = ledger.get_recorded_witness_sets();
         let is_witness = witness_sets.is_some_and(|sets| sets.list_members(context.stage_index).contains(&member_id));

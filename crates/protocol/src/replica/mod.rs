@@ -142,6 +142,10 @@ impl Replica {
         self.is_current
     }
 
+    pub fn follows_saved_version(&self) -> bool {
+        self.is_current || self.missing_input.is_some()
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context, is_lead: bool) {
         self.seeds.exchange_seeds(context, is_lead);
         self.reconcile_with_ledger(context);
@@ -299,7 +303,7 @@ impl Replica {
         self.chain.release_stale_inputs(context);
         let has_weights = !self.unadopted_update.blocks_step(context, &self.chain)
             && self.trainer.has_step_weights(context, &self.chain);
-        let was_ready = self.is_current || self.missing_input.is_some();
+        let was_ready = self.follows_saved_version();
         let is_ready =
             has_weights && (self.chain.is_anchored(context) || (was_ready && !self.catch_up.is_lagging(context)));
         let missing_input = self.trainer.find_missing_input(context).filter(|_| is_ready);

@@ -95,3 +95,30 @@ fn train_on_the_last_replica_with_memory_and_rotate_without_any() {
     replicas.iter().for_each(|index| set_memory(&mut cluster, *index, usize::MAX));
     check_resumption(&mut cluster);
 }
+
+/// Stage 1 has four replicas, so that the one without memory leaves the replica set when it stops.
+#[test]
+fn learner_without_memory_becomes_a_replica_after_a_departure_or_an_eviction() {
+    for is_graceful in [true, false] {
+        let mut config = create_config(3, 3);
+        config.placement.formation_sizes = vec![3, 4, 3];
+        let mut cluster = TestCluster::form(config);
+        let [first, second, _, returning] = cluster.list_replicas(1).try_into().unwrap();
+        if is_graceful {
+            cluster.handle_input(returning, Input::Leave);
+            cluster.wait_for_exit(returning);
+        }
+        cluster.stop_node(returning);
+        cluster.wait_until(|cluster| cluster.list_replicas(1).len() == 3);
+        cluster.restart_node(returning);
+        set_memory(&mut cluster, returning, 0);
+        let member_id = cluster.get_member_id(returning).unwrap();
+        cluster.wait_until(|it| it.ledger.get_quarantine_cause(member_id) == Some(QuarantineCause::MissingInput));
+
+        for (index, replica_count) in [(first, 3), (second, 2)] {
+            cluster.stop_node(index);
+            cluster.wait_until(|cluster| cluster.list_replicas(1).len() == replica_count);
+            cluster.wait_for_steps(3);
+        }
+    }
+}
