@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shapeshift_data::Dataset;
+use shapeshift_protocol::io::DATASET_WAIT_REASON;
 use shapeshift_protocol::ledger::QuarantineCause;
-use shapeshift_protocol::{Input, MemoryLimits};
+use shapeshift_protocol::{Input, MemoryLimits, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 const ROTATION_INTERVAL_SECONDS: u64 = 5;
@@ -121,4 +122,26 @@ fn learner_without_memory_becomes_a_replica_after_a_departure_or_an_eviction() {
             cluster.wait_for_steps(3);
         }
     }
+}
+
+#[test]
+fn replica_that_trails_the_saved_version_reports_no_read_failure_once_the_data_has_returned() {
+    let mut cluster = form_cluster(true);
+    let set_dataset = |cluster: &mut TestCluster, token_count: u32| {
+        let dataset = Dataset::from_tokens((0..token_count).map(|it| it % 16).collect(), Vec::new());
+        cluster.handle_input(2, Input::Datasets(vec![Arc::new(dataset)]));
+    };
+    let member_id = cluster.get_member_id(2).unwrap();
+    set_dataset(&mut cluster, 0);
+    cluster.wait_until(|it| it.ledger.get_quarantine_cause(member_id) == Some(QuarantineCause::MissingInput));
+    cluster.interceptor =
+        Box::new(|_, recipient, message| recipient != 2 || !matches!(message, Message::Step(_) | Message::Transfer(_)));
+    cluster.wait_for_steps(10);
+    let has_read_failure =
+        |cluster: &TestCluster| cluster.get_status(2).wait_reasons.iter().any(|it| it.starts_with(DATASET_WAIT_REASON));
+    assert!(has_read_failure(&cluster));
+
+    set_dataset(&mut cluster, 2000);
+    cluster.run_for(Duration::from_secs(3));
+    assert!(!has_read_failure(&cluster));
 }

@@ -74,7 +74,9 @@ impl TokenReader {
         };
         let timeout = READ_TIMEOUT + context.environment.timeout_margin;
         self.is_overdue = self.wait_start_time.is_some_and(|time| now - time > timeout);
-        let Some(held) = chain.iter().next().filter(|_| !self.is_reading && chain.is_anchored(context)) else { return };
+        // A replica without work may trail the saved version indefinitely, and must still repeat its failed read.
+        let can_read = !self.is_reading && (chain.is_anchored(context) || self.failure.is_some());
+        let Some(held) = chain.iter().next().filter(|_| can_read) else { return };
         let (steps, config) = (ledger.get_open_steps(), ledger.get_config());
         let targets = match &self.failure {
             Some(failure) if now - failure.time < RETRY_INTERVAL => return,
