@@ -13,6 +13,7 @@ pub(crate) struct Progress {
 /// A confirmation takes a round trip, in which a training run saves further steps, so earlier samples are kept.
 #[derive(Default)]
 pub(crate) struct ConfirmedProgress {
+    history_id: u32,
     confirmed: Option<Progress>,
     /// The oldest sample after `confirmed`.
     pending: Option<Progress>,
@@ -22,6 +23,9 @@ impl ConfirmedProgress {
     /// Returns the newest confirmed sample and true. After a start or a rollback there is none, and it returns the
     /// sample that will be confirmed next and false.
     pub fn record_status(&mut self, status: &Status) -> (Progress, bool) {
+        if self.history_id != status.history_id {
+            *self = Self { history_id: status.history_id, ..Self::default() };
+        }
         let present =
             Progress { step: status.saved_step, token_count: status.saved_tokens, training_loss: status.training_loss };
         let is_confirmed = |sample: &Progress| sample.step <= status.confirmed_step.unwrap_or(0);
@@ -59,5 +63,14 @@ mod tests {
             assert_eq!((sample.step, is_confirmed), expected, "saved_step = {saved_step}");
             assert_eq!(sample.token_count, 100 * sample.step);
         }
+    }
+
+    #[test]
+    fn report_no_sample_of_a_replaced_history_as_confirmed() {
+        let mut progress = ConfirmedProgress::default();
+        progress.record_status(&Status { saved_step: 10, ..Status::default() });
+        let status = Status { saved_step: 14, confirmed_step: Some(12), history_id: 1, ..Status::default() };
+        let (sample, is_confirmed) = progress.record_status(&status);
+        assert_eq!((sample.step, is_confirmed), (14, false));
     }
 }

@@ -92,6 +92,8 @@ pub(crate) struct Participant {
     has_fork_notice: bool,
     /// What this process has set aside when it last replaced its history.
     superseded_history: Option<SupersededHistory>,
+    /// See `Status::history_id`.
+    history_id: u32,
     /// When this process started or last reached the coordinator.
     contact_time: Instant,
     /// The number of committed rotations, and when this process saw it change.
@@ -128,6 +130,7 @@ impl Participant {
             has_fork_notice: false,
             superseded_history: None,
             serving: Serving::new(&contents),
+            history_id: incarnation as u32,
             replica: Replica::new(contents),
             process,
             group,

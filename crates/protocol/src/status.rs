@@ -41,6 +41,10 @@ pub struct Status {
     /// The saved step at `confirmed_ledger_index`.
     #[serde(default)]
     pub confirmed_step: Option<u64>,
+    /// Changes when the node restarts or replaces its history. The indices and steps of two statuses are comparable only
+    /// if this is equal. Nodes of 0.3.0 omit it.
+    #[serde(default)]
+    pub history_id: u32,
     /// The protocol version that the run has activated.
     #[serde(default)]
     pub protocol_version: u32,

@@ -40,18 +40,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "--output {} exists and is not an exported stage",
         output.display()
     );
-    let ((position, bytes), is_confirmed) = match block_on(async {
-        Ok(ControlClient::export_stage(&directory.0).await)
-    })? {
+    let ((position, bytes), is_confirmed) = match block_on(async { Ok(export_and_confirm(&directory.0).await) })? {
         Err(NodeError::NotRunning { .. }) => {
             let _lock = lock_directory(&directory.0)?;
             let node = StoppedNode::read(&directory)?.ok_or_else(|| NodeError::NoSavedStage(directory.0.clone()))?;
             (node.export_stage(&read_key(&directory.get_key_path())?.get_public_key())?, false)
         }
-        result => {
-            let (position, bytes) = result?;
-            ((position, bytes), block_on(confirm_position(&directory.0, position)).unwrap_or(false))
-        }
+        result => result?,
     };
     write_output_file(&arguments.output, &bytes)?;
     print_line(&format!("Wrote step {} of epoch {} to {}", position.step, position.epoch, arguments.output.display()));
@@ -61,10 +56,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns whether the node confirms a ledger that has saved `position`.
-async fn confirm_position(directory: &Path, position: Position) -> anyhow::Result<bool> {
+/// Returns the saved stage of a running node, and whether it is confirmed.
+async fn export_and_confirm(directory: &Path) -> Result<((Position, Vec<u8>), bool), NodeError> {
+    let history_id = ControlClient::get_status(directory).await?.status.history_id;
+    let (position, bytes) = ControlClient::export_stage(directory).await?;
+    Ok(((position, bytes), confirm_position(directory, position, history_id).await.unwrap_or(false)))
+}
+
+/// Returns whether the node confirms a ledger that has saved `position`, in the history with `history_id`.
+async fn confirm_position(directory: &Path, position: Position, history_id: u32) -> anyhow::Result<bool> {
     let ledger = ControlClient::get_ledger(directory).await?;
-    Ok(ledger.get_saved_position() >= Some(position) && confirm_ledger(directory, &ledger).await?.0)
+    let (is_confirmed, status) = confirm_ledger(directory, &ledger).await?;
+    Ok(is_confirmed && status.history_id == history_id && ledger.get_saved_position() >= Some(position))
 }
 
 /// Returns whether `path` is a safetensors file whose metadata has a step and an epoch. The files of nodes and

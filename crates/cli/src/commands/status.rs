@@ -70,6 +70,9 @@ async fn confirm_saved_step(node_directory: &Path, status: &mut Status) {
         && status.has_unconfirmed_step()
         && let Ok(later) = ControlClient::wait_for_confirmation(node_directory, status.ledger_index, timeout).await
     {
+        if later.history_id != status.history_id {
+            return *status = later;
+        }
         status.confirmed_ledger_index = later.confirmed_ledger_index.min(status.ledger_index);
         status.confirmed_step = later.confirmed_step.min(Some(status.saved_step));
     }

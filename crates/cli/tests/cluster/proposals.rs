@@ -58,6 +58,8 @@ struct MockNode {
     /// One for each submission.
     faults: VecDeque<Fault>,
     can_synchronize: bool,
+    /// The next replies to `GetStatus`.
+    scripted_statuses: VecDeque<Status>,
 }
 
 impl MockNode {
@@ -98,7 +100,9 @@ async fn serve_request(mut connection: Connection, node: &Mutex<MockNode>) -> st
             ControlRequest::GetBriefStatus => (serde_json::to_value(node.get_status())?, Vec::new()),
             ControlRequest::GetStatus => {
                 node.history = node.winning_history.take().unwrap_or_else(|| node.history.clone());
-                (serde_json::to_value(node.get_status())?, Vec::new())
+                let mut reply = node.get_status();
+                reply.status = node.scripted_statuses.pop_front().unwrap_or(reply.status);
+                (serde_json::to_value(reply)?, Vec::new())
             }
             ControlRequest::GetLedger => {
                 let bytes = node.history.ledger.to_bytes();
@@ -154,6 +158,7 @@ impl MockRun {
             newer_history: None,
             faults: VecDeque::new(),
             can_synchronize: true,
+            scripted_statuses: VecDeque::new(),
         };
         let node = Arc::new(Mutex::new(node));
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -412,6 +417,25 @@ fn operator_revokes_an_invitation_before_its_first_machine_has_joined() {
     let command = format!("revoke-machine {invitation} --data-dir node --operator-key operator.key");
     run.workspace.assert_exit_code(&command, &[0], "Committed");
     run.workspace.assert_exit_code(&command, &[0], "already revoked");
+}
+
+#[test]
+fn status_does_not_confirm_a_replaced_history_by_its_index() {
+    let run = MockRun::start();
+    let abandoned =
+        Status { is_registered: true, is_initialized: true, saved_step: 9, ledger_index: 90, ..Status::default() };
+    let (ledger_index, confirmed_step) = (1 << 40, Some(7));
+    let recovered = Status {
+        saved_step: 7,
+        ledger_index,
+        confirmed_ledger_index: ledger_index,
+        confirmed_step,
+        history_id: 1,
+        ..abandoned.clone()
+    };
+    run.node.lock().unwrap().scripted_statuses = [abandoned, recovered].into();
+    let status = run.workspace.query_json("status", "node").unwrap();
+    assert_eq!((&status["confirmed_ledger_index"], &status["saved_step"]), (&ledger_index.into(), &7.into()));
 }
 
 const REMAINING_FOUNDER_OPTIONS: &str = "--data-dir node --key founder-1.key --key founder-2.key";

@@ -259,6 +259,7 @@ impl Participant {
             self.is_registered &= self.process.get_context(environment).is_registered();
             self.address_book.clear();
             if is_ancestor != Some(true) {
+                self.history_id = self.history_id.wrapping_add(1);
                 self.serving.discard_history(&mut self.process.get_context(environment));
             }
             self.handle_ledger_change(environment);

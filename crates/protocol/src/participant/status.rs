@@ -17,6 +17,7 @@ impl Participant {
             stage_index: Some(self.process.stage_index),
             is_registered: self.is_registered,
             is_lead: self.group.is_lead(),
+            history_id: self.history_id,
             confirmed_ledger_index: environment.confirmation.ledger_index,
             confirmed_step: environment
                 .confirmation

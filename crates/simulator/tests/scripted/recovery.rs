@@ -408,9 +408,11 @@ fn gateway_answers_after_a_recovery_has_given_up_its_lease_updates() {
     cluster.wait_until(|cluster| cluster.responses.contains_key(&1));
     cluster.stop_node(2);
     cluster.handle_input(1, Input::Serving { request_id: 2, request: ServingRequest::Synchronize });
+    let history_id = cluster.get_status(1).history_id;
     recover_run(&mut cluster, 0);
     cluster.partition.clear();
     cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.responses.contains_key(&2));
+    assert_ne!(cluster.get_status(1).history_id, history_id);
     assert_eq!(cluster.responses[&2], [ServingResponse::Settled]);
 
     cluster.handle_input(1, Input::Serving { request_id: 3, request: ServingRequest::Probe });
