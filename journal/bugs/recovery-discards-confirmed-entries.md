@@ -17,4 +17,6 @@
   fork, because no node stores what it has confirmed.
 - **Test:** `previous_generation_confirms_nothing_once_a_recovery_has_finished` and
   `recovery_is_confirmed_only_once_other_stages_have_its_ledger` in `simulator/tests/scripted/recovery.rs`. Random seeds
-  crash a recovery's voters (`recovery_crashes.rs`).
+  crash a recovery's voters (`recovery_crashes.rs`). With the planted bug `SkipPromise`, only 2 of the default seeds 0 to
+  399 showed this loss, so `catch_a_previous_generation_that_confirms_while_the_voter_of_a_recovery_is_down` crashes a
+  voter in every seed.

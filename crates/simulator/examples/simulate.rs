@@ -29,6 +29,9 @@ struct Arguments {
     /// Makes lasting partitions and restarts with old disks more frequent.
     #[arg(long)]
     rare_faults: bool,
+    /// Crashes a voter of a recovery in every seed, and lets the lost voters return.
+    #[arg(long)]
+    recovery_crashes: bool,
     /// Plants a defect, such as `SkipSync`, to measure on how many seeds a checker detects it.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
         overlap_steps,
         operator_machines,
         rare_faults,
+        recovery_crashes,
         planted_bug,
     } = Arguments::parse();
     let (seeds, options) = (
@@ -53,6 +57,7 @@ fn main() -> ExitCode {
             trace,
             overlaps_steps: overlap_steps,
             favors_rare_faults: rare_faults,
+            crashes_recovery_voters: recovery_crashes,
             adds_operator_machines: operator_machines,
         },
     );

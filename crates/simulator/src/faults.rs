@@ -330,7 +330,7 @@ impl World {
         }
         let selected = if self.faults.recovery.is_some() {
             Some(BTreeSet::new())
-        } else if self.scenario.loses_majorities {
+        } else if self.scenario.loses_majorities || self.options.crashes_recovery_voters {
             self.select_lost_majorities()
         } else {
             Some(self.select_minorities())

@@ -69,6 +69,8 @@ pub struct Options {
     pub adds_operator_machines: bool,
     /// Makes lasting partitions and restarts with old disks, which have exposed most rare failures, more frequent.
     pub favors_rare_faults: bool,
+    /// Ends every run with the loss of stage 0's majority, a recovery, a crash of its voter and the lost voters' return.
+    pub crashes_recovery_voters: bool,
 }
 
 /// What happened in one or more runs, to show that the faults had something to disturb.

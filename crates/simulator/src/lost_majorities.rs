@@ -25,7 +25,7 @@ impl World {
             let holder_index =
                 replicas.iter().position(|index| self.restore_after_power_loss(*index, version).is_some())?;
             replicas.swap(0, holder_index);
-            if stage_index == 0 || self.rng.random_bool(0.7) {
+            if stage_index == 0 || (!self.options.crashes_recovery_voters && self.rng.random_bool(0.7)) {
                 lost_machines.extend(replicas.split_off(self.rng.random_range(1..=replicas.len() / 2)));
             }
             survivors.push(replicas);

@@ -16,6 +16,7 @@ impl World {
     /// Cuts links of the machines in `minorities` in some runs, and returns whether it did.
     pub(crate) fn cut_minority_links(&mut self, minorities: &BTreeSet<MachineIndex>) -> bool {
         if self.scenario.loses_majorities
+            || self.options.crashes_recovery_voters
             || !self.consensus.ledger.is_active(Feature::Reachability)
             || !(self.rng.random_bool(PARTIAL_PARTITION_PROBABILITY) || self.options.favors_rare_faults)
         {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use shapeshift_protocol::Message;
 use shapeshift_protocol::inference::ServingResponse;
 use shapeshift_protocol::io::StorageRequest;
-use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TensorKind};
+use shapeshift_protocol::message::{AdmissionMessage, SeedMessage, StepBody, StepMessage, TensorKind};
 use shapeshift_storage::FileSystem;
 
 use crate::machine::MachineIndex;
@@ -33,6 +33,8 @@ pub enum PlantedBug {
     ReportUnconfirmed,
     /// A replica deletes the saved boundary bases as soon as it has written those of an unsaved epoch.
     DeleteBeforeSave,
+    /// The members resume their generation after a recovery's survey, because they claim a promise without making it.
+    SkipPromise,
 }
 
 pub(crate) struct BugInjector {
@@ -122,6 +124,14 @@ impl World {
             {
                 return None;
             }
+            (
+                Some(PlantedBug::SkipPromise),
+                Message::Admission(AdmissionMessage::RetentionRequest { requires_promise, .. }),
+            ) => *requires_promise = false,
+            (
+                Some(PlantedBug::SkipPromise),
+                Message::Admission(AdmissionMessage::RetentionReply { promised_index, .. }),
+            ) => *promised_index = self.get_node_ledger(sender).map(|ledger| ledger.index),
             _ => {}
         }
         Some((recipient, message))

@@ -11,6 +11,7 @@ use crate::scenario::draw_milliseconds;
 use crate::world::World;
 
 const CRASH_PROBABILITY: f64 = 0.6;
+const RETURN_PROBABILITY: f64 = 0.7;
 
 /// The one crash of a recovery.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -31,13 +32,17 @@ pub(crate) enum VoterCrash {
 impl World {
     /// Runs without promises lose entries after such a crash.
     pub(crate) fn draw_voter_crash(&mut self) -> VoterCrash {
-        if !self.consensus.ledger.is_active(Feature::SafetyRules) || !self.rng.random_bool(CRASH_PROBABILITY) {
+        if !self.consensus.ledger.is_active(Feature::SafetyRules) || !self.draw_crash_event(CRASH_PROBABILITY) {
             VoterCrash::None
         } else if self.rng.random() {
             VoterCrash::AtGenerationStart
         } else {
             VoterCrash::AtTime(self.now + draw_milliseconds(&mut self.rng, 0..16_000))
         }
+    }
+
+    fn draw_crash_event(&mut self, probability: f64) -> bool {
+        self.options.crashes_recovery_voters || self.rng.random_bool(probability)
     }
 
     pub(crate) fn is_crashed_voter(&self, machine_index: MachineIndex) -> bool {
@@ -72,7 +77,10 @@ impl World {
         self.stop_process(index, true);
         let restart_time = self.now + draw_milliseconds(&mut self.rng, 100..25_000);
         self.faults.voter_crash = VoterCrash::Down { index, restart_time, has_new_generation };
-        if let Some(dead_machines) = self.faults.dead_machines.as_mut().filter(|_| self.rng.random_bool(0.7)) {
+        if self.faults.dead_machines.is_some()
+            && self.draw_crash_event(RETURN_PROBABILITY)
+            && let Some(dead_machines) = &mut self.faults.dead_machines
+        {
             dead_machines.retain(|index| self.machines[*index].stage_index != Some(0));
         }
         self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);

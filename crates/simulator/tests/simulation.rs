@@ -76,6 +76,18 @@ fn catch_a_rollback_by_a_bare_majority() {
 }
 
 #[test]
+fn catch_a_previous_generation_that_confirms_while_the_voter_of_a_recovery_is_down() {
+    let options = Options { crashes_recovery_voters: true, ..Options::default() };
+    let (totals, failures) = simulate_seeds(0..100, options);
+    assert_eq!(failures, [], "replay with the example `simulate --recovery-crashes --trace --first-seed N`");
+    assert!(totals.recovery_crash_count > 50, "too few voters of a recovery crashed: {totals:?}");
+    let (_, failures) = simulate_seeds(0..100, Options { planted_bug: Some(PlantedBug::SkipPromise), ..options });
+    let is_loss = |description: &str| description.starts_with("the recovery lacks the reported index");
+    let caught_count = failures.iter().filter(|(_, violation)| is_loss(&violation.description)).count();
+    assert!(caught_count >= 3, "a skipped promise was caught in {caught_count} of 100 seeds: {failures:?}");
+}
+
+#[test]
 fn catch_the_deletion_of_the_saved_version() {
     let options = Options { planted_bug: Some(PlantedBug::DeleteBeforeSave), ..Options::default() };
     let (_, failures) = simulate_seeds(0..40, options);
