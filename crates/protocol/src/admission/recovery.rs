@@ -33,7 +33,7 @@ const MINORITY_SURVEY_DURATION: Duration = Duration::from_secs(12);
 const SAVED_VERSION_TIMEOUT: Duration = Duration::from_secs(40);
 /// A survey that cannot finish is dropped. `submit` starts it again.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(60);
-/// A recovery that may give up confirmed entries continues only if it is still submitted this long after its warning.
+/// A recovery that has warned of giving up confirmed entries continues only if it is still submitted this long after.
 const WARNING_DURATION: Duration = Duration::from_secs(7);
 /// A witness that does not supply the ledger that it claims within this time counts as not having answered. The survey
 /// keeps waiting for a vetted one that still answers, unless the other answers rule out a later confirmed entry.
@@ -99,8 +99,12 @@ pub(super) struct Survey {
     conflicting_members: BTreeSet<MemberId>,
     /// This node has examined the fork, and its history may continue.
     is_fork_accepted: bool,
-    /// Since when the members without an answer have been enough to confirm an entry.
+    /// The members that answer from a process that has not registered, so that their disks may be old.
+    restarted_members: BTreeSet<MemberId>,
+    /// Since when the answers have failed to rule out a later confirmed entry.
     warning_time: Option<Instant>,
+    /// The last `warning_time`, even if later answers have ended that warning.
+    last_warning_time: Option<Instant>,
     promise_round: Option<PromiseRound>,
 }
 
@@ -119,7 +123,9 @@ impl Survey {
             lineages: BTreeMap::new(),
             conflicting_members: BTreeSet::new(),
             is_fork_accepted: false,
+            restarted_members: BTreeSet::new(),
             warning_time: None,
+            last_warning_time: None,
             promise_round: None,
         })
     }
@@ -172,6 +178,10 @@ impl Survey {
         self.retained_versions.insert(member_id, version);
     }
 
+    pub fn record_restart(&mut self, member_id: MemberId) {
+        self.restarted_members.insert(member_id);
+    }
+
     pub fn record_conflict(&mut self, member_id: MemberId) {
         self.conflicting_members.insert(member_id);
     }
@@ -202,10 +212,27 @@ impl Survey {
         self.answers.keys().filter(|member_id| self.has_answered(ledger, **member_id))
     }
 
-    /// Whether the other members could have confirmed an entry that `ledger` lacks, or could still do so.
-    fn may_lose_entries(&self, ledger: &Ledger) -> bool {
+    /// Whether an entry that `ledger` lacks may be confirmed, now or later, if up to `old_disk_count` restarted witnesses
+    /// of each stage have old disks.
+    fn may_lack_confirmed_entry(&self, ledger: &Ledger, old_disk_count: usize) -> bool {
         let is_possible_holder = |id| !self.has_answered(ledger, id) || self.conflicting_members.contains(&id);
-        ledger.has_confirmation_quorum(SetSelection::Present, is_possible_holder, 0)
+        let list_old_disks = |stage_index| {
+            let restarted = ledger.get_witnesses(stage_index).filter(|id| self.restarted_members.contains(id));
+            restarted.filter(|id| !is_possible_holder(*id)).take(old_disk_count)
+        };
+        let old_disks = BTreeSet::from_iter((0..ledger.get_stage_count()).flat_map(list_old_disks));
+        ledger.has_confirmation_quorum(SetSelection::Present, |id| is_possible_holder(id) || old_disks.contains(&id), 0)
+    }
+
+    /// Without a majority of some stage, one disk that loses its promise lets the previous generation confirm again.
+    fn may_lose_entries(&self, ledger: &Ledger) -> bool {
+        let lacks_majority = |stage_index| {
+            let witness_count = ledger.get_witnesses(stage_index).count();
+            let answer_count = ledger.get_witnesses(stage_index).filter(|id| self.has_answered(ledger, *id)).count();
+            witness_count > 0 && answer_count < get_majority_size(witness_count)
+        };
+        self.may_lack_confirmed_entry(ledger, TOLERATED_OLD_DISK_COUNT)
+            || (1..ledger.get_stage_count()).any(lacks_majority)
     }
 
     /// Whether this node's history may be confirmed after its split from that of `member_id`. A fork survey then permits
@@ -226,6 +253,7 @@ impl Survey {
         self.record_index(now, context.member_id, ledger.index);
         if now - self.start_time >= SURVEY_DURATION && !self.awaits_promises(now) {
             self.warning_time = self.may_lose_entries(ledger).then(|| self.warning_time.unwrap_or(now));
+            self.last_warning_time = self.warning_time.or(self.last_warning_time);
         }
         let interval = if self.awaits_promises(now) { PROMISE_REQUEST_INTERVAL } else { REQUEST_INTERVAL };
         if take_timeout(&mut self.request_time, now, interval) {
@@ -349,7 +377,7 @@ impl Survey {
                 && (self.ledger_request_times.get(id).is_none_or(is_recent)
                     || (ledger.is_quorum_member(**id)
                         && is_recent(&answer.time)
-                        && self.may_lose_entries(ledger)
+                        && self.may_lack_confirmed_entry(ledger, 0)
                         && !self.may_be_confirmed_against(ledger, **id)))
         };
         let (member_id, _) = self.answers.iter().find(is_awaited)?;
@@ -357,10 +385,15 @@ impl Survey {
     }
 
     fn describe_missing_submission(&self, ledger: &Ledger) -> Option<String> {
-        let is_accepted = self.warning_time.is_some_and(|time| self.submission_time >= time + WARNING_DURATION);
-        (!is_accepted && self.may_lose_entries(ledger)).then(|| {
-            format!("the recovery continues without the silent nodes if it is submitted {WARNING_DURATION:?} after its warning")
-        })
+        let is_unaccepted = |warning_time| self.submission_time < warning_time + WARNING_DURATION;
+        let is_missing = if self.may_lose_entries(ledger) {
+            self.warning_time.is_none_or(is_unaccepted)
+        } else {
+            // The founders may have followed the warning: interrupted the submission and started the missing nodes.
+            self.promise_round.is_none() && self.last_warning_time.is_some_and(is_unaccepted)
+        };
+        is_missing
+            .then(|| format!("the recovery continues only if it is submitted {WARNING_DURATION:?} after its warning"))
     }
 
     fn describe_missing_version(&self, ledger: &Ledger, now: Instant) -> Option<String> {

@@ -261,8 +261,15 @@ impl AdmissionRole {
                     self.suspension.has_durable_promise(context.ledger).then_some(context.ledger.index);
                 return Some(AdmissionOutcome::RetainVersion { requester: sender, version, promised_index });
             }
-            (AdmissionMessage::RetentionReply { retained_version, lineage, promised_index }, Some(sender)) => {
-                self.survey.as_mut()?.record_retention(context, sender, retained_version, &lineage, promised_index);
+            (
+                AdmissionMessage::RetentionReply { retained_version, lineage, promised_index, is_restarted },
+                Some(sender),
+            ) => {
+                let survey = self.survey.as_mut()?;
+                survey.record_retention(context, sender, retained_version, &lineage, promised_index);
+                if is_restarted {
+                    survey.record_restart(sender);
+                }
             }
             (AdmissionMessage::Ledger(snapshot), Some(sender)) => {
                 let is_requested =

@@ -24,8 +24,9 @@ const PROMISE_LOG_NAME: &str = "promise.log";
 const LEASE_DURATION: Duration = Duration::from_secs(4);
 /// How often a member that has promised asks peers for the next generation.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const LOSS_WARNING: &str = "the recovery cannot rule out that silent nodes have confirmed later saves, deposits or \
-    charges, and would give those up; to keep them, interrupt the submission now and start the missing nodes";
+const LOSS_WARNING: &str = "the recovery cannot rule out that silent nodes, or restarted ones with an old disk, have \
+    confirmed later saves, deposits or charges, and would give those up; to keep them, interrupt the submission now \
+    and start the missing nodes";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Promise {

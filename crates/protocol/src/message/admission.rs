@@ -86,6 +86,9 @@ pub enum AdmissionMessage {
         /// Present once the sender's promise is durable. It has confirmed no entry after this index, and never will.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         promised_index: Option<u64>,
+        /// The sender's process has not registered, so its disk may be old.
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        is_restarted: bool,
     },
     SnapshotTransfer(SnapshotKind, SnapshotTransfer),
 }

@@ -161,7 +161,7 @@ fn recovery_refuses_open_and_removed_members_and_those_of_other_stages() {
     }
 }
 
-fn submit_recovery(cluster: &mut TestCluster, voters: &[usize]) {
+pub fn submit_recovery(cluster: &mut TestCluster, voters: &[usize]) {
     let identities = voters.iter().map(|index| cluster.nodes[*index].identity).collect();
     let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters: identities }, 2);
     cluster.handle_input(voters[0], Input::SubmitProposal(Box::new(proposal)));
@@ -186,8 +186,9 @@ fn recovery_is_refused_until_every_stage_holds_its_version() {
     let reasons = cluster.get_status(0).wait_reasons.join("; ");
     assert!(reasons.contains("refused while no running replica of stage 2"), "{reasons}");
 
+    // Stage 2 has lacked a majority, so the recovery has warned and needs another submission.
     cluster.restart_node(holder);
-    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    recover_run(&mut cluster, 0);
     assert_eq!(cluster.ledger.get_saved_position(), saved);
     cluster.wait_until(|cluster| holds_saved_version(cluster, damaged));
 }
@@ -295,6 +296,14 @@ fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
 }
 
 #[test]
+fn recovery_without_a_majority_of_one_stage_warns() {
+    let mut cluster = create_paused_cluster(3, 3);
+    cluster.list_replicas(2)[1..].iter().chain(&[1, 2]).for_each(|index| cluster.stop_node(*index));
+    submit_recovery(&mut cluster, &[0]);
+    cluster.wait_until(|cluster| has_warning(cluster, 0));
+}
+
+#[test]
 fn recovery_is_confirmed_only_once_other_stages_have_its_ledger() {
     for voters in [&[0][..], &[0, 1]] {
         let mut cluster = create_paused_cluster(2, 3);
@@ -370,14 +379,28 @@ fn recovery_waits_for_the_only_holder_of_a_confirmed_entry() {
     assert_eq!(cluster.ledger.total_steps, 20_000);
 }
 
+pub fn has_warning(cluster: &TestCluster, index: usize) -> bool {
+    cluster.get_status(index).warnings.iter().any(|warning| warning.contains("cannot rule out"))
+}
+
+#[test]
+fn recovery_that_is_interrupted_after_its_warning_does_not_continue_when_the_silent_nodes_return() {
+    let mut cluster = create_paused_cluster(2, 3);
+    confirm_entry_without_minority(&mut cluster);
+    submit_recovery(&mut cluster, &[0]);
+    cluster.wait_until(|cluster| has_warning(cluster, 0));
+    cluster.partition.clear();
+    cluster.run_for(Duration::from_secs(70));
+    assert_eq!(cluster.ledger.get_generation_number(), 0);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(2);
+}
+
 #[test]
 fn recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted() {
     let mut cluster = create_paused_cluster(2, 3);
     let witnesses = confirm_entry_without_minority(&mut cluster);
     submit_recovery(&mut cluster, &[0]);
-    let has_warning = |cluster: &TestCluster, index| {
-        cluster.get_status(index).warnings.iter().any(|warning| warning.contains("cannot rule out"))
-    };
     cluster.wait_until(|cluster| has_warning(cluster, 0) && has_warning(cluster, witnesses[0]));
     cluster.wait_until(|cluster| !has_warning(cluster, 0));
     cluster.partition.clear();

@@ -10,6 +10,7 @@ use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
 use super::forks::{holds_lost_entry, split_history};
+use super::recovery::{has_warning, submit_recovery};
 
 /// Returns a paused run of three stages without a coordinator. Only voter 2 has the last entry, behind a partition, and
 /// a quorum of witnesses has just allowed the restarted voter 0 to continue without it.
@@ -92,6 +93,12 @@ fn bare_majorities_with_old_disks_do_not_resume_without_a_confirmed_entry() {
     let [restored, lagging] = [0, 1].map(|index| [0, 1, 2].map(|stage| cluster.list_replicas(stage)[index]));
     lagging.iter().for_each(|index| cluster.stop_node(*index));
     assert_old_disks_cause_wait(&mut cluster, &restored, &lagging);
+
+    // The status advises a recovery, which would lose the entry.
+    submit_recovery(&mut cluster, &[0, 1]);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.ledger.get_generation_number(), 0, "a recovery has lost the entry without a warning");
+    assert!(has_warning(&cluster, 0));
 }
 
 /// Confirms an entry, and then restarts only `restored`, with its disks from before the entry, and `lagging`.
@@ -153,6 +160,7 @@ fn restarted_sole_survivors_advise_the_recovery_that_resumes_them() {
     cluster.is_consensus_stopped = false;
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(3);
+    assert!(confirm_ledger(&mut cluster, 0));
 }
 
 /// The survivors cannot distinguish this from the loss of the evicted replicas, so they must not confirm the entry.
