@@ -9,6 +9,8 @@
 - **Fix:** Only the loss's silence is fixed. When the members without an answer could form a confirmation quorum, every
   member's `status` and the submitting command warn. The recovery asks for promises only if it is still submitted 7 s
   later, so an interrupted command leaves the run as it was. A node that returns with such entries keeps its ledger and
-  reports that.
+  reports that. A review confirmed the cause, but found losses that were still silent:
+  [old disks](recovery-from-old-disks-without-warning.md), [a lost promise](ended-generation-confirms-after-disk-loss.md)
+  and [an interruption](interrupted-recovery-continues.md).
 - **Test:** `recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted`, and the expected failure
   `known_issue_recovery_from_minorities_keeps_confirmed_entries`, in `simulator/tests/scripted/recovery.rs`.

@@ -110,6 +110,28 @@ impl WitnessSets {
         ConfirmationQuorum { sets: self, selection, old_disk_count: 0, requires_all_voters: true }
     }
 
+    /// Whether the members that satisfy `is_holder` include one that would have stopped, had a voter and a majority of
+    /// every other stage promised to end the generation of `ledger`. In each stage, one holder that does not satisfy
+    /// `is_verified` may have lost its promise.
+    pub fn rules_out_recovery(
+        &self,
+        ledger: &Ledger,
+        is_holder: impl Fn(MemberId) -> bool,
+        is_verified: impl Fn(MemberId) -> bool,
+    ) -> bool {
+        // The voters of the previous generation cannot end this one.
+        let mut sets = self.clone();
+        sets.retire_sets(ledger.get_generation().first_index);
+        let quorum = sets.get_quorum(SetSelection::All);
+        let intersects_every_majority = |stage_index| {
+            let has_verified_half = quorum.has_holders(stage_index, &is_verified, |count| count.div_ceil(2))?;
+            Some(has_verified_half || quorum.is_reached_by_stage(stage_index, &is_holder))
+        };
+        // A run without witnesses cannot have been recovered.
+        quorum.has_holders(0, &is_verified, |count| count) == Some(true)
+            || (1..self.0.len()).filter_map(intersects_every_majority).max() != Some(false)
+    }
+
     /// Records the present sets of `ledger`.
     pub fn update_sets(&mut self, ledger: &Ledger) {
         self.0.resize_with(ledger.get_stage_count(), Vec::new);

@@ -322,6 +322,9 @@ impl Participant {
                 let context = &mut self.process.get_context(environment);
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
                 let lineage = self.pending_reports.get_attested_lineage(context);
+                if promised_index.is_some() {
+                    self.confirmer.record_promise();
+                }
                 let is_restarted = !self.is_registered;
                 let reply =
                     AdmissionMessage::RetentionReply { retained_version, lineage, promised_index, is_restarted };

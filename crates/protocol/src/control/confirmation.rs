@@ -3,6 +3,10 @@
 //! A committed entry may be on a bare majority of voters only, of which one gets an old disk while the others are
 //! absent. Such a restart, like a recovery, consults a majority of every stage, so the entry is safe once a
 //! [`ConfirmationQuorum`] has synced it.
+//!
+//! A recovery ends a generation with promises, and an old or empty disk has lost its promise. A process is therefore
+//! *verified* only once it knows that no earlier process of its member has promised to end the present generation or a
+//! later one. A confirmation needs enough verified holders to rule out a recovery, and verifies the confirming process.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -14,11 +18,11 @@ use crate::ledger::{Command, ConfirmationQuorum, Ledger, MemberId, SetSelection,
 use crate::message::{FeedMessage, LedgerStateId, Message};
 use crate::version::Position;
 
-/// The status names the absent members of a replaced set once that has been unretired for this long.
-const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The status explains an unretired set, or a quorum that cannot rule out a recovery, after this long.
+const WAIT_REASON_DELAY: Duration = Duration::from_secs(5);
 /// After this long the requests are repeated, and twice as many stages are asked.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-/// Replaces `REQUEST_INTERVAL` in a round for which only deletions wait, because every replica runs such rounds.
+/// Replaces `REQUEST_INTERVAL` in a round for which no user waits, because every replica runs such rounds.
 const BACKGROUND_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// After this many attempts, the next round starts from the newest ledger, which even a restarted peer recognizes.
 const MAX_ATTEMPT_COUNT: u32 = 10;
@@ -28,6 +32,7 @@ struct Round {
     saved_position: Option<Position>,
     /// The members that have synced `state`.
     holders: BTreeSet<MemberId>,
+    verified_holders: BTreeSet<MemberId>,
     is_background: bool,
     attempt_count: u32,
     next_attempt_time: Instant,
@@ -37,6 +42,9 @@ struct Round {
 pub(crate) struct LedgerConfirmer {
     round: Option<Round>,
     generation_number: u64,
+    is_verified: bool,
+    /// Since when quorums have answered that cannot rule out a recovery.
+    unverified_quorum_time: Option<Instant>,
     /// Without `Feature::SafetyRules`, the sets that this process has seen since its registration.
     observed_sets: WitnessSets,
     /// Whether this process was registered at the previous ledger change.
@@ -53,9 +61,11 @@ impl LedgerConfirmer {
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
         let (ledger, generation_number) = (context.ledger, context.ledger.get_generation_number());
         if self.generation_number != generation_number {
-            *self = Self { generation_number, ..Self::default() };
+            *self = Self { generation_number, is_verified: self.is_verified, ..Self::default() };
             context.environment.confirmation = Confirmation::default();
         }
+        // A member's first process has no predecessor.
+        self.is_verified |= context.is_registered() && ledger.members[&context.member_id].registration_count == 1;
         if !ledger.is_active(Feature::SafetyRules) {
             // An earlier ledger may be arbitrarily old, and the members of its sets may have left permanently.
             if !std::mem::replace(&mut self.was_registered, context.is_registered()) {
@@ -92,9 +102,19 @@ impl LedgerConfirmer {
         ledger.get_recorded_witness_sets().unwrap_or(&self.observed_sets)
     }
 
-    /// Names the former replicas without which the live ones cannot confirm.
+    /// Says why the live replicas cannot confirm.
     pub fn describe_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
-        self.retirement.filter(|(_, time)| now - *time >= RETIREMENT_TIMEOUT)?;
+        self.describe_retirement_wait(ledger, now).or_else(|| {
+            self.unverified_quorum_time.filter(|time| now - *time >= WAIT_REASON_DELAY)?;
+            let reason = "answers and proposals are not confirmed, because a restarted replica may have an old disk that \
+                has forgotten a recovery; start an absent replica, or else use `shapeshift propose recover`";
+            Some(reason.to_owned())
+        })
+    }
+
+    /// Names the former replicas without which the live ones cannot confirm.
+    fn describe_retirement_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
+        self.retirement.filter(|(_, time)| now - *time >= WAIT_REASON_DELAY)?;
         let sets = self.get_sets(ledger);
         let has_live_quorum = |selection| sets.get_quorum(selection).is_reached(|id| ledger.is_live(id));
         (has_live_quorum(SetSelection::Present) && !has_live_quorum(SetSelection::All)).then(|| {
@@ -112,26 +132,46 @@ impl LedgerConfirmer {
         self.requests.insert(sender, state);
     }
 
-    pub fn record_holder(&mut self, context: &mut Context, sender: MemberId, state: LedgerStateId) {
+    /// This process has promised to end its generation, so no later one has started before.
+    pub fn record_promise(&mut self) {
+        self.is_verified = true;
+    }
+
+    pub fn record_holder(&mut self, context: &mut Context, sender: MemberId, state: LedgerStateId, is_verified: bool) {
         let Some(mut round) = self.round.take_if(|round| round.state == state) else { return };
         round.holders.insert(sender);
-        if self.get_sets(context.ledger).get_quorum(SetSelection::All).is_reached(|id| round.holders.contains(&id)) {
+        round.verified_holders.extend(is_verified.then_some(sender));
+        let (sets, is_holder) = (self.get_sets(context.ledger), |id| round.holders.contains(&id));
+        if !sets.get_quorum(SetSelection::All).is_reached(is_holder) {
+            self.round = Some(round);
+        } else if sets.rules_out_recovery(context.ledger, is_holder, |id| round.verified_holders.contains(&id)) {
+            (self.is_verified, self.unverified_quorum_time) = (true, None);
             let confirmation = &mut context.environment.confirmation;
             (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);
             self.observed_sets.retire_sets(state.index);
         } else {
+            self.unverified_quorum_time.get_or_insert(context.now);
             self.round = Some(round);
         }
+    }
+
+    fn needs_verification(&self, ledger: &Ledger) -> bool {
+        !self.is_verified && ledger.is_active(Feature::LongRunRules)
     }
 
     /// Answers the requests for durable states up to `max_index`. Returns whether another one waits only for a sync.
     pub fn answer_requests(&mut self, context: &mut Context, feed: &LedgerFeed, max_index: u64) -> bool {
         let durable_index = context.environment.ledger_log.durable_index.min(max_index);
+        let create_reply = if self.needs_verification(context.ledger) {
+            FeedMessage::DurableAfterRestart
+        } else {
+            FeedMessage::Durable
+        };
         for (requester, state) in self.requests.extract_if(.., |_, state| state.index <= durable_index) {
             if feed.has_recent_state(state) {
                 let log = &mut context.environment.ledger_log;
                 log.attested_index = log.attested_index.max(state.index);
-                context.send(requester, Message::Feed(FeedMessage::Durable(state)));
+                context.send(requester, Message::Feed(create_reply(state)));
             }
         }
         self.requests.values().any(|state| state.index <= context.ledger.index.min(max_index))
@@ -141,6 +181,9 @@ impl LedgerConfirmer {
     /// nothing, because its ledger may be arbitrarily old.
     pub fn send_requests(&mut self, context: &mut Context) {
         let Context { ledger, now, .. } = *context;
+        // Only a successful round clears the wait reason, so a verified process repeats its round too.
+        let needs_verification = self.unverified_quorum_time.is_some()
+            || (self.needs_verification(ledger) && ledger.is_quorum_replica(context.member_id));
         let (is_registered, confirmation) = (context.is_registered(), &mut context.environment.confirmation);
         self.round.take_if(|round| {
             (round.attempt_count == MAX_ATTEMPT_COUNT && now >= round.next_attempt_time)
@@ -149,11 +192,12 @@ impl LedgerConfirmer {
         if self.round.is_none() {
             let is_background = !std::mem::take(&mut confirmation.is_requested);
             let deletion_index = std::mem::take(&mut confirmation.deletion_index);
-            let required_index = if is_background { deletion_index } else { ledger.index };
+            let required_index = if is_background && !needs_verification { deletion_index } else { ledger.index };
             self.round = (confirmation.ledger_index < required_index && is_registered).then(|| Round {
                 state: LedgerStateId::from_ledger(ledger),
                 saved_position: ledger.get_saved_position(),
                 holders: BTreeSet::new(),
+                verified_holders: BTreeSet::new(),
                 is_background,
                 attempt_count: 0,
                 next_attempt_time: now,
@@ -163,7 +207,7 @@ impl LedgerConfirmer {
         let sets = self.get_sets(ledger);
         let quorum = sets.get_quorum(SetSelection::All);
         for stage_index in select_stages(&quorum, ledger, context.stage_index, 1 << round.attempt_count) {
-            for member_id in sets.list_members(stage_index).difference(&round.holders) {
+            for member_id in sets.list_members(stage_index).difference(&round.verified_holders) {
                 context.send(*member_id, Message::Feed(FeedMessage::DurabilityRequest(round.state)));
             }
         }

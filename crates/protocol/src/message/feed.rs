@@ -34,6 +34,9 @@ pub enum FeedMessage {
     /// Asks which side of a fork the recipient is on.
     LineageRequest,
     Lineage(Lineage),
+    /// Replaces `Durable` while the sender cannot rule out that its disk has lost a promise to a recovery. It needs
+    /// `Feature::LongRunRules`.
+    DurableAfterRestart(LedgerStateId),
 }
 
 /// Identifies the ledger after one entry of one history.

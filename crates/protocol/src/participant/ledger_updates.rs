@@ -56,8 +56,9 @@ impl Participant {
                 environment.send_public_message(peer, AdmissionMessage::LedgerIndex(self.get_ledger().index))
             }
             FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),
-            FeedMessage::Durable(state) => {
-                self.confirmer.record_holder(&mut self.process.get_context(environment), sender, state);
+            FeedMessage::Durable(state) | FeedMessage::DurableAfterRestart(state) => {
+                let is_verified = matches!(message, FeedMessage::Durable(_));
+                self.confirmer.record_holder(&mut self.process.get_context(environment), sender, state, is_verified);
                 self.serving.handle_confirmation(&mut self.process.get_context(environment));
             }
             _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {

@@ -42,13 +42,14 @@ fn restarted_node_needs_the_quorum_of_a_replaced_set() {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     let (voters, witnesses) = (cluster.list_replicas(0), cluster.list_replicas(1));
-    voters[3..].iter().chain(&witnesses).for_each(|index| cluster.stop_node(*index));
+    voters[3..].iter().for_each(|index| cluster.stop_node(*index));
+    cluster.partition.extend(&witnesses);
     cluster.wait_until(|cluster| cluster.list_replicas(0).len() == 3);
     cluster.restart_node(voters[1]);
     cluster.wait_until(|cluster| cluster.is_serving(voters[1]));
     assert!(!confirm_ledger(&mut cluster, voters[1]), "one old disk and the absent nodes could lose the entry");
 
-    witnesses[..3].iter().for_each(|index| cluster.restart_node(*index));
+    cluster.partition = witnesses[3..].iter().copied().collect();
     assert!(confirm_ledger(&mut cluster, voters[1]));
     // The replaced set is retired, so the three voters now suffice.
     cluster.run_for(Duration::from_secs(10));

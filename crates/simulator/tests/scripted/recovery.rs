@@ -6,7 +6,7 @@ use std::time::Duration;
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
-use shapeshift_protocol::{Feature, Input, Message};
+use shapeshift_protocol::{Feature, Input, Ledger, Message, StoredContents};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
@@ -293,6 +293,92 @@ fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
         assert!(has_superseded_ledger(&cluster, 1) && !has_superseded_ledger(&cluster, 0));
         assert!(confirm_ledger(&mut cluster, 1));
     }
+}
+
+/// Restarts `index` with `old_disk` and stops all other nodes but `stale_nodes`, which resume generation 0. Returns
+/// whether they confirm an entry.
+fn confirm_in_ended_generation(
+    cluster: &mut TestCluster,
+    old_ledger: Ledger,
+    (index, old_disk): (usize, StoredContents),
+    stale_nodes: &[usize],
+) -> bool {
+    (0..cluster.nodes.len()).filter(|it| !stale_nodes.contains(it)).for_each(|it| cluster.stop_node(it));
+    cluster.edit_disk(index, |contents| *contents = old_disk);
+    cluster.partition.clear();
+    (cluster.ledger, cluster.leader) = (old_ledger, None);
+    cluster.restart_node(index);
+    cluster.wait_until(|cluster| cluster.get_status(index).is_registered);
+    cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
+    assert_eq!(cluster.ledger.get_generation_number(), 0);
+    let is_confirmed = confirm_ledger(cluster, 1);
+    assert!(is_confirmed || cluster.get_status(1).wait_reasons.join("; ").contains("has forgotten a recovery"));
+    is_confirmed
+}
+
+#[test]
+fn ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise() {
+    for stage_index in [0, 1] {
+        let mut cluster = create_paused_cluster(2, 3);
+        let (index, witnesses) = (cluster.list_replicas(stage_index)[0], cluster.list_replicas(1));
+        let stale_nodes = [1, 2, witnesses[2]];
+        cluster.partition = stale_nodes.into();
+        let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(index));
+        recover_run(&mut cluster, 0);
+        assert!(confirm_ledger(&mut cluster, 0));
+        let is_confirmed = confirm_in_ended_generation(&mut cluster, old_ledger, (index, old_disk), &stale_nodes);
+        assert!(!is_confirmed, "the old disk is in stage {stage_index}");
+    }
+}
+
+#[test]
+fn replicas_that_restart_one_at_a_time_still_confirm_as_bare_majorities() {
+    let mut cluster = create_paused_cluster(2, 3);
+    for index in 0..cluster.nodes.len() {
+        cluster.restart_node(index);
+        cluster.wait_until(|cluster| cluster.is_serving(index));
+        cluster.run_for(Duration::from_secs(5));
+    }
+    (0..2).for_each(|stage_index| cluster.stop_node(cluster.list_replicas(stage_index)[2]));
+    cluster.execute_action(0, FounderAction::Resume);
+    assert!(confirm_ledger(&mut cluster, 0));
+}
+
+/// Returns a run with bare majorities in which one witness has restarted, and the absent witness.
+fn restart_witness_of_bare_majority() -> (TestCluster, usize) {
+    let mut cluster = create_paused_cluster(2, 3);
+    let [restarted, _, absent] = cluster.list_replicas(1).try_into().unwrap();
+    [2, absent].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.restart_node(restarted);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(3);
+    (cluster, absent)
+}
+
+/// The running nodes see the same as in `ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise`.
+#[test]
+#[should_panic(expected = "known issue: bare majorities with a restarted witness cannot rule out a recovery")]
+fn known_issue_bare_majorities_confirm_after_a_restart_of_a_witness() {
+    let (mut cluster, _) = restart_witness_of_bare_majority();
+    assert!(
+        confirm_ledger(&mut cluster, 0),
+        "known issue: bare majorities with a restarted witness cannot rule out a recovery"
+    );
+}
+
+#[test]
+fn wait_for_a_verified_quorum_ends_when_an_absent_witness_returns() {
+    let (mut cluster, absent) = restart_witness_of_bare_majority();
+    cluster.execute_action(0, FounderAction::Pause);
+    let has_wait_reason =
+        |cluster: &TestCluster| cluster.get_status(0).wait_reasons.join("; ").contains("has forgotten a recovery");
+    cluster.handle_input(0, Input::ConfirmLedger);
+    cluster.wait_until(has_wait_reason);
+    // The requested round ends without a result.
+    cluster.run_for(Duration::from_secs(30));
+    cluster.restart_node(absent);
+    cluster.wait_until(|cluster| !has_wait_reason(cluster));
+    assert!(confirm_ledger(&mut cluster, 0));
 }
 
 #[test]
