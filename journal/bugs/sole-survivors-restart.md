@@ -19,6 +19,9 @@ in the other. The wait loses nothing, and another recovery ends it, which `statu
 with two old disks resumed without its confirmed entry. Requiring the returned replicas as well would change nothing, because
 they run in both cases.
 
+Refusing to confirm until a second replica has joined would not help either: the harmless restart and the loss of all
+later entries, joins included, still leave the same disks.
+
 **Test:** In `simulator/tests/scripted/restarts.rs`, the expected failure
 `known_issue_sole_survivors_resume_after_a_restart_of_every_node`, its counterexample
 `sole_survivors_with_old_disks_do_not_resume_without_a_confirmed_entry`, and

@@ -166,18 +166,31 @@ fn partition_lets_only_the_side_with_most_witnesses_sign() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: a restarted voter accepts the forged sizes of the sets")]
-fn known_issue_forged_membership_and_a_restart_give_no_second_stage() {
+/// Returns the stages that are signed if voter 2 gets a forged membership before and after `event`.
+fn repeat_forged_membership(event: impl FnOnce(&mut TestCluster)) -> Vec<usize> {
     let mut attack = Attack::start(3);
     attack.partition_network(11);
     let sides = attack.sides.borrow().clone();
     attack.request_signatures(&[1], 3, |_, _| {});
     attack.request_signatures(&[2], 4, |cluster, ledger| evict_others(cluster, ledger, &sides[1]));
     assert_eq!(attack.signed_stages, [3]);
-    attack.cluster.restart_node(2);
+    event(&mut attack.cluster);
     attack.request_signatures(&[2], 4, |cluster, ledger| evict_others(cluster, ledger, &sides[1]));
-    assert_eq!(attack.signed_stages, [3], "known issue: a restarted voter accepts the forged sizes of the sets");
+    attack.signed_stages
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restarted voter accepts the forged sizes of the sets")]
+fn known_issue_forged_membership_and_a_restart_give_no_second_stage() {
+    let signed_stages = repeat_forged_membership(|cluster| cluster.restart_node(2));
+    assert_eq!(signed_stages, [3], "known issue: a restarted voter accepts the forged sizes of the sets");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a voter accepts the forged sizes of the sets after 10 minutes")]
+fn known_issue_lasting_forged_membership_gives_no_second_stage() {
+    let signed_stages = repeat_forged_membership(|cluster| cluster.run_round(Duration::from_secs(601)));
+    assert_eq!(signed_stages, [3], "known issue: a voter accepts the forged sizes of the sets after 10 minutes");
 }
 
 /// One side has most of the voters. The other has the witnesses and a majority of a smaller successor set.
