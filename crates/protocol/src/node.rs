@@ -105,9 +105,8 @@ impl Node {
         if stored_terms != Some(redemption.terms) {
             store_invitation(&mut environment, &invitation);
         }
-        // A new invitation leads a member back to its run after every peer in its stored ledger has gone.
-        let is_replaced = stored_terms.is_some_and(|terms| terms != redemption.terms);
-        match ledger.filter(|stored| !is_replaced && stored.ledger.find_member_id(&identity).is_some()) {
+        // A member keeps its ledger even with a new invitation, because it may hold a confirmed entry.
+        match ledger.filter(|stored| stored.ledger.find_member_id(&identity).is_some()) {
             Some(ledger) => {
                 let mut participant = Participant::new(&mut environment, ledger, contents, Some(redemption));
                 participant.iter_mut().for_each(|participant| participant.add_fallback_contacts(&invitation.contacts));

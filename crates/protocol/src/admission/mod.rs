@@ -17,6 +17,7 @@ mod pledge_records;
 mod recent_peers;
 mod recovery;
 mod removal_proof;
+mod renewal;
 mod role;
 mod signer;
 mod suspension;

@@ -15,6 +15,7 @@ use super::ledger_requests::LedgerRequests;
 use super::pledge_records::PledgeRecords;
 use super::recovery::{SubmittedRecovery, Survey, is_responsible_for_recovery};
 use super::removal_proof::{RemovalVerifier, send_removal_proof};
+use super::renewal::InvitationRenewal;
 use super::signer::BatchSigner;
 use super::suspension::Suspension;
 use crate::context::Context;
@@ -66,6 +67,7 @@ pub(crate) enum AdmissionOutcome {
 
 pub(crate) struct AdmissionRole {
     redemption: Option<Redemption>,
+    renewal: Option<InvitationRenewal>,
     certificate: Option<Certificate>,
     /// The voters that have signed `certificate`.
     certifying_set: Option<VoterSet>,
@@ -125,6 +127,7 @@ impl AdmissionRole {
             signed_change: None,
         });
         let mut role = Self {
+            renewal: redemption.clone().map(InvitationRenewal::new),
             redemption: stored.as_ref().map(|certificate| certificate.redemption.clone()).or(redemption),
             certificate: None,
             certifying_set: None,
@@ -196,6 +199,9 @@ impl AdmissionRole {
             }
             (AdmissionMessage::ProposalExpired(notice), Some(sender)) if context.ledger.is_voter(sender) => {
                 self.expiry_notices.set_notice(context.now, notice)
+            }
+            (AdmissionMessage::Refused(error), Some(sender)) if context.ledger.is_voter(sender) => {
+                self.renewal.iter_mut().for_each(|renewal| renewal.record_refusal(error))
             }
             (AdmissionMessage::AttestationRequest, Some(sender)) => {
                 self.voter.iter_mut().for_each(|voter| voter.issuer.handle_request(sender));
@@ -375,6 +381,11 @@ impl AdmissionRole {
         let (ledger, now) = (context.ledger, context.now);
         context.retry_certificate_requests();
         self.intake.handle_tick(context);
+        if let Some(recorded) = self.renewal.as_mut().and_then(|renewal| renewal.poll_redemption(context))
+            && self.redemption.as_ref().is_none_or(|redemption| redemption.terms != recorded.terms)
+        {
+            self.redemption = Some(recorded.clone());
+        }
         if self.lacks_certificate(ledger, context.member_id)
             && self.attestation_deadline.is_none_or(|deadline| now >= deadline)
         {
@@ -445,6 +456,7 @@ impl AdmissionRole {
         self.suspension.describe_wait(ledger, now, self.survey.is_some(), status);
         let submitted_recovery = self.submitted_recovery.as_ref().filter(|_| self.survey.is_none());
         status.wait_reasons.extend(submitted_recovery.and_then(|recovery| recovery.describe_wait(ledger, now)));
+        status.warnings.extend(self.renewal.as_ref().and_then(InvitationRenewal::describe_refusal));
         let queue = &ledger.admission.queue;
         status.queue_position = queue.iter().position(|queued| *queued == member_id).map(|index| index + 1);
         status.expiry_notice = self.expiry_notices.get_notice(now);

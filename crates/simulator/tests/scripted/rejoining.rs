@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError};
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError, InvitationTerms};
 use shapeshift_protocol::message::AdmissionMessage;
 use shapeshift_protocol::{Message, PublicKey};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
+
+use super::confirmation::confirm_ledger;
 
 fn replace_contacts_with_absent_one(cluster: &mut TestCluster, index: usize) {
     let contact = Contact { public_key: PublicKey([7; 32]), addresses: Vec::new() };
@@ -78,4 +80,53 @@ fn exposure_record_has_the_epochs_of_the_checkpoints_that_a_vetted_joiner_copies
         .map(|joiner| &record.iter().find(|row| row.identity == cluster.nodes[joiner].identity).unwrap().intervals);
     assert_eq!((vetted[0].first_epoch, vetted[0].last_epoch), (0, Some(0)));
     assert!(vetted[1].first_epoch >= 3 && open[0].first_epoch >= 3, "{vetted:?} {open:?}");
+}
+
+/// Restarts `index` with its disk and a new vetted invitation. Returns the invitation's terms.
+fn restart_with_new_invitation(cluster: &mut TestCluster, index: usize, expiry: u64) -> InvitationTerms {
+    let mut invitation = cluster.run.create_invitation(Some(cluster.nodes[index].identity), expiry, 2);
+    invitation.contacts = cluster.ledger.get_voter_contacts();
+    cluster.nodes[index].invitation = Some(invitation.clone());
+    cluster.restart_node(index);
+    invitation.get_terms()
+}
+
+#[test]
+fn member_with_a_new_invitation_is_a_witness_of_its_stored_ledger() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let witnesses = cluster.list_replicas(1);
+    cluster.partition = [0, witnesses[0]].into();
+    cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
+    assert!(confirm_ledger(&mut cluster, 1));
+    [1, 2, witnesses[1], witnesses[2]].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.partition.clear();
+
+    let terms = restart_with_new_invitation(&mut cluster, witnesses[1], DEFAULT_EXPIRY + 1);
+    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] });
+    assert_eq!(cluster.ledger.total_steps, 20_000);
+    let member_id = cluster.get_member_id(witnesses[1]).unwrap();
+    cluster
+        .wait_until(|it| it.is_serving(witnesses[1]) && it.ledger.admission.get_invitation(member_id) == Some(terms));
+}
+
+#[test]
+fn member_with_a_ledger_and_no_certificate_returns_with_a_new_invitation() {
+    let mut cluster = TestCluster::form(create_config(2, 4));
+    let index = cluster.list_replicas(1)[3];
+    cluster.stop_node(index);
+    cluster.wait_until(|cluster| cluster.list_replicas(1).len() == 3);
+    cluster.edit_disk(index, |contents| drop(contents.logs.remove("certificate.log").unwrap()));
+    // The first process stores the invitation, and ends before the ledger has recorded it.
+    (0..2).for_each(|_| _ = restart_with_new_invitation(&mut cluster, index, DEFAULT_EXPIRY + 1));
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+}
+
+#[test]
+fn member_whose_new_invitation_has_expired_continues_with_a_warning() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let index = cluster.list_replicas(1)[2];
+    restart_with_new_invitation(&mut cluster, index, 1);
+    cluster.wait_until(|it| it.is_serving(index) && it.get_status(index).warnings.join("; ").contains("expired"));
 }
