@@ -6,6 +6,7 @@ mod control_messages;
 mod departure;
 mod fork;
 mod fork_survey;
+mod former_voters;
 mod ledger_updates;
 mod status;
 mod voter_search;
@@ -90,6 +91,7 @@ pub(crate) struct Participant {
     fork_survey: Option<ForkSurvey>,
     /// A vetted member has found that both histories of a fork may be confirmed.
     has_fork_notice: bool,
+    former_voter_request_time: Instant,
     /// What this process has set aside when it last replaced its history.
     superseded_history: Option<SupersededHistory>,
     /// See `Status::history_id`.
@@ -128,6 +130,7 @@ impl Participant {
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
             fork_survey: None,
             has_fork_notice: false,
+            former_voter_request_time: environment.now,
             superseded_history: None,
             serving: Serving::new(&contents),
             history_id: incarnation as u32,
@@ -227,6 +230,7 @@ impl Participant {
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 self.advance_voter_search(environment);
+                self.poll_former_voters(environment);
                 self.advance_fork_survey(environment);
                 let context = &mut self.process.get_context(environment);
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());

@@ -6,8 +6,8 @@ use serde_json::Value;
 use shapeshift_node::{NodeDirectory, StoppedNode};
 use shapeshift_protocol::Event;
 
-use crate::harness::{Workspace, wait_until};
-use crate::outages::ENDLESS_RUN;
+use crate::harness::{NodeEntry, Workspace, wait_until};
+use crate::outages::{ENDLESS_RUN, set_partition};
 use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
 
 #[test]
@@ -86,4 +86,48 @@ fn lost_voters_follow_a_recovery_whose_sole_voter_has_crashed() {
     workspace.check_history();
     // No upgrade would remove plaintext names from the log of an earlier generation.
     assert!(!NodeDirectory((&survivor.data_dir).into()).get_consensus_path(0).exists());
+}
+
+/// Names the first three nodes of `side` as the voters.
+fn recover_side(workspace: &Workspace, side: &[NodeEntry], generation: u64) {
+    let voters = String::from_iter(side[..3].iter().map(|voter| format!(" --voter {}", voter.identity)));
+    let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
+    let directory = &side[0].data_dir;
+    workspace
+        .run_successfully(&format!("propose recover{voters} --generation {generation} --data-dir {directory} {keys}"));
+}
+
+#[test]
+fn two_recoveries_report_their_fork_once_a_partition_has_healed() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"3s\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --replicas 6"));
+    local.wait_for_step(1);
+    workspace.run_successfully("propose rotation-interval 1h --data-dir cluster");
+    workspace.run_successfully("propose pause --data-dir cluster");
+    let nodes = workspace.read_nodes();
+    for node in &nodes {
+        workspace.wait_for_status(&node.data_dir, |status| {
+            let held = &status["held_position"];
+            status["is_paused"] == true && held["step"] == status["saved_step"] && held["epoch"] == status["epoch"]
+        });
+    }
+    let [voters, witnesses] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
+    let sides = [0..3, 3..6].map(|range| [&voters[range.clone()], &witnesses[range]].concat());
+    sides[0].iter().for_each(|node| set_partition(node, 1));
+    sides.iter().for_each(|side| recover_side(&workspace, side, 1));
+    // Once the sides have evicted each other, no heartbeat crosses the partition.
+    for node in &nodes {
+        workspace.wait_for_status(&node.data_dir, |status| {
+            status["stages"].as_array().is_some_and(|stages| stages.iter().all(|stage| stage["replica_count"] == 3))
+        });
+    }
+
+    sides[0].iter().for_each(|node| set_partition(node, 0));
+    for node in &nodes {
+        workspace.wait_for_status(&node.data_dir, |status| status["wait_reasons"].to_string().contains("has forked"));
+    }
+    recover_side(&workspace, &sides[1], 2);
+    nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    assert!(Path::new(&sides[0][0].data_dir).join("state/superseded-ledger.log").exists());
 }

@@ -12,7 +12,7 @@ use crate::harness::{NodeEntry, Workspace, copy_directory, is_running, send_sign
 
 pub const ENDLESS_RUN: &str = "--steps 1000000 --rotation-interval 500ms --link 100mbit,10ms";
 
-fn set_partition(node: &NodeEntry, partition: u32) {
+pub fn set_partition(node: &NodeEntry, partition: u32) {
     set_link_conditions(node, LinkConditions { partition, ..LinkConditions::default() });
 }
 

@@ -54,6 +54,13 @@ impl Ledger {
         Generation { number, voters, first_index: number * GENERATION_SPAN }
     }
 
+    /// Returns the voters that the last recovery has dropped, unless they have returned or were removed.
+    pub fn list_abandoned_voters(&self) -> impl Iterator<Item = MemberId> + '_ {
+        let toggled = self.admission.find_last_recovery().into_iter().flat_map(|change| &change.toggled);
+        let member_ids = toggled.filter_map(|identity| self.find_member_id(identity));
+        member_ids.filter(|id| !self.admission.is_active(*id) && !self.admission.is_removed(*id))
+    }
+
     /// Withdraws work and access from a replica that did not answer a recovery. It may return.
     pub fn deactivate_lost_replica(&mut self, member_id: MemberId) {
         self.set_availability(member_id, false);

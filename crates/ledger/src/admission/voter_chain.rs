@@ -68,6 +68,17 @@ impl AdmissionState {
             || self.get_chain_generation_number() > other.get_chain_generation_number()
     }
 
+    /// Whether the two chains end with different recoveries of one generation.
+    pub fn has_rival_recovery(&self, other: &Self) -> bool {
+        self.get_chain_generation_number() == other.get_chain_generation_number()
+            && self.find_last_recovery().map(|change| &change.authority)
+                != other.find_last_recovery().map(|change| &change.authority)
+    }
+
+    pub(super) fn find_last_recovery(&self) -> Option<&VoterSetChange> {
+        self.voter_set_changes.iter().rfind(|change| change.get_generation_number().is_some())
+    }
+
     pub(super) fn extend_voter_chain(&mut self) {
         let (toggled, signatures) = std::mem::take(&mut self.pending_change);
         self.voter_set = self.voter_set.derive_next(&toggled);

@@ -90,10 +90,13 @@ impl Gate {
             if member_id.is_some_and(|member_id| current.is_voter(member_id)) {
                 return true;
             }
+            // The founders have signed both recoveries. A conflicting ledger only starts a fork survey.
+            let is_rival =
+                snapshot.admission.has_rival_recovery(&current.admission) && snapshot.conflicts_with(current);
             // A former voter could otherwise present the chain as it was when it voted.
             if member_id.is_some_and(|member_id| current.admission.is_removed(member_id))
                 || snapshot.relies_on_replaced_founders(current)
-                || !snapshot.admission.supersedes_voter_chain(&current.admission)
+                || !(snapshot.admission.supersedes_voter_chain(&current.admission) || is_rival)
             {
                 return false;
             }

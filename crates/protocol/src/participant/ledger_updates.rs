@@ -51,7 +51,13 @@ impl Participant {
                 let lineage = self.pending_reports.get_attested_lineage(&self.process.get_context(environment));
                 environment.send_public_message(peer, FeedMessage::Lineage(lineage))
             }
-            FeedMessage::Lineage(lineage) => self.record_lineage(&peer, lineage),
+            FeedMessage::Lineage(lineage) => {
+                let is_unexamined = self.coordinator.is_some() && self.fork_survey.is_none() && sender_stage == 0;
+                if is_unexamined && lineage.is_bounded() && lineage.conflicts_with(self.get_ledger().get_lineage()) {
+                    environment.send_public_message(peer, FeedMessage::SnapshotRequest);
+                }
+                self.record_lineage(&peer, lineage)
+            }
             FeedMessage::DurabilityRequest(state) if self.get_ledger().compare_generation(state.index).is_gt() => {
                 environment.send_public_message(peer, AdmissionMessage::LedgerIndex(self.get_ledger().index))
             }

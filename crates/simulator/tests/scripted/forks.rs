@@ -1,5 +1,6 @@
 //! A fork resolves itself if only one history can have been confirmed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shapeshift_protocol::io::ConsensusEvent;
@@ -137,4 +138,21 @@ fn recovery_is_refused_if_witnesses_of_an_earlier_release_may_have_confirmed_the
     cluster.interceptor =
         Box::new(|sender, _, message| sender == 2 || !matches!(message, Message::Feed(FeedMessage::Lineage(_))));
     assert_recovery_is_refused(&mut cluster);
+}
+
+#[test]
+fn recovered_run_tells_the_voters_that_it_has_dropped_about_its_generation() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.partition = [1, 2].into();
+    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] });
+    cluster.run_for(Duration::from_secs(20));
+
+    // Voters that have a coordinator of their own, and have evicted the other nodes, contact nobody.
+    let mut contacted_voters = BTreeSet::new();
+    cluster.interceptor = Box::new(move |sender, recipient, _| {
+        contacted_voters.extend((sender == 0).then_some(recipient));
+        ![1, 2].contains(&sender) || contacted_voters.contains(&sender)
+    });
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.is_serving(2));
 }
