@@ -17,7 +17,11 @@ not answer now always warns, because that stage's silent replicas and one lost p
 with a restarted replica in every other stage, nothing is confirmed: that is exactly what the old generation sees in the second
 symptom. The new reply needs protocol version 35.
 
-**Rejected.** Dropping the quorum of all voters leaves the second symptom. Distrusting only empty disks leaves backups.
+Two tests required a confirmation in that state, so they required the bug: `deposit_that_only_a_bare_majority_holds_is_not_reported` and
+`restarted_node_needs_the_quorum_of_a_replaced_set`. Their witnesses are now cut off instead of restarted, with the same quorums.
+
+**Rejected.** Comparing a restarted replica's disk with what running peers remember misses a backup that was taken during the partition.
+Dropping the quorum of all voters leaves the second symptom. Distrusting only empty disks leaves backups.
 
 **Test.** In `simulator/tests/scripted/recovery.rs`, `ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise`,
 `recovery_without_a_majority_of_one_stage_warns` and `replicas_that_restart_one_at_a_time_still_confirm_as_bare_majorities`. The cost is

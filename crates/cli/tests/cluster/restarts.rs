@@ -8,7 +8,7 @@ use serde_json::Value;
 use shapeshift_protocol::Event;
 
 use crate::harness::{NodeEntry, Process, Workspace, copy_directory, send_signal, snapshot_directory, wait_until};
-use crate::outages::ENDLESS_RUN;
+use crate::outages::{ENDLESS_RUN, set_partition};
 
 /// Longer than the inquiry timeout and an election together.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(12);
@@ -134,12 +134,14 @@ fn deposit_that_only_a_bare_majority_holds_is_not_reported() {
     let run = Run::start_run();
     let workspace = &run.workspace;
     workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100 --data-dir cluster");
-    let absent_nodes = [&run.lagging, &run.holders[1..], &run.restored[1..]].concat();
-    kill_nodes(&absent_nodes);
+    kill_nodes(&run.lagging);
+    // These keep running, because a bare majority of restarted witnesses could have forgotten a recovery.
+    let witnesses = [&run.holders[1], &run.restored[1]];
+    witnesses.iter().for_each(|node| set_partition(node, 1));
     let deposit = "propose account alice --deposit 5000 --data-dir cluster";
     workspace.assert_failure(deposit, "too few replicas have confirmed its entry");
 
-    let _witnesses = run.start_nodes(&absent_nodes[2..]);
+    witnesses.iter().for_each(|node| set_partition(node, 0));
     workspace.run_successfully(deposit);
     assert_eq!(workspace.query_json("usage", "cluster").unwrap()["members"][0]["balance"], 5100);
 }
