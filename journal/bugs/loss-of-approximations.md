@@ -4,11 +4,13 @@
 
 | Setting | State |
 | --- | --- |
+| The whitened reduction in a short run | Fixed. It cost up to 8.6% below 300 steps, where the default step is now 0.2 ([whitened-reduction.md](../whitened-reduction.md)) |
+| Eight steps in flight, the deepest default | +1.0% (0.9033 against 0.8940): one emulated run on GCIDE with 8 stages of width 64, and 11,200 steps of 8,192 tokens |
 | `boundary_kind = "trained"` | Rotation changes the loss curve by some percent, in either direction, because orthogonalization amplifies the bf16 rounding of the momentum ([optimizer.md](../optimizer.md)) |
-| The whitened reduction | +5% to +7% after 40 steps on the built-in sample, and at most +1% on GCIDE ([whitened-reduction.md](../whitened-reduction.md)) |
 | int8 passes with stale weights; six steps in flight at the `peer` shape | Unmeasured ([int8-passes.md](../int8-passes.md)) |
 
-**Not fixed.** An f32 momentum would remove the first, but changes every stored snapshot and makes it a third larger. The others are the price of
-defaults that can be turned off. No attempt was made.
+**Not fixed.** An f32 momentum would remove the effect of a trained boundary, but changes every stored snapshot and makes it a third larger.
+No attempt was made.
 
-**Test.** `training::known_issue_trained_boundary_follows_same_curve_with_rotation`. The other rows have none: each needs training runs at width 256 or more against a reference.
+**Test.** `whitening::default_whitening_costs_at_most_two_percent_while_the_loss_falls_steeply`, and the expected failure
+`training::known_issue_trained_boundary_follows_same_curve_with_rotation`.
