@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shapeshift_protocol::Message;
 use shapeshift_protocol::feature::PROTOCOL_VERSION;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TransferMessage};
+use shapeshift_protocol::{Ledger, Message};
 
 use super::{Checkers, Promise};
 use crate::machine::{MachineIndex, get_payloads};
@@ -41,10 +41,17 @@ impl World {
 
     pub(crate) fn check_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: &Message) {
         let Some(sender_stage) = self.machines[sender].stage_index else { return };
-        let ledger = &self.consensus.ledger;
-        let recipient_stage =
-            ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id));
+        let find_stage = |ledger: &Ledger| {
+            ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id))
+        };
+        // A sender may still follow a generation whose last admissions a recovery has given up.
+        let generation_number = self.consensus.ledger.get_generation_number();
+        let ended_ledger = self.get_node_ledger(sender).filter(|it| it.get_generation_number() < generation_number);
+        let (present_stage, ended_stage) = (find_stage(&self.consensus.ledger), ended_ledger.and_then(find_stage));
         let exposure = &mut self.checkers.exposure;
+        // That stage must then remain the recipient's only one.
+        let recipient_stage = present_stage
+            .or_else(|| ended_stage.filter(|stage| *exposure.stages.entry(recipient).or_insert(*stage) == *stage));
         let is_allowed = match message {
             Message::Transfer(TransferMessage::Checkpoint(_))
                 if self.scenario.open_identities.contains(&self.machines[recipient].public_key)
