@@ -247,6 +247,9 @@ impl AdmissionRole {
                 let is_source = sender_stage == 0 || [0, sender_stage].contains(&context.stage_index);
                 match context.ledger.compare_generation(index) {
                     Ordering::Less if is_source => return Some(AdmissionOutcome::RequestLedger(peer, index)),
+                    Ordering::Equal if is_source && self.suspension.needs_newer_ledger(context.ledger, context.now) => {
+                        return Some(AdmissionOutcome::RequestLedger(peer, index));
+                    }
                     Ordering::Greater => {
                         context.send(sender, AdmissionMessage::LedgerIndex(context.ledger.index).into())
                     }
@@ -267,6 +270,7 @@ impl AdmissionRole {
                     self.suspension.has_durable_promise(context.ledger).then_some(context.ledger.index);
                 return Some(AdmissionOutcome::RetainVersion { requester: sender, version, promised_index });
             }
+            (AdmissionMessage::RetentionRequest { .. }, _) => self.suspension.record_refusal(context.now),
             (
                 AdmissionMessage::RetentionReply { retained_version, lineage, promised_index, is_restarted },
                 Some(sender),

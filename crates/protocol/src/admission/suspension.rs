@@ -57,6 +57,8 @@ pub(super) struct Suspension {
     lease: Option<Lease>,
     promise: Option<(Promise, WriteState)>,
     poll_time: Option<Instant>,
+    /// When this member last refused the request of a survey.
+    refusal_time: Option<Instant>,
 }
 
 impl Suspension {
@@ -64,7 +66,12 @@ impl Suspension {
         let promise = read_stored_promise(contents).expect(CHECKED_AT_START);
         context.environment.promised_generation = promise.map(|promise| promise.generation_number);
         // The previous process may have stopped before its sync, so the next request writes the promise again.
-        Self { lease: None, promise: promise.map(|promise| (promise, WriteState::Failed)), poll_time: None }
+        Self {
+            lease: None,
+            promise: promise.map(|promise| (promise, WriteState::Failed)),
+            poll_time: None,
+            refusal_time: None,
+        }
     }
 
     /// Suspends this member for the valid recovery `proposal`. Returns false if another recovery outranks that.
@@ -99,6 +106,17 @@ impl Suspension {
 
     pub fn has_durable_promise(&self, ledger: &Ledger) -> bool {
         self.get_promise_state(ledger) == Some(WriteState::Durable)
+    }
+
+    pub fn record_refusal(&mut self, now: Instant) {
+        self.refusal_time = Some(now);
+    }
+
+    /// After its promise a member receives no entries, so its ledger may lack a voter that a later recovery names.
+    pub fn needs_newer_ledger(&self, ledger: &Ledger, now: Instant) -> bool {
+        self.get_promise_state(ledger).is_some()
+            && self.get_lease(ledger, now).is_none()
+            && self.refusal_time.is_some_and(|time| now - time < LEASE_DURATION)
     }
 
     pub fn is_active(&self, ledger: &Ledger, now: Instant) -> bool {

@@ -25,12 +25,7 @@ fn has_retained_file(cluster: &TestCluster, index: usize) -> bool {
     cluster.read_disk(index).archives.keys().any(|name| name.starts_with("recovery"))
 }
 
-/// Returns a paused run whose voters are all lost, and the index of a learner that holds stage 0.
-fn create_cluster_without_voters() -> (TestCluster, usize) {
-    let mut config = create_config(3, 3);
-    config.membership.eviction_timeout = Duration::from_secs(3600);
-    let mut cluster = TestCluster::form(config);
-    cluster.execute_action(0, FounderAction::Pause);
+fn add_learner_of_stage_0(cluster: &mut TestCluster) -> usize {
     let first_joiner = cluster.nodes.len();
     // A joiner that never reports that it is current is not promoted.
     cluster.interceptor = Box::new(move |sender, _, message| {
@@ -39,13 +34,22 @@ fn create_cluster_without_voters() -> (TestCluster, usize) {
         }
         true
     });
-    let learner = loop {
+    loop {
         let index = cluster.invite_node(true);
         cluster.wait_until(|cluster| cluster.nodes[index].stage_index.is_some());
         if cluster.nodes[index].stage_index == Some(0) {
             break index;
         }
-    };
+    }
+}
+
+/// Returns a paused run whose voters are all lost, and the index of a learner that holds stage 0.
+fn create_cluster_without_voters() -> (TestCluster, usize) {
+    let mut config = create_config(3, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    let learner = add_learner_of_stage_0(&mut cluster);
     cluster.run_for(Duration::from_secs(10));
     cluster.wait_until(|cluster| holds_saved_version(cluster, learner));
     assert_eq!(cluster.list_replicas(0), [0, 1, 2]);
@@ -292,6 +296,23 @@ fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
         cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
         assert!(has_superseded_ledger(&cluster, 1) && !has_superseded_ledger(&cluster, 0));
         assert!(confirm_ledger(&mut cluster, 1));
+    }
+}
+
+#[test]
+fn members_that_have_promised_answer_a_recovery_that_names_a_later_joiner() {
+    for is_joiner_first in [false, true] {
+        let mut cluster = create_paused_cluster(2, 3);
+        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+        crash_after_recovery(&mut cluster, &[0]);
+        [1, 2].into_iter().for_each(|index| cluster.restart_node(index));
+        let joiner = add_learner_of_stage_0(&mut cluster);
+        let witness_ledger = cluster.get_process(cluster.list_replicas(1)[0]).unwrap().get_ledger().unwrap();
+        assert_eq!(witness_ledger.find_member_id(&cluster.nodes[joiner].identity), None);
+
+        let voters = if is_joiner_first { [joiner, 1] } else { [1, joiner] };
+        let voters = voters.map(|index| cluster.nodes[index].identity).into();
+        cluster.execute_action(1, FounderAction::Recover { generation: 1, voters });
     }
 }
 
