@@ -218,7 +218,7 @@ impl<F: FileSystem> Member<F> {
                 // Only an answer to an inquiry that names no membership is certain to include the sender's.
                 if report.inquiry.membership_log_id.is_none() && self.voter_survey.is_running(self.get_max_report_age())
                 {
-                    self.voter_survey.record_report(sender, report.log.voter_sets.clone());
+                    self.voter_survey.record_report(sender, report.log.clone());
                     (self.on_event)(Event::Voters(self.voter_survey.find_settled_voters()));
                 }
                 Some(Incoming::Report(sender, report))
@@ -293,6 +293,7 @@ impl<F: FileSystem> Member<F> {
         }
         self.transport.start_session(log.position);
         let mut state = log.state;
+        self.voter_survey.own_log = state.summarize_log();
         let result = async {
             let floor = match self.floor {
                 // A new Raft ID has promised nothing, so it has nothing to verify.

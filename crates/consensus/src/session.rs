@@ -344,7 +344,9 @@ impl<F: FileSystem> Session<'_, F> {
         let is_committed_voter = metrics.committed_membership_config.voter_ids().any(|id| id == self.own_id);
         let may_campaign = (is_committed_voter || voters.contains(&self.own_id)) && self.is_candidate();
         self.timer.set_voters(voters);
-        self.member.voter_survey.record_report(self.own_id, metrics.membership_config.get_joint_config().clone());
+        let own_log = self.log_store.read_state(DurableState::summarize_log);
+        self.member.voter_survey.record_report(self.own_id, own_log.clone());
+        self.member.voter_survey.own_log = own_log;
         self.timer.set_term(metrics.current_term);
         let is_leader = metrics.state == ServerState::Leader;
         self.release_expired_lease(metrics).await?;

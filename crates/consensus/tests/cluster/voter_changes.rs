@@ -62,3 +62,25 @@ async fn tell_removed_voter_of_settled_membership() {
     cluster.crash_nodes([1]);
     assert_eq!(survey_voters(&mut cluster, 3).await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn ignore_obsolete_membership_of_former_voter_and_old_disk() {
+    let mut cluster = Cluster::new(5, 3, 0).start_cluster().await;
+    let old_disk = cluster.disks[1].duplicate_disk();
+    for (replaced, voters) in [(0, 1..4), (1, 2..5)] {
+        cluster.crash_nodes([replaced]);
+        cluster.set_voters(voters.clone());
+        cluster.wait_until(|cluster| cluster.get_status(2).voters == list_peers(voters.clone())).await;
+        cluster.wait_for_commit(voters).await;
+    }
+    // After this restart, no peer remembers the writes that the old disk lacks.
+    cluster.crash_nodes(2..5);
+    cluster.start_nodes(2..5);
+    cluster.wait_for_commit(2..5).await;
+    cluster.start_nodes([0]);
+    cluster.replace_disk(1, old_disk);
+    let expected = SettledVoters { voters: list_peers(2..5), responders: list_peers(2..5) };
+    assert_eq!(survey_voters(&mut cluster, 3).await, Some(expected));
+    cluster.crash_nodes([2, 4]);
+    assert_eq!(survey_voters(&mut cluster, 3).await, None);
+}
