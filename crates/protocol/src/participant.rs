@@ -4,6 +4,7 @@
 mod address_book;
 mod control_messages;
 mod departure;
+mod departure_barrier;
 mod fork;
 mod fork_survey;
 mod former_voters;
@@ -19,6 +20,7 @@ use shapeshift_model::compute::StateId;
 
 use self::address_book::AddressBook;
 use self::departure::Departure;
+use self::departure_barrier::DepartureBarrier;
 pub(crate) use self::fork::read_stored_fork;
 use self::fork::{Fork, SupersededHistory};
 use self::fork_survey::ForkSurvey;
@@ -105,6 +107,7 @@ pub(crate) struct Participant {
     clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
     departure: Departure,
+    departure_barrier: DepartureBarrier,
     has_exited: bool,
 }
 
@@ -161,6 +164,7 @@ impl Participant {
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
             departure: Departure::default(),
+            departure_barrier: DepartureBarrier::default(),
             has_exited: false,
         };
         if participant.fork.is_some() {
@@ -351,6 +355,7 @@ impl Participant {
         if self.has_exited {
             return;
         }
+        self.advance_departure_barrier(environment);
         if self.advance_departure(environment) {
             return self.request_exit(environment, ExitReason::Left);
         }

@@ -64,7 +64,7 @@ impl Participant {
     }
 
     pub(super) fn describe_handover_wait(&self, now: Instant) -> Option<String> {
-        let is_ledger_current = self.is_registered && self.group.has_coordinator_contact(now);
+        let is_ledger_current = self.departure_barrier.is_passed;
         let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
         describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current)
             .or_else(|| self.describe_vote_wait(now))

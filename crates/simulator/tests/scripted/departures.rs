@@ -132,6 +132,53 @@ fn leaver_with_a_late_successor_waits_until_its_set_is_retired() {
 }
 
 #[test]
+fn last_holder_does_not_leave_on_the_ledger_of_before_an_outage() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    cluster.is_consensus_stopped = true;
+    cluster.run_for(Duration::from_secs(6));
+    let mut replicas = cluster.list_replicas(1);
+    let holders = &cluster.ledger.saved.as_ref().unwrap().stages[1].holders;
+    replicas.sort_by_key(|index| holders.contains(&cluster.get_member_id(*index).unwrap()));
+    let leaver = replicas[0];
+    replicas[1..].iter().for_each(|index| cluster.stop_node(*index));
+    cluster.handle_input(leaver, Input::Leave);
+    cluster.run_for(Duration::from_secs(7));
+
+    cluster.interceptor =
+        Box::new(move |_, recipient, message| recipient != leaver || !matches!(message, Message::Feed(_)));
+    cluster.is_consensus_stopped = false;
+    assert_handover_wait(&mut cluster, leaver, "no coordinator confirms");
+    cluster.interceptor = Box::new(|_, _, _| true);
+    assert_handover_wait(&mut cluster, leaver, "0 of the 2 reachable vetted holders");
+    replicas[1..].iter().for_each(|index| cluster.restart_node(*index));
+    assert_exits(&mut cluster, &[leaver], ExitReason::Left);
+}
+
+#[test]
+fn two_leavers_do_not_count_each_other_after_an_outage() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(3));
+    let leavers = cluster.list_replicas(1)[1..].to_vec();
+    let member_ids =
+        Vec::from_iter(cluster.list_replicas(1).iter().map(|index| cluster.get_member_id(*index).unwrap()));
+    cluster.forge_ledger(|ledger| ledger.saved.as_mut().unwrap().stages[1].holders.extend(member_ids));
+    cluster.is_consensus_stopped = true;
+    cluster.run_for(Duration::from_secs(6));
+    leavers.iter().for_each(|index| cluster.handle_input(*index, Input::Leave));
+    cluster.run_for(Duration::from_secs(7));
+
+    let recipients = leavers.clone();
+    cluster.interceptor =
+        Box::new(move |_, recipient, message| !recipients.contains(&recipient) || !matches!(message, Message::Feed(_)));
+    cluster.is_consensus_stopped = false;
+    cluster.run_for(Duration::from_secs(10));
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.run_for(Duration::from_secs(30));
+    assert!(leavers.iter().any(|index| cluster.nodes[*index].exit_reason.is_none()));
+}
+
+#[test]
 fn removal_waits_until_consensus_has_dropped_its_target() {
     let mut cluster = form_cluster(4, LONG_TIMEOUT);
     cluster.surveyed_voters = Some(cluster.list_voters());
