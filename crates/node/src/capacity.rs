@@ -53,8 +53,10 @@ fn check_fixed_memory_limits(memory_bytes: u64, limits: &Limits) -> Result<(), N
 
 /// Returns the disk space that a replica of the stage needs.
 pub fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
-    // The periodic checkpoints, their successor, and the version that a rollback or a recovery retains.
-    let archive_bytes = (config.checkpoints.periodic_count as u64 + 2) * SNAPSHOT_BYTES_PER_PARAMETER;
+    // The periodic checkpoints, their successors, and the version that a rollback or a recovery retains. After a rollback to
+    // the middle one, half as many successors are complete before any checkpoint expires.
+    let periodic_count = config.checkpoints.periodic_count as u64;
+    let archive_bytes = (periodic_count + (periodic_count / 2).max(1) + 1) * SNAPSHOT_BYTES_PER_PARAMETER;
     BASE_BYTES + config.count_stage_parameters(stage_index) * (DISK_BYTES_PER_PARAMETER + archive_bytes)
 }
 

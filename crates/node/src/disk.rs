@@ -95,8 +95,8 @@ impl<F: FileSystem> LimitedStore<F> {
             StorageRequest::Delete { name } => (name, None, false),
         };
         added_bytes.map(|added_bytes| self.check_limit(name, added_bytes)).transpose()?;
-        if let StorageRequest::WriteFile { parts, preserves_working_space: true, .. } = &request {
-            self.check_working_space(name, count_bytes(parts))?;
+        if let StorageRequest::WriteFile { parts, reserved_snapshot_count: Some(count), .. } = &request {
+            self.check_working_space(name, count_bytes(parts), *count)?;
         }
         self.store.execute_request(&request).map_err(|error| error.to_string())?;
         let kept_bytes = self.byte_counts.remove(name).filter(|_| is_append).unwrap_or(0);
@@ -104,11 +104,18 @@ impl<F: FileSystem> LimitedStore<F> {
         Ok(())
     }
 
-    /// A checkpoint is one snapshot, and must leave the space in which the stage's segments are written.
-    fn check_working_space(&self, name: &str, checkpoint_bytes: u64) -> Result<(), String> {
+    /// A checkpoint is one snapshot, and must leave the space in which the stage's segments are written, and that of
+    /// `reserved_snapshot_count` snapshots.
+    fn check_working_space(
+        &self,
+        name: &str,
+        checkpoint_bytes: u64,
+        reserved_snapshot_count: u64,
+    ) -> Result<(), String> {
         let working_files = self.byte_counts.iter().filter(|(name, _)| !name.ends_with(ARCHIVE_SUFFIX));
         let reserved_bytes = (checkpoint_bytes / SNAPSHOT_BYTES_PER_PARAMETER * DISK_BYTES_PER_PARAMETER)
-            .saturating_sub(working_files.map(|(_, byte_count)| byte_count).sum());
+            .saturating_sub(working_files.map(|(_, byte_count)| byte_count).sum())
+            + reserved_snapshot_count * checkpoint_bytes;
         let free_bytes = (self.byte_limit.saturating_sub(self.byte_counts.values().sum()))
             .min(get_available_disk_bytes(self.store.get_directory()).unwrap_or(u64::MAX));
         if checkpoint_bytes + reserved_bytes <= free_bytes {
@@ -147,7 +154,7 @@ mod tests {
         let create_write = |name: &str| StorageRequest::WriteFile {
             name: name.into(),
             parts: vec![vec![0; 30].into(); 2],
-            preserves_working_space: false,
+            reserved_snapshot_count: None,
         };
         store.execute_request(create_write("first")).unwrap();
         assert!(store.execute_request(create_write("second")).unwrap_err().contains("--max-disk"));
@@ -161,8 +168,9 @@ mod tests {
         let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
         let mut store = LimitedStore::new(store, &contents.into(), 500);
         let mut write_file = |name: String, byte_count| {
-            let (parts, preserves_working_space) = (vec![vec![0; byte_count].into()], name.starts_with("checkpoint"));
-            store.execute_request(StorageRequest::WriteFile { name, parts, preserves_working_space })
+            let (parts, reserved_snapshot_count) =
+                (vec![vec![0; byte_count].into()], name.starts_with("checkpoint").then_some(0));
+            store.execute_request(StorageRequest::WriteFile { name, parts, reserved_snapshot_count })
         };
         write_file("stage-1".into(), 60).unwrap();
         let results = Vec::from_iter((0..8).map(|index| write_file(format!("checkpoint-{index}.archive"), 60)));

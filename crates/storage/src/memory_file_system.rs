@@ -55,6 +55,7 @@ struct Disk {
     /// The directory's earlier states since its last sync. A power loss may restore any of them.
     unsynced_directories: Vec<Directory>,
     capacity: Option<usize>,
+    unwritable_prefix: Option<&'static str>,
     remaining_operation_count: Option<u64>,
 }
 
@@ -129,6 +130,11 @@ impl MemoryFileSystem {
         self.lock_disk().capacity = capacity;
     }
 
+    /// Makes every write to a file whose name starts with `prefix` fail with `ENOSPC`.
+    pub fn set_unwritable_prefix(&self, prefix: Option<&'static str>) {
+        self.lock_disk().unwritable_prefix = prefix;
+    }
+
     /// Makes every modifying operation after the next `operation_count` fail, as if the process had died there.
     pub fn set_operation_limit(&self, operation_count: Option<u64>) {
         self.lock_disk().remaining_operation_count = operation_count;
@@ -177,6 +183,9 @@ impl FileSystem for MemoryFileSystem {
 
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.begin_operation()?;
+        if disk.unwritable_prefix.is_some_and(|prefix| name.starts_with(prefix)) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         if !disk.directory.contains_key(name) {
             let number = disk.inodes.last_key_value().map_or(0, |(number, _)| number + 1);
             disk.inodes.insert(number, Inode::default());

@@ -34,9 +34,9 @@ pub struct Contents {
 
 /// A change to a directory. Names that end in `.log` are logs of checksummed records.
 pub enum StorageRequest {
-    /// See [`Store::write_file`]. The file is the concatenation of `parts`. With `preserves_working_space`, a node
-    /// refuses the file unless its stage's segments still fit.
-    WriteFile { name: String, parts: Vec<Bytes>, preserves_working_space: bool },
+    /// See [`Store::write_file`]. The file is the concatenation of `parts`. With `reserved_snapshot_count`, a node
+    /// refuses the file unless its stage's segments and that many further files of this size still fit.
+    WriteFile { name: String, parts: Vec<Bytes>, reserved_snapshot_count: Option<u64> },
     /// See [`Store::replace_log`].
     ReplaceLog { name: String, records: Vec<Bytes> },
     /// See [`Store::append_log`].

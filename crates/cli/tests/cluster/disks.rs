@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use shapeshift_protocol::Event;
 use shapeshift_protocol::feed::LEDGER_LOG_NAME;
 
+use crate::checkpoints::propose_action;
 use crate::harness::{NodeEntry, Workspace, copy_directory, snapshot_directory, wait_for, wait_until};
 use crate::outages::ENDLESS_RUN;
+use crate::restarts::get_saved_step;
 
 pub fn list_state_directories(node: &NodeEntry) -> Vec<PathBuf> {
     let paths = ["state", "consensus"].map(|name| Path::new(&node.data_dir).join(name));
@@ -156,5 +158,51 @@ fn joins_a_moving_stage_through_the_loss_of_a_source_and_a_restart() {
     workspace.wait_for_available_replica("joiner");
     let peer = sources.iter().find(|node| node.pid != lost_source.pid).unwrap();
     wait_for_equal_exports(&workspace, ["joiner", &peer.data_dir]);
+    workspace.check_history();
+}
+
+#[test]
+fn training_continues_after_a_rollback_on_disks_that_pins_have_filled() {
+    let workspace = Workspace::new();
+    // The ledger is small beside a snapshot of this size.
+    let config = std::fs::read_to_string(workspace.get_path("config.toml")).unwrap();
+    workspace.write_file("config.toml", &config.replace("ffn_width = 32", "ffn_width = 8192"));
+    workspace.append_config("[checkpoints]\ninterval_steps = 4");
+    let mut local = workspace.spawn_local("--stages 2 --steps 1000000 --rotation-interval 1h");
+    local.wait_for_step(13);
+    let (observer, nodes) = (&workspace.read_stage_nodes(0)[0].data_dir, workspace.read_stage_nodes(1));
+    let list_archive_sizes = |node: &NodeEntry| {
+        let entries = Path::new(&node.data_dir).join("state").read_dir().unwrap().flatten();
+        let archives = entries.filter(|entry| entry.file_name().to_string_lossy().ends_with(".archive"));
+        Vec::from_iter(archives.filter_map(|entry| Some(entry.metadata().ok()?.len())))
+    };
+    // The segments take 32/6 snapshots, and the disk check adds five.
+    let max_disk_bytes = list_archive_sizes(&nodes[0])[0] * 21 / 2;
+    nodes.iter().for_each(NodeEntry::kill_process);
+    let start_node = |node: &NodeEntry| {
+        workspace.spawn_process(&format!("node --data-dir {} --max-disk {max_disk_bytes}B", node.data_dir))
+    };
+    let _processes = Vec::from_iter(nodes.iter().map(start_node));
+    let count_pins = |status: &serde_json::Value| status["checkpoints"].to_string().matches("pinned").count();
+    let _pins = [1, 2].map(|pin_count| {
+        workspace.wait_for_progress(observer);
+        let process = workspace.spawn_process("propose checkpoint --data-dir cluster");
+        workspace.wait_for_status(&nodes[0].data_dir, |status| {
+            count_pins(status) == pin_count
+                || (pin_count > 1 && status["warnings"].to_string().contains("cannot retain"))
+        });
+        process
+    });
+
+    propose_action(&workspace, "pause");
+    let status = workspace.wait_for_status(observer, |status| status["is_paused"] == true);
+    let step = status["checkpoints"][1]["step"].as_u64().unwrap();
+    [&format!("rollback --step {step}"), "resume"].iter().for_each(|action| propose_action(&workspace, action));
+    workspace.wait_for_status(observer, |status| {
+        // A sixth file replaces another. A seventh would take the space of the segments for good.
+        let archive_counts = Vec::from_iter(nodes.iter().map(|node| list_archive_sizes(node).len()));
+        assert!(archive_counts.iter().all(|count| *count <= 6), "archive_counts={archive_counts:?}");
+        get_saved_step(status) >= step + 40
+    });
     workspace.check_history();
 }

@@ -18,17 +18,26 @@ impl CheckpointState {
 }
 
 impl Ledger {
-    /// Whether the periodic checkpoint at `position` takes disk space only until an earlier one expires: the node has
-    /// `periodic_count` earlier ones, and no incomplete one.
+    /// Whether the periodic checkpoint at `position` takes disk space only until it is complete: another one of the node then
+    /// expires, and the node has no incomplete one.
     pub fn replaces_held_checkpoint(&self, position: Position, has_file: impl Fn(&Checkpoint) -> bool) -> bool {
         let state = &self.checkpoints;
-        let periodic = state.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Periodic);
-        let mut held = periodic.clone().filter(|checkpoint| has_file(checkpoint));
-        let successor = periodic.clone().find(|checkpoint| checkpoint.saved.position == position);
-        successor.is_some_and(|successor| {
-            let earlier_count = held.clone().filter(|checkpoint| state.is_successor(successor, checkpoint)).count();
-            earlier_count >= self.get_config().checkpoints.periodic_count && held.all(|other| other.is_complete)
-        })
+        let is_incomplete =
+            |checkpoint: &&Checkpoint| checkpoint.kind == CheckpointKind::Periodic && !checkpoint.is_complete;
+        let Some(successor) = state.find_checkpoint(position).filter(|other| other.kind == CheckpointKind::Periodic)
+        else {
+            return false;
+        };
+        let is_replaced = |(index, checkpoint): (usize, &Checkpoint)| {
+            checkpoint.kind != CheckpointKind::Pinned
+                && has_file(checkpoint)
+                && state.is_successor(successor, checkpoint)
+                && !self.is_checkpoint_in_use(index)
+                && self.list_successor_indices(index).count() + usize::from(!successor.is_complete)
+                    >= self.get_config().checkpoints.periodic_count
+        };
+        !state.retained.iter().filter(is_incomplete).any(&has_file)
+            && state.retained.iter().enumerate().any(is_replaced)
     }
 
     /// Drops a checkpoint only once enough later ones are complete.

@@ -15,7 +15,7 @@ use super::disk_format::{get_stem, parse_segment_name};
 use crate::context::Context;
 use crate::event::Event;
 use crate::io::{CHECKPOINT_PREFIX, JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
-use crate::ledger::checkpoints::Checkpoint;
+use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
 use crate::version::{Digest, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -182,20 +182,47 @@ impl Archive {
         }
     }
 
+    /// Returns for how many snapshots the file must leave space beside the stage's segments, or `None` if it may take theirs.
+    fn count_reserved_snapshots(&self, context: &Context, key: ArchiveKey) -> Option<u64> {
+        let (Context { ledger, stage_index, .. }, position) = (context, key.version.position);
+        let has_file = |checkpoint: &Checkpoint| {
+            self.has_file(ArchiveKey { version: checkpoint.get_version(*stage_index), generation_number: None })
+        };
+        let is_exempt = key.generation_number.is_some()
+            || ledger.is_rollback_checkpoint(position)
+            || (self.unused_files.is_empty() && ledger.replaces_held_checkpoint(position, has_file));
+        // The checkpoint of a replaced version expires only after further training, so it needs space of its own.
+        let mut superseded =
+            ledger.checkpoints.retained.iter().filter(|other| other.kind == CheckpointKind::Superseded);
+        (!is_exempt).then(|| u64::from(!superseded.any(has_file)))
+    }
+
+    /// Returns the next state to write. One that the disk may refuse delays none that it accepts, and pins precede the rest.
+    fn select_unwritten_state(&self, context: &Context) -> Option<(ArchiveKey, ArchivedState)> {
+        let get_rank = |key: ArchiveKey| {
+            let checkpoint = context.ledger.checkpoints.find_checkpoint(key.version.position);
+            let is_pinned = checkpoint.is_some_and(|checkpoint| checkpoint.kind == CheckpointKind::Pinned);
+            (self.count_reserved_snapshots(context, key).is_none(), is_pinned, key)
+        };
+        let (key, state) = self.unwritten_states.iter().max_by_key(|(key, _)| get_rank(**key))?;
+        Some((*key, state.clone()))
+    }
+
+    /// Gives up a version without a confirmation. The caller polls.
+    pub fn discard_version(&mut self, context: &mut Context, key: ArchiveKey) {
+        self.unwritten_states.remove(&key);
+        if self.has_file(key) && self.load.is_none() && self.write.is_none() {
+            self.delete_file(context, key);
+        }
+    }
+
     pub fn handle_job_result(&mut self, context: &mut Context, result: ArchiveJobResult) {
         match result {
             ArchiveJobResult::Encoded(Ok(parts)) => {
-                let Some((key, request_id)) = &mut self.write else { return };
-                let Context { ledger, stage_index, .. } = *context;
-                let position = key.version.position;
-                let has_file = |checkpoint: &Checkpoint| {
-                    self.files.contains_key(&ArchiveKey { version: checkpoint.get_version(stage_index), ..*key })
-                };
-                let is_exempt = ledger.is_rollback_checkpoint(position)
-                    || (self.unused_files.is_empty() && ledger.replaces_held_checkpoint(position, has_file));
-                let preserves_working_space = key.generation_number.is_none() && !is_exempt;
-                let request = StorageRequest::WriteFile { name: key.get_file_name(), parts, preserves_working_space };
-                *request_id = Some(context.environment.store(request));
+                let Some((key, _)) = self.write else { return };
+                let reserved_snapshot_count = self.count_reserved_snapshots(context, key);
+                let request = StorageRequest::WriteFile { name: key.get_file_name(), parts, reserved_snapshot_count };
+                self.write = Some((key, Some(context.environment.store(request))));
             }
             ArchiveJobResult::Encoded(Err(error)) => self.finish_write(context, Err(error.to_string())),
             ArchiveJobResult::Decoded(result) => match (self.load.take(), result) {
@@ -247,10 +274,10 @@ impl Archive {
         }
         if self.write.is_none()
             && self.write_failure.as_ref().is_none_or(|(time, _)| now - *time >= RETRY_INTERVAL)
-            && let Some((key, state)) = self.unwritten_states.last_key_value()
+            && let Some((key, state)) = self.select_unwritten_state(context)
         {
-            self.write = Some((*key, None));
-            let job = state.clone().into_version(key.version).create_snapshot_job();
+            self.write = Some((key, None));
+            let job = state.into_version(key.version).create_snapshot_job();
             context.submit_job(JobLane::Transfer, JobPriority::Deferred, job, |parts| {
                 ArchiveJobResult::Encoded(parts).into()
             });

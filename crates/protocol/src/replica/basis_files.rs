@@ -60,7 +60,7 @@ impl BasisFiles {
         let request = StorageRequest::WriteFile {
             name: get_file_name(digest),
             parts: vec![bases.bytes.clone()],
-            preserves_working_space: false,
+            reserved_snapshot_count: None,
         };
         Some((context.environment.store(request), digest))
     }

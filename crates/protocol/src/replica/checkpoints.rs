@@ -13,6 +13,8 @@ use crate::version::Version;
 /// Newcomers download a checkpoint while their stage has fewer available holders than this.
 const TARGET_HOLDER_COUNT: usize = 6;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A report that was proposed this long ago is either in the ledger or lost.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The last command that this replica has proposed, and when.
 pub(super) type LastReport = Option<(CheckpointCommand, Instant)>;
@@ -45,12 +47,37 @@ impl Replica {
         }
     }
 
+    /// Whether `checkpoint` yields its disk space to the stage's segments. Nobody relies on an incomplete periodic one, and
+    /// the ledger drops it only after further training.
+    fn is_expendable(&self, ledger: &Ledger, checkpoint: &Checkpoint) -> bool {
+        self.persistence.get_failure().is_some()
+            && checkpoint.kind == CheckpointKind::Periodic
+            && !checkpoint.is_complete
+            && !ledger.is_rollback_checkpoint(checkpoint.saved.position)
+    }
+
+    /// Deletes the expendable checkpoints that can no longer count this member as a holder.
+    fn discard_expendable_checkpoints(&mut self, context: &mut Context) {
+        let Context { ledger, stage_index, member_id, now, .. } = *context;
+        let is_settled = self.last_checkpoint_report.as_ref().is_none_or(|(_, time)| now - *time >= REPORT_TIMEOUT);
+        for checkpoint in ledger.checkpoints.retained.iter().filter(|_| is_settled) {
+            if self.is_expendable(ledger, checkpoint)
+                && !checkpoint.saved.stages[stage_index].holders.contains(&member_id)
+            {
+                self.archive.discard_version(context, get_key(context, checkpoint));
+            }
+        }
+    }
+
     /// Must run before the chain drops the versions that the ledger has superseded.
     pub(super) fn capture_checkpoints(&mut self, context: &mut Context) {
         let ledger = context.ledger;
         for checkpoint in &ledger.checkpoints.retained {
             let key = get_key(context, checkpoint);
-            if !self.archive.contains_version(key) && ledger.is_quorum_member(context.member_id) {
+            if !self.archive.contains_version(key)
+                && ledger.is_quorum_member(context.member_id)
+                && !self.is_expendable(ledger, checkpoint)
+            {
                 self.archive_version(context, key);
             }
         }
@@ -65,6 +92,7 @@ impl Replica {
             // A former provisional member still uploads the checkpoints that it holds.
             return self.checkpoint_transfer.advance_transfers(context, &mut self.archive, None);
         }
+        self.discard_expendable_checkpoints(context);
         let checkpoints = &ledger.checkpoints;
         let target = checkpoints.rollback.as_ref().and_then(|rollback| checkpoints.find_checkpoint(rollback.position));
         let required = target.into_iter().chain(checkpoints.get_served_checkpoint());
@@ -122,7 +150,9 @@ impl Replica {
     fn decide_checkpoint_command(&self, context: &Context, is_prepared: bool) -> Option<CheckpointCommand> {
         let Context { ledger, stage_index, member_id, incarnation, .. } = *context;
         let (retained, rollback) = (ledger.checkpoints.retained.iter(), ledger.checkpoints.rollback.as_ref());
-        let is_held = |checkpoint: &&Checkpoint| self.archive.has_file(get_key(context, checkpoint));
+        let is_held = |checkpoint: &&Checkpoint| {
+            self.archive.has_file(get_key(context, checkpoint)) && !self.is_expendable(ledger, checkpoint)
+        };
         let is_recorded = |checkpoint: &Checkpoint| checkpoint.saved.stages[stage_index].holders.contains(&member_id);
         if retained.clone().any(|checkpoint| is_held(&checkpoint) != is_recorded(checkpoint))
             || rollback.is_some_and(|rollback| rollback.prepared_members.contains(&member_id) != is_prepared)

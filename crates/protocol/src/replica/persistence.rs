@@ -332,7 +332,7 @@ impl Persistence {
         };
         let LogLength { update_count, fold_count } = self.segments.entry(segment).or_default();
         let request = if segment == version {
-            StorageRequest::WriteFile { name: get_snapshot_name(segment), parts, preserves_working_space: false }
+            StorageRequest::WriteFile { name: get_snapshot_name(segment), parts, reserved_snapshot_count: None }
         } else {
             *(if is_fold_record { fold_count } else { update_count }) += 1;
             StorageRequest::AppendLog { name: get_log_name(segment), record: parts.remove(0), sync: true }

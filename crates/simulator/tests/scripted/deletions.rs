@@ -282,3 +282,19 @@ fn restarts_in_an_unconfirmed_run_retain_no_further_segments() {
     let [restarted_count, peer_count] = [0, 1].map(|offset| count_snapshots(&cluster, replicas[offset]));
     assert!(restarted_count <= peer_count + 1, "restarted_count={restarted_count}, peer_count={peer_count}");
 }
+
+#[test]
+fn incomplete_checkpoint_yields_its_space_to_the_segments() {
+    let mut config = create_config(2, 3);
+    config.checkpoints.interval_steps = Some(20);
+    let mut cluster = TestCluster::form(config);
+    let replicas = cluster.list_replicas(1);
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+    for index in cluster.list_replicas(0) {
+        cluster.get_file_system(index).set_unwritable_prefix(Some("checkpoint"));
+    }
+    cluster.wait_until(|cluster| replicas.iter().all(|index| count_archives(cluster)[*index] == 2));
+    replicas.iter().for_each(|index| cluster.get_file_system(*index).set_unwritable_prefix(Some("stage")));
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+    assert_eq!(cluster.ledger.find_min_holder_count(&cluster.ledger.checkpoints.retained[0]).0, 3);
+}

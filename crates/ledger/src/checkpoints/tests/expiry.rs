@@ -20,3 +20,24 @@ fn checkpoints_without_holders_expire_before_an_earlier_one_with_holders() {
         assert_eq!(run.list_steps(|_| true), expected_steps, "protocol_version={protocol_version}");
     }
 }
+
+#[test]
+fn checkpoint_replaces_a_held_one_exactly_if_its_completion_drops_one() {
+    for (periodic_count, target_step) in [(3, 12), (3, 16), (4, 8), (4, 12)] {
+        let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), periodic_count);
+        run.train_until(21);
+        run.roll_back(target_step, 0);
+        for _ in 0..6 {
+            run.train_until((run.ledger.get_saved_step() + 1).next_multiple_of(INTERVAL_STEPS) - 1);
+            run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap();
+            let (position, count) = (run.ledger.get_saved_position().unwrap(), run.ledger.checkpoints.retained.len());
+            let is_replacement = run.ledger.replaces_held_checkpoint(position, |other| other.is_complete);
+            run.report_files();
+            let has_dropped = run.ledger.checkpoints.retained.len() < count;
+            assert_eq!(
+                is_replacement, has_dropped,
+                "periodic_count={periodic_count}, target_step={target_step}, {position:?}"
+            );
+        }
+    }
+}
