@@ -47,6 +47,8 @@ pub(crate) struct LedgerLogState {
     pub attested_index: u64,
     /// A role waits until `durable_index` has reached this.
     pub required_index: u64,
+    /// The saved position of the last ledger that this process has written, with or without a sync.
+    pub written_position: Option<crate::version::Position>,
     /// The error of the last write, if it failed.
     pub failure: Option<String>,
 }

@@ -145,7 +145,7 @@ impl LedgerFeed {
         }
         // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
         let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
-        self.writer.append_entries(environment, (entries, &self.endorsement), sync);
+        self.writer.append_entries(environment, &self.ledger, (entries, &self.endorsement), sync);
         self.flush_log(environment, false);
         Ok(())
     }

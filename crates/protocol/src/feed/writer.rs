@@ -10,6 +10,7 @@ use crate::io::StorageRequest;
 use crate::ledger::{Entry, Ledger};
 use crate::message::Endorsement;
 use crate::size_limits::get_snapshot_interval_factor;
+use crate::version::Position;
 
 const MAX_STORED_ENTRY_COUNT: usize = 256;
 /// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
@@ -29,8 +30,8 @@ pub(crate) struct LedgerWriter {
     unsynced: Option<(Instant, usize)>,
     /// The index that the newest requested sync covers.
     synced_index: u64,
-    /// The unfinished writes by request ID, each with the index that it makes durable.
-    pending_writes: BTreeMap<u64, Option<u64>>,
+    /// The unfinished writes by request ID, each with the index that it makes durable and its ledger's saved position.
+    pending_writes: BTreeMap<u64, (Option<u64>, Option<Position>)>,
     retry_time: Option<Instant>,
 }
 
@@ -43,6 +44,7 @@ impl LedgerWriter {
     pub fn append_entries(
         &mut self,
         environment: &mut Environment,
+        ledger: &Ledger,
         (entries, endorsement): (&[Entry], &Option<Endorsement>),
         sync: bool,
     ) {
@@ -54,7 +56,12 @@ impl LedgerWriter {
         let (_, unsynced_count) = self.unsynced.get_or_insert((environment.now, 0));
         *unsynced_count += entries.len();
         let synced_index = (sync || *unsynced_count > MAX_UNSYNCED_ENTRY_COUNT).then_some(last.index);
-        self.write_record(environment, &StoredRecord::Entries(entries.to_vec(), endorsement.clone()), synced_index);
+        self.write_record(
+            environment,
+            ledger,
+            &StoredRecord::Entries(entries.to_vec(), endorsement.clone()),
+            synced_index,
+        );
     }
 
     /// Replaces a log that lacks entries, and syncs entries that are overdue or required. With `is_sync_requested`, it
@@ -72,18 +79,24 @@ impl LedgerWriter {
                 let bytes = ledger.to_bytes();
                 self.snapshot_byte_count = bytes.len();
                 let record = StoredRecord::Snapshot(bytes.into(), endorsement.clone());
-                self.write_record(environment, &record, Some(ledger.index));
+                self.write_record(environment, ledger, &record, Some(ledger.index));
             }
         } else if let Some((write_time, _)) = self.unsynced
             && (now - write_time >= MAX_SYNC_DELAY
                 || environment.ledger_log.required_index > self.synced_index
                 || (is_sync_requested && backlog == 0))
         {
-            self.write_record(environment, &StoredRecord::Entries(Vec::new(), None), Some(ledger.index));
+            self.write_record(environment, ledger, &StoredRecord::Entries(Vec::new(), None), Some(ledger.index));
         }
     }
 
-    fn write_record(&mut self, environment: &mut Environment, record: &StoredRecord, synced_index: Option<u64>) {
+    fn write_record(
+        &mut self,
+        environment: &mut Environment,
+        ledger: &Ledger,
+        record: &StoredRecord,
+        synced_index: Option<u64>,
+    ) {
         if let Some(index) = synced_index {
             (self.synced_index, self.unsynced) = (index, None);
         }
@@ -94,7 +107,7 @@ impl LedgerWriter {
                 StorageRequest::AppendLog { name, record: bytes, sync: synced_index.is_some() }
             }
         };
-        self.pending_writes.insert(environment.store(request), synced_index);
+        self.pending_writes.insert(environment.store(request), (synced_index, ledger.get_saved_position()));
     }
 
     pub fn handle_storage_result(
@@ -105,7 +118,12 @@ impl LedgerWriter {
     ) {
         let log = &mut environment.ledger_log;
         match (self.pending_writes.remove(&request_id), result) {
-            (Some(Some(index)), Ok(())) => (log.durable_index, log.failure) = (index, None),
+            (Some((synced_index, position)), Ok(())) => {
+                log.written_position = position;
+                if let Some(index) = synced_index {
+                    (log.durable_index, log.failure) = (index, None);
+                }
+            }
             (Some(_), Err(reason)) => {
                 // A reader stops at the missing record, so the later writes make nothing durable.
                 *self = Self { retry_time: Some(environment.now + RETRY_INTERVAL), ..Self::default() };

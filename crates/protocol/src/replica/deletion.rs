@@ -48,6 +48,12 @@ impl PendingDeletion {
             && self.ledger_index <= context.environment.confirmation.ledger_index
     }
 
+    /// Whether a failing ledger write blocks the deletion, although the stored ledger precedes every version in the file.
+    pub fn is_unknown_to_stored_ledger(self, context: &Context) -> bool {
+        let written_position = context.environment.ledger_log.written_position;
+        self.is_blocked_by_write_failure(context) && written_position.is_some() && self.position > written_position
+    }
+
     /// Requests the sync and the confirmation that the deletion needs. Returns whether it is permitted. The caller polls.
     pub fn request_permission(self, context: &mut Context) -> bool {
         if self.needs_confirmation(context) {

@@ -147,7 +147,9 @@ impl Persistence {
         let can_retry = self.failure.as_ref().is_none_or(|(time, _)| context.now - *time >= RETRY_INTERVAL);
         if !self.is_reload_required {
             self.find_unused_segments(context, chain);
-            self.delete_unused_segments(context, |_, deletion, context| deletion.request_permission(context));
+            self.delete_unused_segments(context, |_, deletion, context| {
+                deletion.request_permission(context) || deletion.is_unknown_to_stored_ledger(context)
+            });
             if can_retry {
                 self.encode_next_version(context, chain);
             }

@@ -103,8 +103,7 @@ fn released_checkpoint_is_deleted_from_a_disk_that_is_too_full_for_the_ledger() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the deletion of a segment needs a ledger write")]
-fn known_issue_full_disk_is_freed_of_a_superseded_segment() {
+fn full_disk_is_freed_of_a_superseded_segment() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     let index = cluster.list_replicas(1)[2];
     cluster.wait_until(|cluster| count_snapshots(cluster, index) == 2);
@@ -112,7 +111,7 @@ fn known_issue_full_disk_is_freed_of_a_superseded_segment() {
     disk.set_capacity(Some(disk.get_byte_count()));
     cluster.wait_for_steps(40);
     let is_freed = read_stored_ledger(&cluster.read_disk(index)).unwrap().unwrap().get_saved_step() > 20;
-    assert!(is_freed, "known issue: the deletion of a segment needs a ledger write");
+    assert!(is_freed, "the full disk has kept both segments");
 }
 
 #[test]
