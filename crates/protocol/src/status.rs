@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::checkpoints::CheckpointStatus;
 use self::checkpoints::{
-    describe_dropped_checkpoints, describe_failed_rollback, describe_fallback, describe_rollback_wait, list_checkpoints,
+    describe_dropped_checkpoints, describe_failed_rollback, describe_fallback, describe_pending_pins,
+    describe_rollback_wait, list_checkpoints,
 };
 pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::{QuarantineCause, omit_zero_loss};
@@ -194,6 +195,7 @@ impl Status {
                 .chain(describe_failed_rollback(ledger))
                 .chain(describe_fallback(ledger))
                 .chain(describe_dropped_checkpoints(ledger))
+                .chain(describe_pending_pins(ledger))
                 .collect(),
             stages,
             verification: VerificationStatus::from_ledger(ledger),

@@ -51,7 +51,7 @@ impl Ledger {
             FounderAction::TopUp { billing_key, account_id, amount, .. } => {
                 self.top_up_account(*billing_key, account_id, *amount)?
             }
-            FounderAction::PinCheckpoint => self.pin_checkpoint()?,
+            FounderAction::PinCheckpoint => self.pin_checkpoint(proposal)?,
             FounderAction::ReleaseCheckpoint { step } => self.release_checkpoint(*step, None)?,
             FounderAction::ReleaseCheckpointAt(position) => {
                 self.release_checkpoint(position.step, Some(position.epoch))?

@@ -47,6 +47,7 @@ impl Ledger {
             let is_complete = checkpoint.is_complete || self.find_min_holder_count(checkpoint).0 >= 2;
             self.checkpoints.retained[index].is_complete = is_complete;
         }
+        self.settle_pins();
         while let Some(index) = self.find_holderless_successor() {
             self.checkpoints.retained.remove(index);
         }

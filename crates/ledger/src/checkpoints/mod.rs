@@ -4,6 +4,7 @@ mod ancestry;
 mod divergence;
 mod expiry;
 mod loss_trend;
+mod pins;
 mod refusals;
 mod replaced_version;
 mod rollback;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::ancestry::Ancestors;
 pub use self::divergence::Divergence;
 use self::loss_trend::{LossSample, LossTrend};
+use self::pins::PendingPin;
 use self::refusals::{RefusalPairs, StepRefusals};
 pub use self::rollback::{Cancellation, Rollback};
 use crate::admission::{FounderAction, Proposal};
@@ -105,7 +107,7 @@ pub struct CheckpointState {
     /// The checkpoint, of any kind, with the version that the last rollback replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replaced_position: Option<Position>,
-    /// By proposal ID. Every other executed proposal of a rollback is pending or has taken effect.
+    /// By proposal ID. Every other executed proposal of a rollback or a pin is pending or has taken effect.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     cancelled_proposals: BTreeMap<[u8; 16], Cancellation>,
     /// Whether the run was paused when the founders ended it, so that a rollback must not restart training.
@@ -122,6 +124,9 @@ pub struct CheckpointState {
     /// The ledger index at which the last checkpoint was taken.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     last_checkpoint_index: u64,
+    /// Needs [`Feature::LongRunRules`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pending_pins: BTreeMap<Position, PendingPin>,
 }
 
 impl CheckpointState {
@@ -171,13 +176,24 @@ pub enum CheckpointCommand {
     CompleteRollback {
         attempt: u64,
     },
+    /// The member has the version of a pending pin neither in memory nor on disk. Needs [`Feature::LongRunRules`].
+    ReportLostPin {
+        member_id: MemberId,
+        position: Position,
+    },
 }
 
 impl CheckpointCommand {
     pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId) -> bool {
         ledger.is_active(Feature::Checkpoints)
             && ledger.is_quorum_member(proposer)
-            && !matches!(self, Self::ReportFiles { member_id, .. } if *member_id != proposer)
+            && match *self {
+                Self::ReportFiles { member_id, .. } => member_id == proposer,
+                Self::CompleteRollback { .. } => true,
+                Self::ReportLostPin { member_id, position } => {
+                    member_id == proposer && ledger.awaits_loss_report(position, member_id)
+                }
+            }
     }
 }
 
@@ -226,10 +242,8 @@ impl Ledger {
 
     /// Whether the executed `proposal` still waits for the replicas to write or to load a checkpoint.
     pub fn awaits_checkpoint(&self, proposal: &Proposal) -> bool {
-        let mut pinned =
-            self.checkpoints.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Pinned);
         match proposal.terms.action {
-            FounderAction::PinCheckpoint => pinned.next_back().is_some_and(|checkpoint| !checkpoint.is_complete),
+            FounderAction::PinCheckpoint => self.awaits_pin(proposal),
             ref action => {
                 let is_own = |rollback: &Rollback| rollback.proposal_id.is_none_or(|id| id == proposal.terms.id);
                 action.is_rollback() && self.checkpoints.rollback.as_ref().is_some_and(is_own)
@@ -240,6 +254,7 @@ impl Ledger {
     pub(crate) fn apply_checkpoint_command(&mut self, command: &CheckpointCommand) -> Result<(), Refusal> {
         match *command {
             CheckpointCommand::CompleteRollback { attempt } => self.complete_rollback(attempt)?,
+            CheckpointCommand::ReportLostPin { member_id, position } => self.record_lost_pin(position, member_id),
             CheckpointCommand::ReportFiles { member_id, incarnation, ref positions, prepared_attempt } => {
                 if self.members.get(&member_id).is_none_or(|member| member.incarnation != incarnation) {
                     return Err(Refusal::UnknownMember(member_id));
@@ -346,7 +361,7 @@ impl Ledger {
         (last.saved.position.step == position.step && is_usable).then_some(self.checkpoints.retained.len() - 1)
     }
 
-    pub(crate) fn pin_checkpoint(&mut self) -> Result<(), CheckpointRefusal> {
+    pub(crate) fn pin_checkpoint(&mut self, proposal: &Proposal) -> Result<(), CheckpointRefusal> {
         self.saved.as_ref().ok_or(CheckpointRefusal::NoSavedVersion)?;
         let current_index = self.find_current_checkpoint();
         let others = self.checkpoints.retained.iter().enumerate().filter(|(index, _)| Some(*index) != current_index);
@@ -357,6 +372,8 @@ impl Ledger {
             Some(index) => self.checkpoints.retained[index].kind = CheckpointKind::Pinned,
             None => self.add_checkpoint(CheckpointKind::Pinned),
         }
+        let retained = &self.checkpoints.retained;
+        self.record_pin(retained[retained.len() - 1].saved.position, proposal);
         Ok(())
     }
 

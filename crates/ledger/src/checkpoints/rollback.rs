@@ -31,20 +31,32 @@ pub struct Rollback {
     pub(super) proposal_id: Option<[u8; 16]>,
 }
 
-/// A rollback that ended without changing the saved version.
+/// A rollback that ended without changing the saved version, or a pin that ended without a complete checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cancellation {
     step: u64,
-    /// The stage that has lost the checkpoint. `None` if the founders have cancelled the rollback.
+    /// The stage that has lost the checkpoint. `None` if the founders have cancelled the rollback or released the pin.
     pub lost_stage_index: Option<usize>,
     /// The step of the later rollback with which the founders have replaced it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replacement_step: Option<u64>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    is_pin: bool,
+}
+
+impl Cancellation {
+    pub(super) fn from_pin(step: u64, lost_stage_index: Option<usize>) -> Self {
+        Self { step, lost_stage_index, replacement_step: None, is_pin: true }
+    }
 }
 
 impl fmt::Display for Cancellation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "the rollback to step {} was cancelled", self.step)?;
+        let subject = if self.is_pin { "the pin of" } else { "the rollback to" };
+        write!(formatter, "{subject} step {} was cancelled", self.step)?;
+        if self.is_pin && self.lost_stage_index.is_none() {
+            write!(formatter, " by a release before every stage had written the checkpoint")?;
+        }
         if let Some(step) = self.replacement_step {
             write!(formatter, " by a later rollback to step {step}")?;
         }
@@ -102,16 +114,17 @@ impl Ledger {
         self.checkpoints.is_paused_after_rollback = was_paused && self.is_active(Feature::SafetyRules);
     }
 
-    /// Returns why the executed `proposal` of a rollback has not taken effect, unless it has or is pending.
+    /// Returns why the executed `proposal` of a rollback or a pin has not taken effect, unless it has or is pending.
     pub fn find_cancellation(&self, proposal: &Proposal) -> Option<Cancellation> {
         let CheckpointState { cancelled_proposals, cancellation, .. } = &self.checkpoints;
         let (FounderAction::RollBack { step, .. } | FounderAction::RollBackTo { position: Position { step, .. }, .. }) =
             proposal.terms.action
         else {
-            return None;
+            return cancelled_proposals.get(&proposal.terms.id).copied();
         };
         // Before `Feature::SafetyRules`, the ledger records only the last rollback's outcome, without an ID.
-        let unattributed = cancellation.filter(|last| last.step == step && cancelled_proposals.is_empty());
+        let unattributed =
+            cancellation.filter(|last| last.step == step && cancelled_proposals.values().all(|other| other.is_pin));
         cancelled_proposals.get(&proposal.terms.id).copied().or(unattributed)
     }
 
@@ -184,7 +197,7 @@ impl Ledger {
         replacement_step: Option<u64>,
     ) -> Option<Cancellation> {
         let Rollback { position, proposal_id, .. } = self.checkpoints.rollback.take()?;
-        let cancellation = Cancellation { step: position.step, lost_stage_index, replacement_step };
+        let cancellation = Cancellation { step: position.step, lost_stage_index, replacement_step, is_pin: false };
         self.checkpoints.cancelled_proposals.extend(proposal_id.map(|id| (id, cancellation)));
         Some(cancellation)
     }
@@ -247,13 +260,14 @@ impl Ledger {
             stage.holders = self.list_prepared_members(&rollback, stage_index);
         }
         let (step, skipped_step_count) = (saved.position.step, rollback.skipped_step_count);
-        let CheckpointState { retained, cancelled_proposals, is_paused_after_rollback, .. } =
+        let CheckpointState { retained, cancelled_proposals, pending_pins, is_paused_after_rollback, .. } =
             std::mem::take(&mut self.checkpoints);
         self.is_paused |= is_paused_after_rollback && step < self.total_steps;
         self.checkpoints = CheckpointState {
             retained,
             replaced_position,
             cancelled_proposals,
+            pending_pins,
             is_paused_after_rollback,
             timeline_epoch: self.next_epoch,
             skipped_step_count,

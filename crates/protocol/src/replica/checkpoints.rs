@@ -146,6 +146,15 @@ impl Replica {
         })
     }
 
+    /// Whether the ledger has yet to record that this replica has passed the pinned `checkpoint` without keeping it.
+    fn has_lost_pin(&self, context: &Context, checkpoint: &Checkpoint) -> bool {
+        context.ledger.awaits_loss_report(checkpoint.saved.position, context.member_id)
+            && self.chain.is_anchored(context)
+            && !self.archive.is_loading()
+            && !self.archive.contains_version(get_key(context, checkpoint))
+            && self.archive.find_state(checkpoint.get_version(context.stage_index).digest).is_none()
+    }
+
     /// Returns the command that corrects the ledger's record of this member, or else one that completes the rollback.
     fn decide_checkpoint_command(&self, context: &Context, is_prepared: bool) -> Option<CheckpointCommand> {
         let Context { ledger, stage_index, member_id, incarnation, .. } = *context;
@@ -160,6 +169,9 @@ impl Replica {
             let positions = retained.filter(is_held).map(|checkpoint| checkpoint.saved.position).collect();
             let prepared_attempt = rollback.filter(|_| is_prepared).map(|rollback| rollback.attempt);
             return Some(CheckpointCommand::ReportFiles { member_id, incarnation, positions, prepared_attempt });
+        }
+        if let Some(checkpoint) = ledger.list_pending_pins().find(|checkpoint| self.has_lost_pin(context, checkpoint)) {
+            return Some(CheckpointCommand::ReportLostPin { member_id, position: checkpoint.saved.position });
         }
         let rollback =
             rollback.filter(|rollback| stage_index == 0 && ledger.find_unprepared_stage(rollback).is_none())?;

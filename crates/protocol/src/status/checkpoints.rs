@@ -72,6 +72,16 @@ pub(super) fn describe_dropped_checkpoints(ledger: &Ledger) -> Option<String> {
     })
 }
 
+pub(super) fn describe_pending_pins(ledger: &Ledger) -> impl Iterator<Item = String> {
+    ledger.list_pending_pins().map(|checkpoint| {
+        let (step, (holder_count, stage_index)) = (checkpoint.saved.position.step, ledger.find_min_holder_count(checkpoint));
+        format!(
+            "the pin of step {step} is incomplete: {holder_count} of the 2 required members of stage {stage_index} have written it, \
+             and a restart loses a copy that is only in memory"
+        )
+    })
+}
+
 pub(super) fn describe_fallback(ledger: &Ledger) -> Option<String> {
     let step = ledger.checkpoints.fallback_position?.step;
     Some(format!(

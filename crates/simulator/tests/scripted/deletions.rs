@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shapeshift_protocol::io::ConsensusEvent;
-use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::ledger::checkpoints::CheckpointKind;
 use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_protocol::message::{ControlMessage, FeedMessage, Message};
 use shapeshift_protocol::{Input, Ledger, read_stored_ledger, restore_stored_version};
@@ -296,4 +297,68 @@ fn incomplete_checkpoint_yields_its_space_to_the_segments() {
     replicas.iter().for_each(|index| cluster.get_file_system(*index).set_unwritable_prefix(Some("stage")));
     cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
     assert_eq!(cluster.ledger.find_min_holder_count(&cluster.ledger.checkpoints.retained[0]).0, 3);
+}
+
+/// Pins a step whose checkpoint stage 1 cannot write, and trains beyond that step's segment. Returns the proposal and the step.
+fn pin_unwritable_checkpoint(cluster: &mut TestCluster) -> (Proposal, u64) {
+    set_archive_writes(cluster, false);
+    let proposal = cluster.run.create_proposal(FounderAction::PinCheckpoint, 2);
+    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
+    cluster.wait_until(|cluster| cluster.ledger.has_executed_proposal(&proposal));
+    let step = cluster.ledger.checkpoints.retained.last().unwrap().saved.position.step;
+    cluster.wait_for_steps(30);
+    (proposal, step)
+}
+
+fn set_archive_writes(cluster: &mut TestCluster, is_enabled: bool) {
+    for index in cluster.list_replicas(1) {
+        cluster.get_file_system(index).set_unwritable_prefix((!is_enabled).then_some("checkpoint"));
+    }
+}
+
+fn count_pins(cluster: &TestCluster) -> usize {
+    cluster.ledger.checkpoints.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Pinned).count()
+}
+
+#[test]
+fn pin_that_restarts_have_lost_is_reported_as_cancelled() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let (proposal, step) = pin_unwritable_checkpoint(&mut cluster);
+    cluster.list_replicas(1).into_iter().for_each(|index| cluster.restart_node(index));
+    set_archive_writes(&mut cluster, true);
+    cluster.wait_for_steps(3);
+    cluster.execute_action(0, FounderAction::PinCheckpoint);
+    cluster.wait_until(|cluster| !cluster.ledger.awaits_checkpoint(&proposal));
+    let reason = cluster.ledger.find_cancellation(&proposal).map(|cancellation| cancellation.to_string());
+    let expected_reason = format!("the pin of step {step} was cancelled, because stage 1 has no available intact copy");
+    assert_eq!(reason, Some(expected_reason));
+    assert_eq!(count_pins(&cluster), 1);
+}
+
+#[test]
+fn pin_stays_pending_until_the_last_replica_with_its_version_has_written_it() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let (proposal, step) = pin_unwritable_checkpoint(&mut cluster);
+    for index in cluster.list_replicas(1).into_iter().skip(1) {
+        cluster.restart_node(index);
+        cluster.wait_for_steps(20);
+    }
+    assert!(cluster.ledger.awaits_checkpoint(&proposal));
+    let warnings = cluster.get_status(0).warnings.concat();
+    assert!(warnings.contains(&format!("the pin of step {step} is incomplete")), "{warnings}");
+
+    set_archive_writes(&mut cluster, true);
+    cluster.wait_until(|cluster| !cluster.ledger.awaits_checkpoint(&proposal));
+    assert_eq!(cluster.ledger.find_cancellation(&proposal), None);
+    crate::checkpoints::roll_back(&mut cluster, step, 0);
+}
+
+#[test]
+fn release_cancels_a_pending_pin() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let (proposal, step) = pin_unwritable_checkpoint(&mut cluster);
+    cluster.execute_action(0, FounderAction::ReleaseCheckpoint { step });
+    assert!(!cluster.ledger.awaits_checkpoint(&proposal));
+    let reason = cluster.ledger.find_cancellation(&proposal).map(|cancellation| cancellation.to_string());
+    assert!(reason.as_ref().is_some_and(|reason| reason.contains("by a release")), "{reason:?}");
 }
