@@ -77,6 +77,11 @@ pub enum Command {
     RetireWitnessSets {
         confirmed_index: u64,
     },
+    /// Lists the required datasets of which a member has a whole copy or an object store. Needs `Feature::LongRunRules`.
+    ReportDatasets {
+        member_id: MemberId,
+        digests: BTreeSet<Digest>,
+    },
 }
 
 impl Command {
@@ -85,6 +90,11 @@ impl Command {
         match self {
             Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
             Self::Checkpoint(command) => command.accepts_proposer(ledger, proposer),
+            Self::ReportDatasets { member_id, digests } => {
+                *member_id == proposer
+                    && ledger.can_report_datasets(proposer)
+                    && digests.is_subset(&ledger.list_required_datasets())
+            }
             Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
             Self::Lease(command) => command.accepts_proposer(ledger, proposer),
             _ => false,

@@ -11,6 +11,7 @@ pub mod checkpoints;
 mod command;
 mod compact;
 pub mod config;
+mod dataset_sources;
 pub mod disk_budget;
 mod entry;
 pub mod genesis;
@@ -191,6 +192,9 @@ pub struct Ledger {
     pub verdicts: BTreeMap<MemberId, Offense>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub lead_penalties: BTreeMap<MemberId, u32>,
+    /// The datasets that each member of stage 0 can supply without its peers. Needs `Feature::LongRunRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    dataset_sources: BTreeMap<MemberId, BTreeSet<Digest>>,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -232,6 +236,7 @@ impl Ledger {
             amendments: Amendments::default(),
             verdicts: BTreeMap::new(),
             lead_penalties: BTreeMap::new(),
+            dataset_sources: BTreeMap::new(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

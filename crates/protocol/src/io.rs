@@ -106,6 +106,8 @@ pub enum Input {
     AddressesChanged(Vec<String>),
     /// All datasets that are open. A replica of stage 0 takes no work without those of the ledger's mixture.
     Datasets(Vec<Arc<Dataset>>),
+    /// The open datasets of which this node reads some files from its peers.
+    PartialDatasets(Vec<crate::version::Digest>),
     /// Follows `Output::Admitted`. Without it, a learner that falls far behind loses its pin.
     Spool(TransferSpool),
     /// Follows `Output::Admitted`, and every change of the device. Without it, memory is unlimited.

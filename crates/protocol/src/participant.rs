@@ -259,6 +259,7 @@ impl Participant {
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::SendCredit(_) => self.replica.handle_send_credit(context),
             Input::Datasets(datasets) => self.replica.set_datasets(context, datasets),
+            Input::PartialDatasets(digests) => self.replica.set_partial_datasets(digests),
             Input::Spool(spool) => self.replica.set_spool(spool),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
             Input::SubmitProposal(proposal) => {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use shapeshift_data::DatasetManifest;
 
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
-use crate::harness::{Process, Workspace};
+use crate::harness::{Process, Workspace, send_signal};
 
 /// Answers one range request, and returns the file's name and the range's length. With `is_corrupt`, tokens are altered.
 fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Option<(String, usize)> {
@@ -154,4 +154,32 @@ fn init_prints_the_passes_over_the_data_and_the_unused_rows() {
     for expected_text in ["128.00 passes over the dataset's 9000", "memorize", "744 rows"] {
         assert!(process.read_output().contains(expected_text), "{expected_text}");
     }
+}
+
+#[test]
+fn only_source_of_a_dataset_does_not_leave() {
+    let workspace = Workspace::new();
+    prepare_large_dataset(&workspace);
+    let (options, voters) = generate_genesis_keys(&workspace);
+    workspace.run_successfully(&format!(
+        "init --config config.toml --dataset dataset --stages 2 --replicas 2 --steps 1000000 {options}"
+    ));
+    let start_voter = |index: usize, dataset_option: &str| {
+        let options = format!("--genesis genesis.json --listen {} --max-disk 1GB {dataset_option}", voters[index].1);
+        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
+    };
+    let (mut source, reader, _other_reader) =
+        (start_voter(0, "--dataset dataset"), start_voter(1, ""), start_voter(2, ""));
+    let _nodes = ["vetted-0", "vetted-1"].map(|name| spawn_vetted_node(&workspace, name, ""));
+    workspace.wait_for_status("voter-2", |status| status["saved_step"].as_u64() > Some(3));
+
+    send_signal(source.get_id(), rustix::process::Signal::TERM);
+    workspace.wait_for_status("voter-0", |status| {
+        status["wait_reasons"].to_string().contains("a whole copy of the dataset")
+    });
+    workspace.wait_for_progress("voter-2");
+    drop(reader);
+    let _second_source = start_voter(1, "--dataset dataset");
+    source.wait_for_success();
+    workspace.wait_for_progress("voter-2");
 }

@@ -28,6 +28,8 @@ pub(crate) struct Replication {
     pending_files: VecDeque<DatasetFile>,
     /// Otherwise absent files are only ever read remotely.
     keeps_whole_copy: bool,
+    /// Whether this node has every file, or an object store.
+    pub(super) is_source: watch::Sender<bool>,
     /// Peers can read the dataset for as long as its copy is maintained.
     _served_files: Arc<ServedFiles>,
 }
@@ -89,6 +91,7 @@ impl Replication {
             status,
             pending_files: VecDeque::new(),
             keeps_whole_copy: false,
+            is_source: watch::Sender::default(),
             _served_files: served_files,
         };
         replication.queue_absent_files().await;
@@ -165,6 +168,8 @@ impl Replication {
     pub async fn maintain_copy(mut self, report_corruption: impl Fn(String)) {
         let mut next_copy_time = Instant::now();
         loop {
+            let is_source = self.is_complete() || self.locations.object_store.is_some();
+            self.is_source.send_if_modified(|previous| std::mem::replace(previous, is_source) != is_source);
             let copied_file = self.pending_files.front().filter(|_| Instant::now() >= next_copy_time).cloned();
             if copied_file.is_none() {
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -46,6 +46,8 @@ struct TrackedDataset {
     opened_dataset: Option<Arc<Dataset>>,
     /// Present once it is ready for training too.
     dataset: Option<Arc<Dataset>>,
+    /// Whether this node can supply it without its peers.
+    is_source: bool,
     _task: JoinSet<()>,
 }
 
@@ -72,6 +74,8 @@ pub(crate) struct DatasetTracker {
 
 impl TrackedState {
     fn send_datasets(&self, handle: &NodeHandle) {
+        let partial = self.datasets.iter().filter(|(_, tracked)| !tracked.is_source);
+        handle.send_input(Input::PartialDatasets(partial.map(|(digest, _)| *digest).collect()));
         handle.send_input(Input::Datasets(self.datasets.values().filter_map(|it| it.dataset.clone()).collect()));
     }
 }
@@ -153,9 +157,17 @@ impl DatasetTracker {
             }
             let report_corruption =
                 |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
-            replication.maintain_copy(report_corruption).await;
+            let mut is_source = replication.is_source.subscribe();
+            let report_source = async {
+                while let Some(state) = is_source.changed().await.ok().and(state.upgrade()) {
+                    let mut state = state.lock();
+                    state.datasets.entry(digest).and_modify(|tracked| tracked.is_source = *is_source.borrow());
+                    state.send_datasets(&handle);
+                }
+            };
+            tokio::join!(replication.maintain_copy(report_corruption), report_source);
         });
-        TrackedDataset { status, opened_dataset: None, dataset: None, _task: task }
+        TrackedDataset { status, opened_dataset: None, dataset: None, is_source: false, _task: task }
     }
 
     /// Counts the shards in the manifests of the open datasets.

@@ -1,4 +1,4 @@
-//! Decides whether a departure, a removal or a rollback may complete without endangering the saved version or a checkpoint.
+//! Decides whether a departure, a removal or a rollback may complete without endangering the saved version, a checkpoint or a dataset.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -29,6 +29,14 @@ pub(crate) fn describe_handover_wait(
         copies.checkpoints.iter().find_map(|checkpoint| {
             describe_checkpoint_shortage(ledger, checkpoint, stage_index, |id| id != member_id, usize::MAX)
         })
+    });
+    let shortage = shortage.or_else(|| {
+        let digests = ledger.list_sourceless_datasets(|id| id != member_id);
+        let digest = digests.into_iter().find(|digest| ledger.is_dataset_source(member_id, *digest))?;
+        Some(format!(
+            "no reachable member of stage 0 has a whole copy of the dataset {} or its --dataset-url",
+            hex::encode(digest.0)
+        ))
     });
     shortage.map(|shortage| format!("without this node, {shortage}"))
 }
@@ -101,6 +109,16 @@ pub(super) fn select_checkpoint_sources(
     let find_source =
         |checkpoint| ledger.get_checkpoint_holders(checkpoint, stage_index).find(|id| leavers.contains(id));
     checkpoints.filter_map(find_source).copied().collect()
+}
+
+/// Selects one of `leavers` for each dataset that only they can supply. An evicted member supplies none.
+pub(super) fn select_dataset_sources(ledger: &Ledger, leavers: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+    if leavers.is_empty() {
+        return BTreeSet::new();
+    }
+    let find_source =
+        |digest| leavers.iter().find(|id| ledger.admission.is_active(**id) && ledger.is_dataset_source(**id, digest));
+    ledger.list_sourceless_datasets(|id| !leavers.contains(&id)).into_iter().filter_map(find_source).copied().collect()
 }
 
 /// Whether `command` would complete a rollback although a running holder of the saved version has yet to write its

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::grace_periods::{GracePeriods, get_grace_period};
-use super::handover::select_checkpoint_sources;
+use super::handover::{select_checkpoint_sources, select_dataset_sources};
 use super::missing_inputs::{can_be_live, waive_missing_input};
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
@@ -334,8 +334,9 @@ impl Membership {
         };
 
         let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &(&leavers | &self.removal_targets));
+        let dataset_sources = select_dataset_sources(ledger, &leavers);
         let stays = |id: &MemberId| {
-            (!is_leaving(id) || checkpoint_sources.contains(id))
+            (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id))
                 && ledger.admission.is_active(*id)
                 && !self.has_contact_expired(ledger, now, *id)
         };

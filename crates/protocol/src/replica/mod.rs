@@ -8,6 +8,7 @@ mod archive;
 mod basis_files;
 mod chain;
 mod checkpoints;
+mod dataset_reports;
 mod deletion;
 mod disk_format;
 mod persistence;
@@ -25,6 +26,7 @@ use shapeshift_model::compute::{JobError, StateId};
 
 use self::archive::{Archive, ArchiveJobResult, ArchiveKey};
 use self::chain::{Chain, Derived};
+use self::dataset_reports::DatasetReporter;
 pub(crate) use self::disk_format::check_update_records;
 pub use self::disk_format::{RestoreError, restore_stored_version};
 use self::persistence::{EncodedVersion, Persistence};
@@ -73,6 +75,7 @@ pub(crate) struct Replica {
     last_checkpoint_report: checkpoints::LastReport,
     /// The version that a recovery has last asked this replica to keep.
     recovery_key: Option<(ArchiveKey, Instant)>,
+    dataset_reporter: DatasetReporter,
     trainer: Trainer,
     seeds: SeedExchange,
     source: TransferSource,
@@ -97,6 +100,7 @@ impl Replica {
             recovery_key: None,
             checkpoint_transfer: CheckpointTransfer::default(),
             last_checkpoint_report: None,
+            dataset_reporter: DatasetReporter::default(),
             trainer: Trainer::default(),
             seeds: SeedExchange::default(),
             source: TransferSource::default(),
@@ -114,8 +118,13 @@ impl Replica {
     pub fn set_datasets(&mut self, context: &mut Context, datasets: Vec<Arc<Dataset>>) {
         let get_digest =
             |dataset: &Dataset| Digest(dataset.get_digest().unwrap_or(context.ledger.genesis.dataset_digest));
+        self.dataset_reporter.open_digests = datasets.iter().map(|dataset| get_digest(dataset)).collect();
         self.trainer.set_datasets(datasets.into_iter().map(|dataset| (get_digest(&dataset), dataset)).collect());
         self.reconcile_with_ledger(context);
+    }
+
+    pub fn set_partial_datasets(&mut self, digests: Vec<Digest>) {
+        self.dataset_reporter.partial_digests = digests;
     }
 
     pub fn set_initial_weights(&mut self, weights: InitialWeights) {
@@ -151,6 +160,7 @@ impl Replica {
         self.reconcile_with_ledger(context);
         self.update_archive(context);
         self.maintain_checkpoints(context);
+        self.dataset_reporter.send_due_report(context);
         self.trainer.handle_tick(context);
         self.partners.handle_tick(context);
     }

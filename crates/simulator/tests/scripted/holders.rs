@@ -345,14 +345,30 @@ fn revocation_of_a_silent_last_holder_waits_for_the_eviction_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a node leaves with the last copy of a dataset")]
-fn known_issue_leaver_waits_for_another_copy_of_the_dataset() {
+fn leaver_waits_for_another_copy_of_the_dataset() {
     let mut cluster = TestCluster::form(create_config(2, 4));
     let [holder, others @ ..]: [usize; 4] = cluster.list_replicas(0).try_into().unwrap();
     others.into_iter().for_each(|index| cluster.handle_input(index, Input::Datasets(Vec::new())));
     cluster.run_for(Duration::from_secs(20));
     cluster.wait_for_steps(3);
     cluster.handle_input(holder, Input::Leave);
-    cluster.run_for(Duration::from_secs(30));
-    assert_eq!(cluster.nodes[holder].exit_reason, None, "known issue: a node leaves with the last copy of a dataset");
+    assert_handover_wait(&mut cluster, holder, "a whole copy of the dataset");
+}
+
+#[test]
+fn last_source_of_a_dataset_leaves_once_a_peer_has_copied_it() {
+    let mut cluster = TestCluster::form(create_config(2, 5));
+    let [first, second, others @ ..]: [usize; 5] = cluster.list_replicas(0).try_into().unwrap();
+    let digests = Vec::from_iter(cluster.ledger.list_required_datasets());
+    others.into_iter().for_each(|index| cluster.handle_input(index, Input::PartialDatasets(digests.clone())));
+    cluster.wait_until(|cluster| {
+        others.iter().all(|index| !cluster.ledger.is_dataset_source(cluster.get_member_id(*index).unwrap(), digests[0]))
+    });
+    [first, second].into_iter().for_each(|index| cluster.handle_input(index, Input::Leave));
+    assert_handover_wait(&mut cluster, first, "a whole copy of the dataset");
+    assert!(cluster.list_replicas(0).contains(&first), "an evicted member supplies no dataset");
+    cluster.wait_for_steps(3);
+
+    cluster.handle_input(others[0], Input::PartialDatasets(Vec::new()));
+    [first, second].into_iter().for_each(|index| assert_eq!(cluster.wait_for_exit(index), ExitReason::Left));
 }

@@ -1,0 +1,35 @@
+//! Keeps the ledger's record of the datasets that this node can supply without its peers.
+
+use std::time::{Duration, Instant};
+
+use crate::context::Context;
+use crate::ledger::Command;
+use crate::version::Digest;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct DatasetReporter {
+    pub open_digests: Vec<Digest>,
+    /// Those of `open_digests` of which this node reads some files from its peers.
+    pub partial_digests: Vec<Digest>,
+    report_time: Option<Instant>,
+}
+
+impl DatasetReporter {
+    pub fn send_due_report(&mut self, context: &mut Context) {
+        let Context { ledger, member_id, now, .. } = *context;
+        let is_recent = self.report_time.is_some_and(|time| now - time < REPORT_INTERVAL);
+        if is_recent || !context.is_registered() || !ledger.can_report_datasets(member_id) {
+            return;
+        }
+        let is_supplied =
+            |digest: &Digest| self.open_digests.contains(digest) && !self.partial_digests.contains(digest);
+        let mut digests = ledger.list_required_datasets();
+        if digests.iter().any(|digest| is_supplied(digest) != ledger.is_dataset_source(member_id, *digest)) {
+            digests.retain(is_supplied);
+            self.report_time = Some(now);
+            context.propose(Command::ReportDatasets { member_id, digests });
+        }
+    }
+}
