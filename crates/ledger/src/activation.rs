@@ -65,6 +65,7 @@ impl Ledger {
                 self.abort_attempt();
             }
             Feature::LongRunRules => {
+                self.checkpoints.convert_last_skip(self.genesis.config.checkpoints.periodic_count);
                 // All replicas must read the same targets of a step's conversations.
                 self.abort_attempt();
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, CheckpointState};
+use super::{Checkpoint, CheckpointKind, CheckpointState};
 use crate::MAX_COUNTER;
 use crate::amendments::DataPosition;
 use crate::version::Position;
@@ -69,6 +69,25 @@ impl CheckpointState {
             DataCursor { skipped_step_count: self.skipped_step_count, data_position: self.data_position.clone() };
         for checkpoint in &mut self.retained {
             if !checkpoint.is_abandoned && checkpoint.saved.position.step == saved_step {
+                checkpoint.set_data_cursor(cursor.clone());
+            }
+        }
+    }
+
+    /// Makes the batches that the last rollback has skipped part of its target, as [`Self::record_skipped_batches`] does for
+    /// later rollbacks. A `data_position` cannot be converted, because the schedule of the skipped steps is not recorded.
+    pub(crate) fn convert_last_skip(&mut self, periodic_count: usize) {
+        let is_earlier = |checkpoint: &&Checkpoint| checkpoint.saved.position.epoch < self.timeline_epoch;
+        let later_count = self.list_ancestors().filter(|checkpoint| !is_earlier(checkpoint)).count();
+        // The target may have expired, which leaves no older periodic checkpoint either.
+        let target = self.list_ancestors().rfind(is_earlier).filter(|target| {
+            target.data_position.is_none() && (target.kind == CheckpointKind::Periodic || later_count < periodic_count)
+        });
+        let Some(position) = target.map(|target| target.saved.position) else { return };
+        let cursor = DataCursor { skipped_step_count: self.skipped_step_count, data_position: None };
+        for checkpoint in self.retained.iter_mut().filter(|checkpoint| !checkpoint.is_abandoned) {
+            checkpoint.ancestors.entry(position).and_modify(|recorded| *recorded = cursor.clone());
+            if checkpoint.saved.position == position {
                 checkpoint.set_data_cursor(cursor.clone());
             }
         }

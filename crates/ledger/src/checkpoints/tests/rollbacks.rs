@@ -209,6 +209,19 @@ fn activation_converts_checkpoints_and_a_pending_rollback() {
 }
 
 #[test]
+fn activation_keeps_the_skip_of_the_last_rollback() {
+    let mut run = TestRun::new(OLD_VERSION, 8);
+    run.train_until(10);
+    run.roll_back(4, 5);
+    run.train_until(14);
+    run.apply_command(Command::ActivateProtocolVersion(Feature::LongRunRules.get_protocol_version())).unwrap();
+    for (step, skipped_step_count, expected_batch_index) in [(12, 0, 12 + 5), (4, 3, 4 + 5 + 3), (0, 0, 0)] {
+        run.roll_back(step, skipped_step_count);
+        assert_eq!(run.get_batch_index(), expected_batch_index, "step={step}");
+    }
+}
+
+#[test]
 fn activation_restores_the_ancestors_that_an_undo_has_abandoned() {
     let mut run = TestRun::new(OLD_VERSION, 8);
     run.train_until(10);
