@@ -161,6 +161,12 @@ fn joins_a_moving_stage_through_the_loss_of_a_source_and_a_restart() {
     workspace.check_history();
 }
 
+/// Unlike [`Workspace::wait_for_progress`], this needs no rotation.
+pub fn wait_for_steps(workspace: &Workspace, directory: &str, step_count: u64) {
+    let step = get_saved_step(&workspace.wait_for_status(directory, |_| true)) + step_count;
+    workspace.wait_for_status(directory, |status| get_saved_step(status) >= step);
+}
+
 #[test]
 fn training_continues_after_a_rollback_on_disks_that_pins_have_filled() {
     let workspace = Workspace::new();
@@ -185,7 +191,7 @@ fn training_continues_after_a_rollback_on_disks_that_pins_have_filled() {
     let _processes = Vec::from_iter(nodes.iter().map(start_node));
     let count_pins = |status: &serde_json::Value| status["checkpoints"].to_string().matches("pinned").count();
     let _pins = [1, 2].map(|pin_count| {
-        workspace.wait_for_progress(observer);
+        wait_for_steps(&workspace, observer, 16);
         let process = workspace.spawn_process("propose checkpoint --data-dir cluster");
         workspace.wait_for_status(&nodes[0].data_dir, |status| {
             count_pins(status) == pin_count

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use shapeshift_data::DatasetManifest;
 
+use crate::disks::wait_for_steps;
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
 use crate::harness::{Process, Workspace, send_signal};
 
@@ -164,8 +165,9 @@ fn only_source_of_a_dataset_does_not_leave() {
     workspace.run_successfully(&format!(
         "init --config config.toml --dataset dataset --stages 2 --replicas 2 --steps 1000000 {options}"
     ));
+    // The limit leaves less space than a copy needs.
     let start_voter = |index: usize, dataset_option: &str| {
-        let options = format!("--genesis genesis.json --listen {} --max-disk 1GB {dataset_option}", voters[index].1);
+        let options = format!("--genesis genesis.json --listen {} --max-disk 69MB {dataset_option}", voters[index].1);
         workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
     };
     let (mut source, reader, _other_reader) =
@@ -177,9 +179,9 @@ fn only_source_of_a_dataset_does_not_leave() {
     workspace.wait_for_status("voter-0", |status| {
         status["wait_reasons"].to_string().contains("a whole copy of the dataset")
     });
-    workspace.wait_for_progress("voter-2");
+    wait_for_steps(&workspace, "voter-2", 20);
     drop(reader);
     let _second_source = start_voter(1, "--dataset dataset");
     source.wait_for_success();
-    workspace.wait_for_progress("voter-2");
+    wait_for_steps(&workspace, "voter-2", 20);
 }
