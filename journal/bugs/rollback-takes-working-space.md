@@ -9,6 +9,7 @@
 - **Fix:** A checkpoint leaves space for a superseded one, unless the node has one. The exemption uses the ledger's rule of expiry.
   A replica that cannot write its segments withdraws and deletes its incomplete periodic checkpoints. For
   `checkpoints.periodic_count` above 3, admission counts the successors that are complete before the first expiry after a rollback.
+  A refused file no longer delays the others: with one retry timer for all, a pin was always tried while a replacement had its space.
 - **Cost:** A disk of exactly the required size holds one pin beside the periodic checkpoints instead of two. With that pin and a
   superseded checkpoint it may get no further periodic one until the founders release the pin; `status` says so.
 - **Rejected:** Counting four pins in admission, which needs 24 more bytes for each parameter on every volunteer's disk. Deleting

@@ -205,9 +205,8 @@ fn training_continues_after_a_rollback_on_disks_that_pins_have_filled() {
     let step = status["checkpoints"][1]["step"].as_u64().unwrap();
     [&format!("rollback --step {step}"), "resume"].iter().for_each(|action| propose_action(&workspace, action));
     workspace.wait_for_status(observer, |status| {
-        // A sixth file replaces another. A seventh would take the space of the segments for good.
-        let archive_counts = Vec::from_iter(nodes.iter().map(|node| list_archive_sizes(node).len()));
-        assert!(archive_counts.iter().all(|count| *count <= 6), "archive_counts={archive_counts:?}");
+        // A sixth checkpoint would take the space of the segments, which a larger stage needs to continue.
+        assert!(status["checkpoints"].as_array().unwrap().len() <= 5, "{}", status["checkpoints"]);
         get_saved_step(status) >= step + 40
     });
     workspace.check_history();

@@ -1,5 +1,6 @@
 //! Snapshots that a replica keeps beside its segments. They are read only on demand, and verified whenever they are.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -78,7 +79,8 @@ pub(super) struct Archive {
     unwritten_states: BTreeMap<ArchiveKey, ArchivedState>,
     /// The write in progress, with its storage request once the state is encoded.
     write: Option<(ArchiveKey, Option<u64>)>,
-    write_failure: Option<(Instant, String)>,
+    /// The time and the error of the last failed write of each unwritten state.
+    write_failures: BTreeMap<ArchiveKey, (Instant, String)>,
     /// The digest that is being loaded, and its file unless the bytes came from elsewhere.
     load: Option<(Digest, Option<ArchiveKey>)>,
     load_failure_time: Option<Instant>,
@@ -102,7 +104,7 @@ impl Archive {
     }
 
     pub fn is_writing(&self) -> bool {
-        !self.unwritten_states.is_empty() && self.write_failure.is_none()
+        self.unwritten_states.keys().any(|key| !self.write_failures.contains_key(key))
     }
 
     /// Returns a state that [`Self::acquire_state`] keeps in memory.
@@ -119,7 +121,7 @@ impl Archive {
     }
 
     pub fn get_write_failure(&self) -> Option<&str> {
-        self.write_failure.as_ref().filter(|_| !self.unwritten_states.is_empty()).map(|(_, reason)| reason.as_str())
+        self.write_failures.values().max().map(|(_, reason)| reason.as_str())
     }
 
     pub fn store_state(&mut self, key: ArchiveKey, state: ArchivedState) {
@@ -197,15 +199,17 @@ impl Archive {
         (!is_exempt).then(|| u64::from(!superseded.any(has_file)))
     }
 
-    /// Returns the next state to write. One that the disk may refuse delays none that it accepts, and pins precede the rest.
+    /// Returns the next state to write. Failed writes are retried in turn and delay no new one, and pins precede the rest.
     fn select_unwritten_state(&self, context: &Context) -> Option<(ArchiveKey, ArchivedState)> {
-        let get_rank = |key: ArchiveKey| {
+        let get_failure_time = |key: &ArchiveKey| self.write_failures.get(key).map(|(time, _)| *time);
+        let get_rank = |key: &ArchiveKey| {
             let checkpoint = context.ledger.checkpoints.find_checkpoint(key.version.position);
             let is_pinned = checkpoint.is_some_and(|checkpoint| checkpoint.kind == CheckpointKind::Pinned);
-            (self.count_reserved_snapshots(context, key).is_none(), is_pinned, key)
+            (Reverse(get_failure_time(key)), is_pinned, *key)
         };
-        let (key, state) = self.unwritten_states.iter().max_by_key(|(key, _)| get_rank(**key))?;
-        Some((*key, state.clone()))
+        let (key, state) = self.unwritten_states.iter().max_by_key(|(key, _)| get_rank(key))?;
+        let can_retry = self.write_failures.values().all(|(time, _)| context.now - *time >= RETRY_INTERVAL);
+        (can_retry || get_failure_time(key).is_none()).then(|| (*key, state.clone()))
     }
 
     /// Gives up a version without a confirmation. The caller polls.
@@ -247,10 +251,13 @@ impl Archive {
     }
 
     fn finish_write(&mut self, context: &Context, result: Result<(), String>) {
-        self.write_failure = result.err().map(|reason| (context.now, reason));
-        if let Some((key, _)) = self.write.take().filter(|_| self.write_failure.is_none()) {
+        let Some((key, _)) = self.write.take() else { return };
+        if let Err(reason) = result {
+            self.write_failures.insert(key, (context.now, reason));
+        } else {
             self.files.insert(key, true);
             self.unwritten_states.remove(&key);
+            self.write_failures.remove(&key);
         }
     }
 
@@ -259,6 +266,7 @@ impl Archive {
         let now = context.now;
         self.loaded_states.retain(|_, (_, use_time)| now - *use_time < IDLE_TIMEOUT);
         self.unwritten_states.retain(|key, _| is_needed(*key));
+        self.write_failures.retain(|key, _| self.unwritten_states.contains_key(key));
         self.unused_files.retain(|key, _| !is_needed(*key));
         let is_idle = self.load.is_none() && self.write.is_none();
         for key in Vec::from_iter(self.files.keys().copied().filter(|key| is_idle && !is_needed(*key))) {
@@ -273,7 +281,6 @@ impl Archive {
             }
         }
         if self.write.is_none()
-            && self.write_failure.as_ref().is_none_or(|(time, _)| now - *time >= RETRY_INTERVAL)
             && let Some((key, state)) = self.select_unwritten_state(context)
         {
             self.write = Some((key, None));
