@@ -54,14 +54,21 @@ pub(super) fn choose_alternates(
     alternates
 }
 
-/// Sends `commands` to `coordinator`, and also to a random other voter while that link is broken.
+/// Sends `commands` to `coordinator`, and while that link is broken also to a random other voter, if possible to one
+/// whose link is not.
 pub(crate) fn send_proposals(context: &mut Context, coordinator: MemberId, commands: Vec<Command>) {
     let message = Message::Control(ControlMessage::Proposals(commands));
-    let is_broken = context.get_link(coordinator).is_some_and(|link| !link.unreachable_duration.is_zero());
-    if is_broken && context.ledger.is_active(Feature::Reachability) {
+    let is_broken = |member_id| context.get_link(member_id).is_some_and(|link| !link.unreachable_duration.is_zero());
+    if is_broken(coordinator) && context.ledger.is_active(Feature::Reachability) {
         let (ledger, own_id) = (context.ledger, context.member_id);
-        let relays = ledger.get_voter_ids().filter(|id| ![coordinator, own_id].contains(id) && ledger.is_live(*id));
-        relays.choose(&mut context.environment.rng).into_iter().for_each(|relay| context.send(relay, message.clone()));
+        // The ledger can list the only reachable voter as unavailable.
+        let get_rank = |relay: &MemberId| (is_broken(*relay), !ledger.is_live(*relay));
+        let mut relays = Vec::from_iter(ledger.get_voter_ids().filter(|id| ![coordinator, own_id].contains(id)));
+        let best_rank = relays.iter().map(get_rank).min();
+        relays.retain(|relay| Some(get_rank(relay)) == best_rank);
+        if let Some(relay) = relays.into_iter().choose(&mut context.environment.rng) {
+            context.send(relay, message.clone());
+        }
     }
     context.send(coordinator, message);
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use shapeshift_protocol::io::{ConsensusEvent, LinkState, TICK_INTERVAL};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, QuarantineCause};
@@ -49,6 +50,34 @@ fn relay_a_stage_although_no_voter_reaches_all_stages() {
     cluster.run_for(Duration::from_secs(15));
     assert_eq!(list_unavailable_nodes(&cluster), [0; 0], "no step needs a cut link");
     cluster.execute_action(cluster.list_replicas(2 + cluster.leader.unwrap())[1], FounderAction::Pause);
+}
+
+#[test]
+fn relay_each_lease_update_through_the_only_reachable_voter() {
+    let mut cluster = TestCluster::form(create_rotating_config(2, 7));
+    cluster.execute_action(0, FounderAction::Pause);
+    let coordinator = cluster.leader.unwrap();
+    let followers = Vec::from_iter(cluster.list_voters().into_iter().filter(|index| *index != coordinator));
+    let gateway = followers[0];
+    let links = Vec::from_iter(followers[2..].iter().chain([&coordinator]).map(|peer| (gateway, *peer)));
+    cut_links(&mut cluster, &links);
+    let relay_id = cluster.get_member_id(followers[1]).unwrap();
+    cluster.entry_filter = Box::new(|ledger, bytes| {
+        let mut commands = ledger.decode_entry(&bytes).unwrap();
+        commands.retain(|command| !matches!(command, Command::SetAvailability { .. }));
+        ledger.encode_entry(&commands).into()
+    });
+    for request_id in 0..20 {
+        if request_id == 10 {
+            cluster.forge_ledger(|ledger| ledger.set_availability(relay_id, false));
+            assert!(!cluster.ledger.is_live(relay_id));
+        }
+        cluster.responses.insert(request_id, Vec::new());
+        cluster.handle_input(gateway, Input::Serving { request_id, request: ServingRequest::Synchronize });
+        // A lost update is repeated after one second.
+        cluster.run_for(Duration::from_millis(900));
+        assert_eq!(cluster.responses[&request_id], [ServingResponse::Settled], "request_id={request_id}");
+    }
 }
 
 #[test]
