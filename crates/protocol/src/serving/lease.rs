@@ -15,11 +15,13 @@ use super::request::{Phase, Request};
 use super::send_response;
 use super::stored_charges::StoredCharges;
 use crate::context::Context;
+use crate::encoding::encode_versioned;
 use crate::feature::Feature;
 use crate::inference::{ServingError, ServingResponse};
 use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Purpose, Settlement, Validation};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::metering::MeteringError;
+use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 
 const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after the ledger had no room for a pin.
@@ -33,6 +35,9 @@ const UNAVAILABLE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the size of one ledger entry. An update's last group may exceed it.
 const MAX_UPDATE_REQUEST_COUNT: usize = 512;
+/// A settlement grows with the stage count, and the coordinator drops an update that exceeds `MAX_QUEUED_BYTES_PER_ENTRY`.
+/// The reservations of an update take less than half of that.
+const MAX_UPDATE_SETTLEMENT_BYTES: usize = MAX_QUEUED_BYTES_PER_ENTRY / 4;
 
 #[derive(Default)]
 pub(super) struct LeaseHolder {
@@ -56,6 +61,7 @@ struct PendingUpdate {
     update: LeaseUpdate,
     acquiring_groups: Vec<Vec<u64>>,
     barrier_requests: BTreeSet<u64>,
+    has_omitted_settlements: bool,
     proposal_time: Option<Instant>,
 }
 
@@ -76,6 +82,17 @@ pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a 
         Some(error) => Some(Refusal { is_final: !error.is_transient(), error }),
         None => charged_step.map(|step| Refusal { error: MeteringError::AttemptInProgress { step }, is_final: true }),
     }
+}
+
+/// Returns the length of the prefix of `settlements` that one update holds. The first always fits.
+fn count_fitting_settlements(settlements: &[Settlement]) -> usize {
+    let mut byte_count = 0;
+    let has_room = |settlement: &&Settlement| {
+        let has_room = byte_count < MAX_UPDATE_SETTLEMENT_BYTES;
+        byte_count += encode_versioned(*settlement).len();
+        has_room
+    };
+    settlements.iter().take(MAX_UPDATE_REQUEST_COUNT).take_while(has_room).count()
 }
 
 impl LeaseHolder {
@@ -105,7 +122,7 @@ impl LeaseHolder {
             for request_id in pending.barrier_requests.into_iter().filter(|id| self.barrier_requests.remove(id)) {
                 send_response(context, request_id, ServingResponse::Settled);
             }
-            if pending.update.settlements.len() == MAX_UPDATE_REQUEST_COUNT {
+            if pending.has_omitted_settlements {
                 self.barrier_requests.iter().for_each(|id| send_response(context, *id, ServingResponse::Progress));
             }
             let mut granted_requests = Vec::new();
@@ -183,8 +200,8 @@ impl LeaseHolder {
     ) -> Option<PendingUpdate> {
         let idle_update = LeaseUpdate { incarnation: context.incarnation, ..LeaseUpdate::default() };
         let number = lease.next_number;
-        let settlements =
-            Vec::from_iter(self.stored_charges.list_previous_charges(lease).take(MAX_UPDATE_REQUEST_COUNT).cloned());
+        let mut settlements = Vec::from_iter(self.stored_charges.list_previous_charges(lease).cloned());
+        settlements.truncate(count_fitting_settlements(&settlements));
         if !settlements.is_empty() && context.ledger.is_active(Feature::LongRunRules) {
             let update = LeaseUpdate { settlements, settles_previous_process: true, ..idle_update };
             return Some(PendingUpdate { number, update, ..PendingUpdate::default() });
@@ -243,9 +260,8 @@ impl LeaseHolder {
         update.settlements = request_ids.filter_map(create_settlement).collect();
         update.settlements.sort_by_key(|settlement| (settlement.completion_tokens.is_none(), settlement.request_id));
         // A barrier waits for the settlements of the requests that precede it.
-        let omitted_settlements = update.settlements.iter().skip(MAX_UPDATE_REQUEST_COUNT);
-        let first_omitted_id = omitted_settlements.map(|settlement| settlement.request_id).min().unwrap_or(u64::MAX);
-        update.settlements.truncate(MAX_UPDATE_REQUEST_COUNT);
+        let omitted_settlements = update.settlements.split_off(count_fitting_settlements(&update.settlements));
+        let first_omitted_id = omitted_settlements.iter().map(|settlement| settlement.request_id).min();
         let has_elapsed = |interval| self.update_time.is_none_or(|time| context.now - time >= interval);
         // Only commits age the other leases, and an idle ledger has none.
         let needs_commit = !self.observed_leases.is_empty()
@@ -257,7 +273,8 @@ impl LeaseHolder {
             number,
             update,
             acquiring_groups,
-            barrier_requests: self.barrier_requests.range(..first_omitted_id).copied().collect(),
+            barrier_requests: self.barrier_requests.range(..first_omitted_id.unwrap_or(u64::MAX)).copied().collect(),
+            has_omitted_settlements: first_omitted_id.is_some(),
             proposal_time: None,
         })
     }

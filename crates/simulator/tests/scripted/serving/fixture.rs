@@ -10,7 +10,7 @@ use std::time::Duration;
 use shapeshift_model::compute::Backend;
 use shapeshift_model::{ModelConfig, StageInput, StageState};
 use shapeshift_protocol::inference::{GenerationRequest, SampledToken, Sampling, ServingRequest};
-use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::io::{StoredContents, TICK_INTERVAL};
 use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::serving::ServingConfig;
 use shapeshift_protocol::message::{Message, ServingMessage};
@@ -164,6 +164,10 @@ impl Cluster {
     pub fn restart_node(&mut self, node_index: usize) {
         self.held_messages.retain(|(_, recipient, _)| *recipient != node_index);
         self.cluster.restart_node(self.machine_indices[node_index]);
+    }
+
+    pub fn edit_disk(&mut self, node_index: usize, change: impl FnOnce(&mut StoredContents)) {
+        self.cluster.edit_disk(self.machine_indices[node_index], change);
     }
 
     pub fn get_status(&self, node_index: usize) -> Status {

@@ -1,5 +1,10 @@
 //! The charges of delivered answers that cannot commit at once.
 
+use serde::{Deserialize, Serialize};
+use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
+use shapeshift_protocol::ledger::MemberId;
+use shapeshift_protocol::ledger::serving::Settlement;
+
 use super::*;
 
 impl Cluster {
@@ -107,4 +112,33 @@ fn complete_barrier_after_more_charges_than_one_update_holds() {
     let barrier_id = cluster.submit_request(1, ServingRequest::Synchronize);
     assert_eq!(cluster.wait_for_last_response(barrier_id), ServingResponse::Settled);
     assert_eq!(cluster.get_token_counts(), (600, 0));
+}
+
+#[test]
+fn divide_charges_whose_routes_exceed_one_entry() {
+    #[derive(Serialize, Deserialize)]
+    struct ChargeRecord {
+        incarnation: u64,
+        settlements: Vec<Settlement>,
+    }
+
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_ids = cluster.submit_choices(1, vec![create_paid_choice("alice", 1, None); 500]);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    cluster.stopped_nodes.insert(1);
+    for request_id in request_ids {
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 1 });
+    }
+    cluster.run_for(Duration::from_secs(1));
+    // The two routes of 128 stages, in a run that has had many members.
+    cluster.edit_disk(1, |disk| {
+        let bytes = &mut disk.logs.get_mut("charges.log").unwrap()[0];
+        let mut record: ChargeRecord = decode_versioned(bytes).unwrap();
+        record.settlements.iter_mut().for_each(|settlement| settlement.route.resize(2 * 128, MemberId(100_000)));
+        *bytes = encode_versioned(&record).into();
+    });
+    cluster.restart_node(1);
+    cluster.resume_settlements();
+    assert_eq!(cluster.get_token_counts(), (500, 0));
 }
