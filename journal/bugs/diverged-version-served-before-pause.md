@@ -9,6 +9,13 @@
   is known.
 - **Attempts:** Serving the checkpoint from any first spike was rejected: every mild isolated spike would send requests
   to a much older model.
+- **Why the remainder stays:** When a version is saved, a run that has just diverged and a healthy one have the same
+  ledger, and the healthy one must answer from that version. Three ways to learn more were examined, and none was built.
+  Answering from the previous version breaks the promise that a request gets the newest saved one, and keeps a further
+  version on every replica. Withholding an answer until the next step's loss is known stops serving whenever training
+  pauses, ends or lacks data. Scoring each version before it answers adds a traversal to every step's first request, and a
+  threshold on other data than the baseline's. None catches a slow rise, or tells a first spike from a divergence. Such an
+  answer is the exact output of the saved version that it reports.
 - **Test:** `checkpoint_answers_while_spikes_keep_the_smoothed_loss_high` in
   `ledger/src/checkpoints/tests/divergence.rs`.
   The expected failure `known_issue_diverged_version_never_answers` shows the remainder.
