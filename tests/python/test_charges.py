@@ -170,6 +170,36 @@ def test_charged_answer_survives_a_partition(cluster: LocalCluster, gateways: li
     assert account.wait_for_settlement() == 2 * len(PROMPT) + 3
 
 
+def test_outdated_gateway_refuses_a_revoked_grant(cluster: LocalCluster, gateways: list[Node]) -> None:
+    follower, account = find_follower(cluster, gateways), create_account(cluster, "revoked", 1000)
+    other = next(node for node in gateways if node != follower)
+    create_completion = account.create_client(follower).completions.create
+    parameters: Any = {"model": "shapeshift", "prompt": PROMPT, "max_tokens": 1, "logprobs": 3}
+    founder_keys = sorted((cluster.directory / "founders").glob("*.key"))
+    key_options = [option for path in founder_keys for option in ("--key", path)]
+    set_limit = ["propose", "top-logprobs", account.name, "--data-dir", other.directory, *key_options, "--limit"]
+
+    def count_requests() -> int:
+        status = json.loads(run_command("status", "--json", "--data-dir", follower.directory).stdout)
+        return int(status["serving"]["request_count"])
+
+    run_command(*set_limit, 3)
+    assert len(create_completion(**parameters).choices[0].logprobs.top_logprobs[0]) == 3
+    charged_count = account.wait_for_settlement()
+    with ThreadPoolExecutor() as pool:
+        follower.set_partition(1)
+        try:
+            run_command(*set_limit, 2)
+            previous_count = count_requests()
+            answer = pool.submit(create_completion, **parameters, n=8)
+            cluster.wait_until("the admission of the request", lambda: count_requests() >= previous_count + 4)
+        finally:
+            follower.set_partition(0)
+    with pytest.raises(openai.PermissionDeniedError, match="the account's limit is 2"):
+        answer.result()
+    assert account.wait_for_settlement() == charged_count
+
+
 def test_gateway_crash_charges_only_written_answers(cluster: LocalCluster, gateways: list[Node]) -> None:
     """It leaves a gateway down, so it is the last test of the cluster."""
     follower = find_follower(cluster, gateways)

@@ -9,7 +9,7 @@ import socket
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -187,6 +187,35 @@ def test_charge_during_a_ledger_outage_survives_a_crash(tmp_path: Path) -> None:
         cluster.wait_until("the charge", lambda: account.fetch_usage()["charged_amount"] > 0)
         # The first record can precede the settlement of the last choices.
         assert account.wait_for_settlement() <= token_count
+
+
+def test_balance_is_withheld_until_it_is_confirmed(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, 1) as cluster:
+        client, gateway = create_client(create_account(cluster, "unconfirmed", 1000)), read_gateway_node(cluster)
+        others = [node for node in cluster.read_nodes() if node["pid"] != gateway["pid"]]
+        # The gateway and one other voter commit entries, but are no confirmation quorum.
+        others.remove(next(node for node in others if node["stage_index"] == 0))
+
+        def is_refused_as_unconfirmed() -> bool:
+            with pytest.raises(openai.InternalServerError) as refusal:
+                client.get("/balance", cast_to=object)
+            return "confirmed" in refusal.value.response.json()["error"]["detail"]
+
+        def has_balance() -> bool:
+            with suppress(openai.InternalServerError):
+                account: Any = client.get("/balance", cast_to=object)
+                return bool(account["balance"] == 1000)
+            return False
+
+        assert has_balance()
+        for node in others:
+            os.kill(node["pid"], signal.SIGSTOP)
+        try:
+            cluster.wait_until("the refusal of an unconfirmed balance", is_refused_as_unconfirmed)
+        finally:
+            for node in others:
+                os.kill(node["pid"], signal.SIGCONT)
+        cluster.wait_until("the confirmed balance", has_balance)
 
 
 def test_idle_connections_leave_descriptors_to_the_node(tmp_path: Path) -> None:

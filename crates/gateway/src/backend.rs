@@ -21,8 +21,8 @@ pub trait Backend: Send + Sync + 'static {
     /// Checks that `api_key` exists. It is called before the request body is read.
     fn authenticate(&self, api_key: &str) -> Authentication<'_>;
 
-    /// Returns the account of `api_key`. With `synchronizes`, it reflects every change that was committed before the call.
-    fn get_account(&self, api_key: &str, synchronizes: bool) -> AccountLookup<'_>;
+    /// Returns the account of `api_key`.
+    fn get_account(&self, api_key: &str, consistency: ReadConsistency) -> AccountLookup<'_>;
 
     /// Whether the answer for a request's first choice is stored or in progress.
     fn has_answer(&self, request_id: &[u8; 32], request_digest: &[u8; 32]) -> bool;
@@ -65,6 +65,17 @@ pub struct ServedModel {
     pub context_length: usize,
     /// The run's tokenizer.
     pub tokenizer: Arc<Tokenizer>,
+}
+
+/// What a read of the ledger guarantees. Each level includes the previous one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadConsistency {
+    /// It shows only committed changes.
+    Local,
+    /// It shows every change that was committed before the call.
+    Current,
+    /// No restart within the fault bound can lose what it shows.
+    Confirmed,
 }
 
 /// The body of `/v1/balance`.
@@ -168,6 +179,9 @@ pub enum Refusal {
     /// Status 400.
     #[error("{0}")]
     InvalidRequest(String),
+    /// Status 403: the account is not granted the requested top log-probabilities.
+    #[error("{0}")]
+    PermissionDenied(String),
     /// Status 409: the `Idempotency-Key` belongs to another request, or allows no further answer.
     #[error("{0}")]
     IdempotencyConflict(String),

@@ -26,7 +26,7 @@ mod stop;
 
 pub use backend::{
     AccountLookup, AccountStatus, Authentication, Backend, GeneratedToken, GenerationEvent, GenerationOptions,
-    GenerationRequest, Outcome, Refusal, ScoredToken, ServedModel, TokenSource,
+    GenerationRequest, Outcome, ReadConsistency, Refusal, ScoredToken, ServedModel, TokenSource,
 };
 pub use server::{GatewayConfig, serve};
 pub use stop::StopMatcher;

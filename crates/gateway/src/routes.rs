@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::answer::Answer;
-use crate::backend::{AccountStatus, Backend, GenerationRequest, ServedModel};
+use crate::backend::{AccountStatus, Backend, GenerationRequest, ReadConsistency, Refusal, ServedModel};
 use crate::body::BodyReader;
 use crate::cors::allow_api_origins;
 use crate::delivery::{Delivery, UnflushedFrames};
@@ -123,17 +123,18 @@ fn format_model(model: &ServedModel, created: u64) -> Value {
 }
 
 async fn get_balance(State(state): SharedState, ApiKey(api_key): ApiKey) -> Result<Json<AccountStatus>, ApiError> {
-    Ok(Json(state.backend.get_account(&api_key, true).await?))
+    Ok(Json(state.backend.get_account(&api_key, ReadConsistency::Confirmed).await?))
 }
 
-/// Refuses more top log-probabilities than the founders have granted the account.
+/// Refuses more top log-probabilities than the founders have granted the account. The backend checks the grant again
+/// in the current ledger.
 async fn authorize_top_count(
     backend: &dyn Backend,
     api_key: &str,
     request: &mut CompletionRequest,
 ) -> Result<(), ApiError> {
     let top_count = request.options.top_count;
-    if top_count == 0 || top_count <= backend.get_account(api_key, false).await?.max_top_logprobs {
+    if top_count == 0 || top_count <= backend.get_account(api_key, ReadConsistency::Local).await?.max_top_logprobs {
         return Ok(());
     }
     // Many clients send `logprobs: 1` for the log-probabilities of the chosen tokens alone.
@@ -141,12 +142,12 @@ async fn authorize_top_count(
         request.options.top_count = 0;
         return Ok(());
     }
-    let limit = backend.get_account(api_key, true).await?.max_top_logprobs;
+    let limit = backend.get_account(api_key, ReadConsistency::Current).await?.max_top_logprobs;
     let message = format!(
         "the request asks for {top_count} top log-probabilities, but the account's limit is {limit}; the founders can \
          raise it with `shapeshift propose top-logprobs`"
     );
-    (top_count <= limit).then_some(()).ok_or_else(|| ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message))
+    (top_count <= limit).then_some(()).ok_or_else(|| Refusal::PermissionDenied(message).into())
 }
 
 async fn create_completion(

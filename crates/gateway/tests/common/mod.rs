@@ -10,7 +10,7 @@ use shapeshift_data::Tokenizer;
 use shapeshift_gateway::overview::{MemberOverview, MemberState, Overview, StageOverview};
 use shapeshift_gateway::{
     AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationEvent,
-    GenerationRequest, Outcome, Refusal, ServedModel, TokenSource,
+    GenerationRequest, Outcome, ReadConsistency, Refusal, ServedModel, TokenSource,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -55,7 +55,7 @@ impl Backend for ScriptedBackend {
         Box::pin(std::future::ready(api_key.starts_with("key").then_some(()).ok_or(Refusal::InvalidApiKey)))
     }
 
-    fn get_account(&self, _: &str, _: bool) -> AccountLookup<'_> {
+    fn get_account(&self, _: &str, _: ReadConsistency) -> AccountLookup<'_> {
         Box::pin(std::future::ready(Ok(AccountStatus::default())))
     }
 

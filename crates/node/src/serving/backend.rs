@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
 use shapeshift_gateway::{
     AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome,
-    Refusal, ScoredToken, ServedModel, TokenSource,
+    ReadConsistency, Refusal, ScoredToken, ServedModel, TokenSource,
 };
 use shapeshift_protocol::inference::{self};
 use shapeshift_protocol::inference::{
     NgramModel, Payer, SampledToken, Sampling, ServingError, ServingRequest, ServingResponse, TokenDetails,
 };
+use shapeshift_protocol::io::Input;
+use shapeshift_protocol::ledger::Lineage;
 use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use shapeshift_protocol::version::Position;
 use tokio::net::{TcpListener, TcpSocket};
@@ -32,11 +34,16 @@ const LISTEN_BACKLOG: u32 = 4096;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long an unknown API key waits for the current ledger, for example while stage 0 has no majority.
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a balance waits for the confirmation of its ledger.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 struct ClusterBackend {
     inference: Arc<Inference>,
     /// The local ledger holds every entry that was committed before this time.
     synchronization_time: tokio::sync::Mutex<Option<Instant>>,
+    /// Only its holder polls for a confirmation, so that many clients cannot load the event loop.
+    confirmation_lock: tokio::sync::Mutex<()>,
     generations: Mutex<Generations>,
 }
 
@@ -87,6 +94,7 @@ impl Inference {
         let backend = Arc::new(ClusterBackend {
             inference: self.clone(),
             synchronization_time: tokio::sync::Mutex::default(),
+            confirmation_lock: tokio::sync::Mutex::default(),
             generations: Mutex::default(),
         });
         let read_state = |driver: &mut Driver| {
@@ -124,6 +132,29 @@ impl ClusterBackend {
         Ok(())
     }
 
+    /// Waits until the ledger that had `lineage` at `ledger_index` is confirmed. Fails if another history has replaced it.
+    async fn confirm_ledger(&self, ledger_index: u64, lineage: Lineage) -> Result<(), Refusal> {
+        let _guard = self.confirmation_lock.lock().await;
+        let poll_confirmation = move |driver: &mut Driver| {
+            if driver.node.get_confirmed_index() < ledger_index {
+                driver.handle_input(Input::ConfirmLedger);
+                return None;
+            }
+            Some(driver.node.get_ledger()?.get_lineage().clone())
+        };
+        loop {
+            let result = self.inference.handle.call_driver(poll_confirmation).await;
+            match result.map_err(|error| Refusal::Unavailable(error.to_string()))? {
+                None => tokio::time::sleep(CONFIRMATION_POLL_INTERVAL).await,
+                Some(present) if present.contains_history(&lineage) == Some(false) => {
+                    let message = format!("another history has replaced ledger_index={ledger_index}");
+                    return Err(Refusal::Unavailable(message));
+                }
+                Some(_) => return Ok(()),
+            }
+        }
+    }
+
     /// `cause` begins the message for a timeout.
     async fn wait_for_current_ledger(&self, cause: &str) -> Result<(), Refusal> {
         let result = tokio::time::timeout(SYNCHRONIZATION_TIMEOUT, self.synchronize_ledger()).await;
@@ -154,25 +185,34 @@ impl Backend for ClusterBackend {
         })
     }
 
-    fn get_account(&self, api_key: &str, synchronizes: bool) -> AccountLookup<'_> {
+    fn get_account(&self, api_key: &str, consistency: ReadConsistency) -> AccountLookup<'_> {
         let key_hash = KeyHash::from_api_key(api_key);
         let read_account = move |driver: &mut Driver| {
-            let account = driver.node.get_ledger()?.metering.find_account(&key_hash)?;
-            Some(AccountStatus {
+            let ledger = driver.node.get_ledger()?;
+            let account = ledger.metering.find_account(&key_hash)?;
+            let status = AccountStatus {
                 balance: account.balance,
                 reserved_amount: account.reserved_amount,
                 charged_amount: account.charged_amount,
                 used_tokens: account.usage.get_total(),
                 token_quota: account.token_quota,
                 max_top_logprobs: account.max_top_count,
-            })
+            };
+            Some((status, ledger.index, ledger.get_lineage().clone()))
         };
         Box::pin(async move {
-            if synchronizes {
+            if consistency != ReadConsistency::Local {
                 self.wait_for_current_ledger("the account may be outdated in").await?;
             }
             let account = self.inference.handle.call_driver(read_account).await;
-            account.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)
+            let (status, ledger_index, lineage) =
+                account.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)?;
+            if consistency == ReadConsistency::Confirmed {
+                let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.confirm_ledger(ledger_index, lineage));
+                let message = format!("ledger_index={ledger_index} was not confirmed within {CONFIRMATION_TIMEOUT:?}");
+                result.await.map_err(|_| Refusal::Unavailable(message))??;
+            }
+            Ok(status)
         })
     }
 
@@ -263,6 +303,7 @@ pub(super) fn convert_error(error: ServingError) -> Refusal {
     let message = error.to_string();
     match error {
         ServingError::InvalidRequest(_) => Refusal::InvalidRequest(message),
+        ServingError::TopCountLimit { .. } => Refusal::PermissionDenied(message),
         ServingError::Metering(MeteringError::UnknownKey) => Refusal::InvalidApiKey,
         ServingError::Metering(MeteringError::IdempotencyKeyReused | MeteringError::RetryLimitExceeded) => {
             Refusal::IdempotencyConflict(message)

@@ -192,6 +192,8 @@ pub enum ServingError {
     UnpaidWork { delay_seconds: u64 },
     #[error("too few replicas still hold the answer's version: {cause}")]
     LostVersion { cause: Failure },
+    #[error("the request asks for {top_count} top log-probabilities, but the account's limit is {limit}")]
+    TopCountLimit { top_count: u8, limit: u8 },
 }
 
 /// Why a stream broke.

@@ -84,6 +84,13 @@ pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a 
     }
 }
 
+/// Refuses a metered request for more top log-probabilities than its account is granted.
+fn find_grant_error(ledger: &Ledger, request: &Request) -> Option<ServingError> {
+    let limit = ledger.metering.find_account(&request.billing.as_ref()?.request.key_hash)?.max_top_count;
+    let top_count = request.task.get_top_count();
+    (top_count > limit).then_some(ServingError::TopCountLimit { top_count, limit })
+}
+
 /// Returns the length of the prefix of `settlements` that one update holds. The first always fits.
 fn count_fitting_settlements(settlements: &[Settlement]) -> usize {
     let mut byte_count = 0;
@@ -128,6 +135,10 @@ impl LeaseHolder {
             let mut granted_requests = Vec::new();
             for mut group in pending.acquiring_groups {
                 group.retain(|request_id| requests.contains_key(request_id));
+                if let Some(error) = group.iter().find_map(|id| find_grant_error(context.ledger, &requests[id])) {
+                    endings.extend(group.iter().map(|id| (*id, ServingResponse::Failed(error.clone()))));
+                    continue;
+                }
                 if group.iter().all(|id| requests[id].billing.is_none() || lease.reservations.contains_key(id)) {
                     granted_requests.extend(group);
                     continue;

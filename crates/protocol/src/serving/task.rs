@@ -99,6 +99,13 @@ impl Task {
         }
     }
 
+    pub fn get_top_count(&self) -> u8 {
+        match &self.kind {
+            TaskKind::Scoring { .. } => 0,
+            TaskKind::Generation(request) => request.options.top_count,
+        }
+    }
+
     pub fn is_validation(&self) -> bool {
         matches!(&self.kind, TaskKind::Scoring { request, .. } if request.is_validation)
     }
