@@ -11,6 +11,6 @@
 **Test.** `billing::gateway_that_leaves_charges_every_complete_answer`.
 
 **A remainder**, from independent testing of f03709e and cb327ef: the node waited for one lease update, which holds 512 settlements, and `local` lost 24 to 59
-answers at Ctrl-C. A barrier now waits for the settlements of all earlier requests, charges precede releases, and each full update restarts the 2 s. Reading also
+answers at Ctrl-C. A barrier now waits for the settlements of all earlier requests, and each full update restarts the 2 s. Reading also
 showed that the HTTP server's runtime could drop a task before it had passed on its charge, so the task's destructor does that. The tests are
 `serving::settlements::complete_barrier_after_more_charges_than_one_update_holds` and `send_charge_of_generation_whose_runtime_stops_first`.

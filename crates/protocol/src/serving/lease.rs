@@ -269,7 +269,8 @@ impl LeaseHolder {
             };
         let request_ids = lease.reservations.keys().chain(lease.expired_reservations.keys());
         update.settlements = request_ids.filter_map(create_settlement).collect();
-        update.settlements.sort_by_key(|settlement| (settlement.completion_tokens.is_none(), settlement.request_id));
+        // The oldest go first, so that later requests can delay neither a release nor a barrier.
+        update.settlements.sort_by_key(|settlement| settlement.request_id);
         // A barrier waits for the settlements of the requests that precede it.
         let omitted_settlements = update.settlements.split_off(count_fitting_settlements(&update.settlements));
         let first_omitted_id = omitted_settlements.iter().map(|settlement| settlement.request_id).min();

@@ -142,3 +142,21 @@ fn divide_charges_whose_routes_exceed_one_entry() {
     cluster.resume_settlements();
     assert_eq!(cluster.get_token_counts(), (500, 0));
 }
+
+#[test]
+fn release_cancelled_request_before_later_charges() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_ids = cluster.submit_choices(1, vec![create_paid_choice("alice", 1, None); 1200]);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    let cancelled_id = request_ids[1];
+    for request_id in request_ids {
+        let delivered_tokens = usize::from(request_id != cancelled_id);
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens });
+    }
+    cluster.run_until(|cluster| {
+        cluster.ledger.serving.leases.values().all(|lease| lease.find_reservation(cancelled_id).is_none())
+    });
+    let (charged_count, _) = cluster.get_token_counts();
+    assert!(charged_count <= 512, "charged_count={charged_count}");
+}
