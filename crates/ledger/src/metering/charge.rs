@@ -298,10 +298,15 @@ impl Metering {
     /// Charges for a reservation that was already settled free of charge, if funds that nothing else holds cover it.
     /// Returns the number of tokens charged.
     pub(crate) fn charge_released_reservation(&mut self, reservation: Reservation, completion_tokens: u64) -> u64 {
-        let paid_tokens = reservation.get_paid_tokens();
+        let Some(account) = self.accounts.get(&reservation.member) else { return 0 };
+        // A retry may have paid since the reservation was made.
+        let receipt = reservation.idempotency.and_then(|own| {
+            let receipt = account.receipts.find_receipt(&own, reservation.later_choice, reservation.limit.prompt);
+            receipt.filter(|receipt| receipt.fingerprint == own.fingerprint)
+        });
+        let paid_tokens = receipt.map_or(reservation.get_paid_tokens(), |receipt| receipt.charged_tokens);
         let held_tokens = reservation.get_used_tokens(completion_tokens).get_excess(paid_tokens);
-        let account = self.accounts.get(&reservation.member);
-        if account.is_none_or(|account| account.check_funds(held_tokens, reservation.prices).is_err()) {
+        if account.check_funds(held_tokens, reservation.prices).is_err() {
             return 0;
         }
         let reservation = Reservation { held_tokens, paid_tokens: Some(paid_tokens), ..reservation };

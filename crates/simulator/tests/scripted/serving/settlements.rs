@@ -160,3 +160,18 @@ fn release_cancelled_request_before_later_charges() {
     let (charged_count, _) = cluster.get_token_counts();
     assert!(charged_count <= 512, "charged_count={charged_count}");
 }
+
+#[test]
+fn charge_late_for_the_part_that_no_retry_has_paid() {
+    let (mut cluster, idempotency) =
+        (Cluster::new(ServingConfig::default()), Some(Idempotency::new(&[7; 32], b"body")));
+    cluster.add_account("alice", Some(64));
+    let request_id = cluster.generate_unsettled_answer(idempotency);
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+    let retry_id = cluster.submit_request(0, create_paid_generation("alice", 60, idempotency));
+    cluster.wait_for_answer(retry_id);
+    assert_eq!(cluster.finish_request(0, retry_id, 30), ServingResponse::Settled);
+    cluster.resume_settlements();
+    assert_eq!(cluster.get_token_counts(), (60, 0));
+}
