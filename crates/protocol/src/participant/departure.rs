@@ -69,6 +69,14 @@ impl Participant {
         describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current)
             .or_else(|| self.describe_vote_wait(now))
             .or_else(|| self.describe_retirement_wait())
+            .or_else(|| self.describe_charge_wait())
+    }
+
+    /// A gateway that has left the replica set can still settle its lease, until another gateway expires it.
+    fn describe_charge_wait(&self) -> Option<String> {
+        let lease = self.get_ledger().serving.leases.get(&self.process.member_id)?;
+        let charge_count = self.serving.count_pending_charges(lease);
+        (charge_count > 0).then(|| format!("the ledger has not committed the charges of {charge_count} answers"))
     }
 
     /// Says why the confirmation that retires a replaced set may still need this node.

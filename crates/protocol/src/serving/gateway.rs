@@ -30,7 +30,7 @@ use crate::inference::{
     AnswerOptions, Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse,
 };
 use crate::ledger::MemberId;
-use crate::ledger::serving::{Purpose, get_cache_bytes, get_row_bytes};
+use crate::ledger::serving::{Lease, Purpose, get_cache_bytes, get_row_bytes};
 use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
 use crate::metering::{ReservationRequest, TokenCounts};
 use crate::version::Position;
@@ -69,6 +69,11 @@ pub(super) struct Gateway {
 impl Gateway {
     pub fn get_request_count(&self) -> usize {
         self.requests.len() + self.replay_slots.len()
+    }
+
+    pub fn count_pending_charges(&self, lease: &Lease) -> usize {
+        let settling_requests = self.requests.values().filter(|request| matches!(request.phase, Phase::Settling(_)));
+        settling_requests.count() + self.lease.stored_charges.list_previous_charges(lease).count()
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {

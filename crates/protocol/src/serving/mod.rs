@@ -39,6 +39,7 @@ use self::worker::Worker;
 use crate::context::Context;
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::io::StoredContents;
+use crate::ledger::serving::Lease;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Message, ServingMessage, StreamId};
 use crate::status::ServingStatus;
@@ -147,6 +148,11 @@ impl Serving {
             self.gateway.handle_tick(context);
         }
         self.advance_gateway(context);
+    }
+
+    /// Returns the number of delivered answers that this node's `lease` has yet to settle.
+    pub fn count_pending_charges(&self, lease: &Lease) -> usize {
+        self.gateway.count_pending_charges(lease)
     }
 
     pub fn get_status(&self, ledger: &Ledger) -> ServingStatus {

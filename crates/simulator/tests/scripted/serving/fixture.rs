@@ -166,6 +166,12 @@ impl Cluster {
         self.cluster.restart_node(self.machine_indices[node_index]);
     }
 
+    /// Asks a node to leave, and returns its index in the `TestCluster`.
+    pub fn request_departure(&mut self, node_index: usize) -> usize {
+        self.cluster.handle_input(self.machine_indices[node_index], Input::Leave);
+        self.machine_indices[node_index]
+    }
+
     pub fn edit_disk(&mut self, node_index: usize, change: impl FnOnce(&mut StoredContents)) {
         self.cluster.edit_disk(self.machine_indices[node_index], change);
     }

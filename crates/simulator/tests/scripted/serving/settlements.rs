@@ -175,3 +175,27 @@ fn charge_late_for_the_part_that_no_retry_has_paid() {
     cluster.resume_settlements();
     assert_eq!(cluster.get_token_counts(), (60, 0));
 }
+
+#[test]
+fn leaving_gateway_exits_only_after_its_charges() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    // Stage 0 keeps three voters, so the gateway needs a successor.
+    cluster.stopped_nodes.clear();
+    while cluster.list_replicas(0).len() == REPLICA_COUNT {
+        let joiner = cluster.invite_node(true);
+        cluster.run_until(|cluster| cluster.is_serving(joiner));
+    }
+    cluster.stopped_nodes.insert(1);
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    let machine_index = cluster.request_departure(1);
+    cluster.run_until(|cluster| !cluster.list_replicas(0).contains(&machine_index));
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.nodes[machine_index].exit_reason, None);
+    let reason = cluster.get_status(1).handover_wait_reason.unwrap();
+    assert!(reason.contains("the charges of 1 answers"), "{reason}");
+    cluster.stopped_nodes.clear();
+    cluster.run_until(|cluster| cluster.nodes[machine_index].exit_reason.is_some());
+    assert_eq!(cluster.get_token_counts(), (60, 0));
+}
