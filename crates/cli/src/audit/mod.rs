@@ -70,6 +70,7 @@ impl Audit {
             coalition.record_epochs(stage_count + stage_count / 4).await?;
             coalition.run_strategy(Strategy::Resident, &vec![false; identity_count.max(stage_count)]).await?;
             coalition.join_missing_stages().await?;
+            coalition.wait_for_common_epoch().await?;
             Ok(coalition.stop_cluster())
         })?;
         let all_recordings: Vec<_> = honest_recordings.iter().chain(&recordings).collect();

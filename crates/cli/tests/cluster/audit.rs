@@ -1,8 +1,9 @@
 //! The extraction audit on a model of three stages, of which only the middle one is unguarded.
 
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::Workspace;
+use crate::harness::{NodeEntry, Workspace, is_running, send_signal, wait_for, wait_until};
 
 const AUDIT_COMMAND: &str = "audit --data-dir audit --config config.toml --steps 60 --report report.json";
 
@@ -24,6 +25,38 @@ fn controls_recover_the_model_and_an_open_coalition_does_not() {
     assert_ne!(coalition["checkpoint_cost"]["skipping_loss"], coalition["cost"]["skipping_loss"]);
     assert!(coalition["checkpoint_cost"]["best_share"].as_f64().unwrap() > 0.1, "{report}");
     assert!(report["distillation"]["top_logprobs_share"].as_f64().unwrap() > 0.1, "{report}");
+}
+
+#[test]
+fn controls_wait_for_joiners_that_hold_their_stages_in_different_epochs() {
+    let workspace = Workspace::new();
+    let options = "--rotation-interval 500ms --open 0 --strategies resident --control-identities 3 --skip-shares";
+    let mut audit = workspace.spawn_process(&format!("{AUDIT_COMMAND} {options}"));
+    let nodes = wait_for("the three joiners", || {
+        let bytes = std::fs::read(workspace.get_path("audit/cluster/nodes.json")).ok()?;
+        let nodes: Vec<NodeEntry> = serde_json::from_slice(&bytes).ok()?;
+        (nodes.len() >= 12 && nodes[..9].iter().all(|node| node.stage_index.is_some())).then_some(nodes)
+    });
+    let (early, late) = (&nodes[9], &nodes[10]);
+    // The control's cluster has ended once `early` has exited.
+    let wait_for_rotations = |rotation_count: u64| {
+        let get_epoch = || workspace.query_json("status", &nodes[0].data_dir)?["epoch"].as_u64();
+        let mut first_epoch = None;
+        wait_until("further rotations", || {
+            let has_rotated = |epoch| epoch >= *first_epoch.get_or_insert(epoch) + rotation_count;
+            !is_running(early.pid) || get_epoch().is_some_and(has_rotated)
+        });
+    };
+    send_signal(late.pid, Signal::STOP);
+    wait_for_rotations(8);
+    // The first two joiners have stages 0 and 1. Stage 2 must stay the smallest, so that `late` gets it.
+    let paused = [early, nodes.iter().find(|node| node.stage_index == Some(2)).unwrap()];
+    paused.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    wait_for_rotations(4);
+    send_signal(late.pid, Signal::CONT);
+    wait_for_rotations(16);
+    paused.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
+    audit.wait_for_success();
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use rand::seq::IteratorRandom;
 use rustix::process::Signal;
-use shapeshift_node::{NodeDirectory, Prompt, PromptRequest};
+use shapeshift_node::{NodeDirectory, Prompt, PromptRequest, Record, read_recording};
 use shapeshift_protocol::inference::Sampling;
 
 use super::Cluster;
@@ -180,6 +180,29 @@ impl Coalition {
             self.run_strategy(Strategy::Resident, &vec![false; missing_count]).await?;
         }
         Ok(())
+    }
+
+    /// Waits until the coalition has recorded all stages of one epoch. A joiner that lags skips epochs, and can hold its
+    /// stage only before or after the others hold theirs.
+    pub async fn wait_for_common_epoch(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + PROGRESS_TIMEOUT;
+        while !self.has_common_epoch() && Instant::now() < deadline {
+            self.wait_for_rotation().await?;
+        }
+        Ok(())
+    }
+
+    fn has_common_epoch(&self) -> bool {
+        let mut stages_by_epoch = BTreeMap::<u64, BTreeSet<usize>>::new();
+        for node in self.get_coalition_nodes() {
+            // The read fails if the running node deletes its oldest record meanwhile.
+            for record in read_recording(&node.directory).unwrap_or_default() {
+                if let Record::Weights { position, .. } = record {
+                    stages_by_epoch.entry(position.epoch).or_default().extend(node.stage_index);
+                }
+            }
+        }
+        stages_by_epoch.values().any(|stages| stages.len() == self.supervisor.cluster.genesis.config.model.stage_count)
     }
 
     /// Sends the prompts in each of the next `epoch_count` epochs.
