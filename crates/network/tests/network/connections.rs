@@ -1,6 +1,9 @@
 //! Restarts, pauses, partitions and incompatible peers.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use shapeshift_network::{Incompatibility, LinkConditions, NetworkConfig, Priority};
 
@@ -30,11 +33,26 @@ async fn surge_of_dials_beyond_the_handshake_window_connects_each_peer_once() {
         client.set_peer_addresses(server.id, server.network.get_local_addresses());
         client.send(server.id, Priority::Control, "request".into());
     }
-    let mut senders = BTreeSet::new();
-    while senders.len() < CLIENT_COUNT {
-        assert!(senders.insert(server.receive_message().await.peer));
-    }
-    wait_until(|| server.network.get_traffic().connection_count == CLIENT_COUNT).await;
+    let (start_time, mut is_overloaded) = (Instant::now(), false);
+    let (mut senders, mut repeated_counts) = (BTreeSet::new(), [0; CLIENT_COUNT]);
+    wait_until(|| {
+        while let Ok(message) = server.receiver.try_recv() {
+            assert!(senders.insert(message.peer));
+        }
+        // An overloaded server admits dials slowly. After 10 s, queued messages and unused first connections expire.
+        is_overloaded |= !server.network.get_timeout_margin().is_zero();
+        if is_overloaded && start_time.elapsed() > Duration::from_secs(10) {
+            for ((client, _), repeated_count) in clients.iter().zip(&mut repeated_counts) {
+                client.connect(server.id);
+                if client.get_traffic().dropped_message_count > *repeated_count {
+                    *repeated_count += 1;
+                    client.send(server.id, Priority::Control, "request".into());
+                }
+            }
+        }
+        senders.len() == CLIENT_COUNT && server.network.get_traffic().connection_count == CLIENT_COUNT
+    })
+    .await;
 }
 
 #[tokio::test]
