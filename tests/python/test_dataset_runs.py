@@ -1,6 +1,7 @@
 """Runs on conversations."""
 
 import json
+import struct
 from pathlib import Path
 
 import pytest
@@ -53,7 +54,8 @@ def test_step_without_targets_has_no_loss(tmp_path: Path, command: str) -> None:
         assert checkpoints
         # The report has the shortest decimal of each f32, whereas the status widens it to f64.
         for item in checkpoints:
-            assert item["step"] == 0 or item["training_loss"] == pytest.approx(losses[item["step"] - 1])
+            pair = [item["training_loss"], losses[item["step"] - 1]]
+            assert item["step"] == 0 or len({loss and struct.pack("f", loss) for loss in pair}) == 1, pair
 
 
 def test_run_without_validation_targets_ends_successfully(tmp_path: Path) -> None:

@@ -77,6 +77,7 @@ def test_resumption_refuses_another_model_or_context() -> None:
         ("--config=run.toml", "model.sequence_length is 100, not 50"),
     ]:
         assert expected_error in try_command(*command, option).stderr
+    run_command(*command, "--import=copy")
     run_command("import", "copy", "--stages=2", "--output=stages")
     run_command(*command, "--import=copy", "--config=stages/config.toml")
     shutil.rmtree("model")

@@ -30,7 +30,8 @@ pub(crate) fn draw_milliseconds(rng: &mut impl Rng, range: Range<u64>) -> Durati
 
 fn draw_large_model_codec(rng: &mut impl Rng, overlaps_steps: bool) -> CodecConfig {
     let model = ModelConfig { width: 4096, stage_count: 1 << rng.random_range(1..=5), ..ModelConfig::default() };
-    let codec = CodecConfig::create_for_model(&model).fit_to_length(10_u64.pow(rng.random_range(1..=4)));
+    let step_count = [10, 300, 1000, 10_000][rng.random_range(0..=3_u32) as usize];
+    let codec = CodecConfig::create_for_model(&model).fit_to_length(step_count);
     CodecConfig { whitening_threshold: Some(0), ..if overlaps_steps { codec.fit_to_overlap() } else { codec } }
 }
 
