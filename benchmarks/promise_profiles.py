@@ -1,6 +1,7 @@
 """The clusters of check_promises.py. Each profile overrides configs/promises.toml to reach other code paths."""
 
 import json
+import math
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -110,6 +111,17 @@ PROFILES = {
         describe_links("400ms", ["100mbit"]),
         {"training": STRIPES | OVERLAP | {"min_steps_in_flight": 4, "max_steps_in_flight": 4}},
         inexact_loss_tolerance=0.03,
+        exporter_count=4,
+    ),
+    # The same with the default optimizer at its peak rate, where rounding alone leaves the curve of `reference`.
+    "peak-rate": Profile(
+        describe_links("400ms", ["100mbit"]),
+        {
+            "optimizer": DEFAULT_CODECS_AND_MOMENTUM["optimizer"],
+            "training": STRIPES | OVERLAP | {"min_steps_in_flight": 4, "max_steps_in_flight": 4, "steps": 2000},
+            "rotation": {"interval": "5s"},
+        },
+        inexact_loss_tolerance=math.inf,
         exporter_count=4,
     ),
     # The defaults of a long run with many stages: overlapped steps, momentum and 8-bit codecs.

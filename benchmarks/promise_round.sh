@@ -29,6 +29,7 @@ uniform 210
 compressed 213
 overlapped 216
 extrapolated 231
+peak-rate 237
 long 219
 whitened 223
 narrow 227 --eviction-timeout 4s

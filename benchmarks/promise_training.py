@@ -65,7 +65,7 @@ def align_stages(stages: list[Weights], target_rows: Tensor) -> list[Weights]:
     """
     rows, results = stages[0]["embedding"][FIRST_UNUSED_TOKEN:], []
     for stage in stages:
-        left, _, right = torch.linalg.svd(rows.T @ target_rows)
+        left, _, right = torch.linalg.svd((rows.T @ target_rows).detach())
         basis = left @ right
         matrices = {name: stage[name] for name in list_trained_matrices(stage)}
         results.append(
@@ -106,13 +106,16 @@ class TrainingRun:
         """Return the steps of the versions on which the passes of `step` may depend."""
         return range(step - self.training["max_steps_in_flight"] - (self.optimizer["extrapolation_gain"] > 0), step)
 
-    def compute_planned_losses(self, step: int) -> list[float]:
-        """Return the loss of `step` with a full pipeline, and then after a restart at each of its source steps.
+    def has_source_steps(self, step: int) -> bool:
+        return set(self.list_source_steps(step)) <= self.export_paths.keys()
 
-        The last is the synchronous loss. The depth must be fixed.
+    def list_planned_weights(self, step: int) -> list[list[Weights]]:
+        """Return the weights of `step` with a full pipeline, and then after a restart at each of its source steps.
+
+        The last are the synchronous weights. All are aligned with the parent's embedding. The depth must be fixed.
         """
         depth, gain = self.training["max_steps_in_flight"], self.optimizer["extrapolation_gain"]
-        (parent, data_seed), source_steps = self.load_version(step - 1), self.list_source_steps(step)
+        parent, source_steps = self.load_version(step - 1)[0], self.list_source_steps(step)
         rows = parent[0]["embedding"][FIRST_UNUSED_TOKEN:]
         versions = {source: align_stages(self.load_version(source)[0], rows) for source in source_steps}
         stale_stage_count = math.ceil(self.training["stale_stage_fraction"] * len(parent))
@@ -126,9 +129,23 @@ class TrainingRun:
             return {name: matrix + gain * lag * (matrix - previous[name]) for name, matrix in weights.items()}
 
         restart_steps = range(source_steps.start - 1, step)
-        pipelines = ([get_weights(index, restart) for index in range(len(parent))] for restart in restart_steps)
+        return [[get_weights(index, restart) for index in range(len(parent))] for restart in restart_steps]
+
+    def compute_planned_losses(self, step: int) -> list[float]:
+        """Return the loss of `step` for each entry of `list_planned_weights`."""
+        data_seed, pipelines = self.load_version(step - 1)[1], self.list_planned_weights(step)
         with torch.no_grad():
             return [float(sum(self.compute_sequence_losses(step, stages, data_seed))) for stages in pipelines]
+
+    def substitute_pass_weights(self, step: int, stages: list[Weights], loss: float) -> list[Weights]:
+        """Return the planned weights of `step` whose loss is closest to `loss`, with gradients that flow to `stages`."""
+        errors = [abs(planned_loss - loss) for planned_loss in self.compute_planned_losses(step)]
+        pipeline = self.list_planned_weights(step)[errors.index(min(errors))]
+        aligned_stages = align_stages(stages, self.load_version(step - 1)[0][0]["embedding"][FIRST_UNUSED_TOKEN:])
+        return [
+            {name: matrix + (weights[name] - matrix).detach() for name, matrix in stage.items()}
+            for stage, weights in zip(aligned_stages, pipeline, strict=True)
+        ]
 
     def has_gradients(self, step: int) -> bool:
         """With momentum, the gradient follows only from a step and its parent in the same epoch."""
@@ -150,16 +167,18 @@ class TrainingRun:
             gradients.append((current.double() - decay_rate * previous.double()) / (1 if is_muon else 1 - decay_rate))
         return gradients
 
-    def list_gradients(self, step: int) -> list[tuple[Tensor, Tensor]]:
+    def list_gradients(self, step: int, loss: float | None = None) -> list[tuple[Tensor, Tensor]]:
         """Return, for each stage, one row with the gradient of each sequence of `step`, and the applied gradient.
 
-        The sequences' gradients use the weights after the update, which the long warm-up keeps close to those before
-        it. Each matrix is whitened, or the codecs' noise in its few dominant directions would not average out.
+        With the step's recorded `loss`, the sequences' gradients use the weights of its passes. Otherwise they use the
+        weights after the update, which only a long warm-up keeps close to those. Each matrix is whitened, or the
+        codecs' noise in its few dominant directions would not average out.
         """
         stages, data_seed = self.load_version(step)
         matrices = [stage[name] for stage in stages for name in list_trained_matrices(stage)]
-        losses = self.compute_sequence_losses(step, stages, data_seed)
-        gradients = zip(*(torch.autograd.grad(loss, matrices) for loss in losses), strict=True)
+        pass_weights = stages if loss is None else self.substitute_pass_weights(step, stages, loss)
+        losses = self.compute_sequence_losses(step, pass_weights, data_seed)
+        gradients = zip(*(torch.autograd.grad(share, matrices, retain_graph=True) for share in losses), strict=True)
         results = []
         for stage_index, stage in enumerate(stages):
             sequence_parts, applied_parts = [], []

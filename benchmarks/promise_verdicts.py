@@ -11,6 +11,7 @@ import torch
 from llama import DEFAULT_CONFIG, Weights, compute_logits, load_stage
 from numpy.typing import NDArray
 from promise_billing import count_received_tokens, list_due_answers
+from promise_profiles import SHORT_WARM_UP
 from promise_training import TrainingRun, estimate_multiplicities, remove_sequence_from_shard
 from running_cluster import Record, read_lines
 
@@ -206,8 +207,12 @@ class Verdicts:
 
     def check_gradients(self, run: TrainingRun) -> None:
         promise = "P2: a stage applies each microbatch once"
-        for step in filter(run.has_gradients, self.export_paths):
-            for stage_index, gradients in enumerate(run.list_gradients(step)):
+        steps, losses = list(filter(run.has_gradients, self.export_paths)), {}
+        if run.training["steps"] < SHORT_WARM_UP["steps"]:
+            losses = {step["step"]: step["loss"] for step in read_lines(self.directory / "cluster/steps.jsonl")}
+            steps = [step for step in steps if losses.get(step) is not None and run.has_source_steps(step)]
+        for step in steps:
+            for stage_index, gradients in enumerate(run.list_gradients(step, losses.get(step))):
                 multiplicities = estimate_multiplicities(*gradients).numpy()
                 evidence = step, stage_index, multiplicities.round(2)
                 self.require_close(promise, multiplicities - 1, MULTIPLICITY_TOLERANCE, evidence)
@@ -222,7 +227,7 @@ class Verdicts:
         if not run.training["overlap_steps"] or run.codec["activation_bits"] < 32:
             return
         for step in read_lines(self.directory / "cluster/steps.jsonl"):
-            if set(run.list_source_steps(step["step"])) <= self.export_paths.keys() and step["loss"] is not None:
+            if run.has_source_steps(step["step"]) and step["loss"] is not None:
                 errors = np.abs(np.subtract(run.compute_planned_losses(step["step"]), step["loss"]))
                 promise = "P2: a step has the loss of " + ("a restarted" if errors.argmin() else "a full") + " pipeline"
                 self.require_close(promise, errors.min(), PLANNED_LOSS_TOLERANCE, (errors, step))
@@ -242,6 +247,8 @@ class Verdicts:
             elif answer["status"]:
                 is_met = (answer["status"], answer["error"]["code"]) == (429, "insufficient_quota")
                 is_met = is_met and answer["member"].startswith("quota")
+                is_exhausted_key = answer["status"] == 409 and "answers from 8 steps" in answer["error"]["message"]
+                is_met |= is_exhausted_key and answer["member"] == "quota-reuse"
                 is_met |= answer["status"] in (429, 503) and answer["has_retry_after"]
                 self.require_condition("a refusal is a documented one", is_met, answer)
             if not tokens:
