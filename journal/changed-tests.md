@@ -1,0 +1,74 @@
+# Review of the tests that changed after 0.3.0
+
+A model that wrote none of these changes read every line that the commits after 61933e7 removed from a test, a checker or a
+harness. It ran only what says so below. Earlier reviews are in [promise-check.md](promise-check.md#review-of-changed-tests).
+
+New signatures and expected failures that became plain tests kept their workloads and assertions, and are not listed.
+f1fa0bb changed no existing test. `ack_frequency.rs` was deleted together with its feature.
+
+## Strictness was lost, and is restored
+
+| Commit | Change | Now |
+| --- | --- | --- |
+| 41f2afe, 98be8e9 | A checkpoint's loss was compared exactly, then within 1e-6. The test was wrong: it compared two encodings of one `f32` | The bits of the `f32` must be equal |
+| 53c00a6 | The HTTP dataset test accepted an absent loss. [The product was wrong](bugs/rounded-loss-taken-for-no-loss.md) | The loss is required |
+| d7d4c1f | The simulator draws the codec of 10, 100, 1,000 or 10,000 steps, so the new default took the step of 1.0 out of all seeds | 300 replaces 100, which gives those seeds their former codec |
+| c00f316 | The resumption with a copy of the model gained `--config` | Both forms run |
+
+## Weaker, and kept
+
+| Commit | Change | Judgment |
+| --- | --- | --- |
+| d7d4c1f | The 2% bound on default whitening follows the finer default, and gains a case; the cluster test pins its former step | The product was wrong. No test bounds the loss of the defaults from 300 steps on, which [reached +2.7%](whitened-reduction.md) |
+| e4c8ce3, e41ee72 | Two tests cut their witnesses off instead of restarting them | They required [a confirmation that can be lost](bugs/ended-generation-confirms-after-disk-loss.md). The former workload is an expected failure, and the quorums are the same |
+| 550dae6 | A recovery is submitted again after its refusal | Intended, since that recovery now warns. The version that it must reach is the same |
+| 004d2f8 | `retained_version_outlives_...` runs at protocol version 33 | With promises, the old generation cannot make the 20 saves that it needs. `previous_generation_confirms_nothing_...` and `retained_version_is_deleted_...` cover the present version |
+| 7deb8cf | The history checker accepts another parent of a saved digest | The checker was wrong. It exempts only an attempt before a valid one, and a test shows that limit |
+| 53c00a6 | The simulator's new lane for data reads takes no time | No seed has a slow read. Only scripted and cluster tests delay one |
+| d5a9bff, 5e04037 | The test of provisional members became an expected failure, and was split | An undone fix, which is listed as open |
+
+## As strict
+
+| Commit | Change | Judgment |
+| --- | --- | --- |
+| fa2f8e3 | Usage allows one charge for each key, instead of each key and step | The product was wrong, and the upper bound is tighter. The rollback test keeps the former rule; `charge_once_for_bounded_number_of_steps_and_rollbacks` has the new one. The promise check did not know the new 409, and now accepts it only for the client that reuses one key |
+| c8197e6 | `json_status_of_a_node_marks_an_unconfirmed_save` repeats until a save is unconfirmed | The test was wrong once replicas confirmed in the background. Every attempt now checks the warning in both directions. It no longer rotates |
+| af33848, 47e3967 | The simulator accepted any abandoned history | [Restored earlier](bugs/checker-accepts-any-set-aside-history.md) |
+| 8992818 | A further rollback keeps the skip | The test had asserted the bug. It still checks repeated batches |
+| 8d68556 | Bulk traffic keeps half of the uplink, not a fifth | Intended, with the same band |
+| b473c2f, 7467d1b | Read errors in every file fail the start | Intended; the second commit restores the case of one bad file |
+| 82a7a8d, be5c5d9, 02edc8e | Expected failures moved, or became tests of a real run | The same or more |
+| b2e7d0d | The released dataset's test asks for the released targets | The same assertion; new tests cover the omitted targets |
+| b25cd3f, b4562d3, 52d1039 | Another unknown tokenizer class; `--create`; an import without a shape | New refusals, each with a test |
+| 6997094 | The distant learner's test waits until its wait reason is gone | The reason must still appear and end, within the same 1,200 ticks |
+| 3d53f13 | The slow source's test delivers its chunks directly | It had intercepted them again. The byte limit catches a second copy |
+| a6c97cc | `--recovery-crashes` has no lasting cuts | As for lost majorities, whose recovery needs reachable voters. Other seeds are unchanged |
+| 236dab2, 458db7c, efe9ae9, bed9b09, a115441, 891d96f, a25f1b9, 3cae5e6 | Setups that now reach the state that their test names | The same or further assertions |
+
+## Earlier failures and looser limits
+
+| Case | Result |
+| --- | --- |
+| The surge of 200 dials | [Reproduced; the test was wrong under overload](bugs/surge-test-under-overload.md) |
+| The gradient check at the default learning rate | [The tool was wrong, and is corrected](bugs/gradient-check-at-peak-rate.md). Seed 15816 is [rounding](simulator.md#checking-quantized-steps) |
+| The audit's controls | [Reproduced and fixed](bugs/audit-control-without-common-epoch.md) |
+| The planted deletion, 80% to 55% | Kept. The checks together still need 80%; a seed ends at its first violation, so the lower floor only attributes it |
+| A verdict's step | Kept. The injector follows the highest step that it has seen, so it also alters an earlier step that an abort repeats |
+| The straggler's restart | Restored earlier, as `moves_the_work_of_a_replica_that_returns_as_a_straggler` |
+| The NaN test's failovers | Kept. A faulty replica shows only when it first gets a stream, so one failover each is the least possible bound |
+| 490aeea, a6b845d: random routing | Kept. Both tests need the node to have work. The first also lost its progress check between the cut and the quarantine |
+| 5fabea4: the signal waits for an open stream | Kept. Without one, the error event that it asserts cannot occur |
+| 4aec2b1: the check on separate machines | Kept. It extends a timeline only over consecutive epochs of the superseded step |
+| `long` was rerun | It had failed for lack of evidence, not for a violation. It can fail so again, because the clients export consecutive steps only by chance |
+| The soak's restart time | Not repeated. Its rule compares wall times, and no idle machine was available |
+
+Of the areas that the promise check [omits](promise-check.md#not-checked), independent testing of 61933e7 found [bugs](bugs) in full disks, wrong
+clocks, relays, damaged manifests, divergence, passing votes, upgrades, chat and credit. This review saw no such record for large transfers.
+
+## Arguments that no fix exists
+
+| Bug | Judgment |
+| --- | --- |
+| [A lost gateway's answers](bugs/charge-lost-with-gateway.md) | It holds for a crash between the last write and the disk write. A record before the write would charge a broken answer, and so would charging a stream as it goes. The 250 ms between records, and the release of a lost gateway's funds, are choices: they bound the syncs, and how long a crash blocks a balance |
+| [Diverged versions](bugs/diverged-version-served-before-pause.md) | It holds only together with the promise that a request gets the newest saved version. Answering from a version whose loss is known would remove the first bad answers, but a probe would then be older than a confirmed save |
+| [Bare majorities with a restarted witness](bugs/ended-generation-confirms-after-disk-loss.md) | It holds while a recovery may finish with a bare majority of a stage. Two such majorities can share one member, and the running nodes cannot tell its restart from its lost promise. A short outage proves nothing, because a promise takes one message. The alternative is a recovery that needs all three replicas of some stage, when a run needs it most |
