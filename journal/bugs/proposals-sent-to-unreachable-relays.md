@@ -6,5 +6,6 @@
   reachable. Each miss cost a second. In some runs the ledger listed the reachable voter as unavailable, and no update
   committed during the whole cut. The charges were lost by the [expiry](charge-lost-with-gateway.md).
 - **Fix:** The relay is chosen first by the state of its link, and only then by its availability.
-- **Attempts:** Preferring the reachable among the live voters left the stall in two of six runs on real processes.
+- **Attempts:** Preferring the reachable among the live voters left the stall in two of six runs on real processes. The final
+  rule had none in four runs, three of which had an unavailable relay.
 - **Test:** `reachability::relay_each_lease_update_through_the_only_reachable_voter`.
