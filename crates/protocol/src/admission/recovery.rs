@@ -16,7 +16,6 @@ use rand::seq::IteratorRandom;
 
 use super::role::take_timeout;
 use crate::context::Context;
-use crate::control::TOLERATED_OLD_DISK_COUNT;
 use crate::feature::Feature;
 use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
@@ -44,6 +43,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const PROMISE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// The number of members of each stage that the first voter tells about the new generation. They relay it.
 const NOTIFIED_MEMBER_COUNT: usize = 3;
+/// The number of restarted witnesses of each stage that may have an old disk.
+const TOLERATED_OLD_DISK_COUNT: usize = 1;
 
 /// Whether `proposal` is a valid recovery that `member_id` has to carry out.
 pub(super) fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
+use crate::control::TOLERATED_OLD_DISK_COUNT;
 use crate::feature::Feature;
 use crate::feed::EndorsedLedger;
 use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
@@ -17,7 +18,6 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SURVEY_DURATION: Duration = Duration::from_secs(3);
 /// A node that is still running ends its survey this long after it has last received the other ledger.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(30);
-const TOLERATED_OLD_DISK_COUNT: usize = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
