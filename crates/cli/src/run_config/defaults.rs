@@ -10,6 +10,8 @@ use super::settings::ExplicitSettings;
 
 /// Overlap raises the loss of a shorter run by more than the codecs leave of the 2% bound (`journal/staleness.md`).
 const MIN_OVERLAP_STEP_COUNT: u64 = 1000;
+/// The step counts for overlap hold up to this batch. The added loss grows about in proportion to a larger one.
+const MAX_UNSCALED_BATCH_TOKENS: usize = 32_768;
 /// With fewer stages, propagation and filling the pipeline are a small part of a step.
 const MIN_OVERLAP_STAGE_COUNT: usize = 8;
 /// A run affords a further step in flight within the same bound for each this many steps (`journal/pipeline-depth.md`).
@@ -58,7 +60,7 @@ pub fn derive_defaults(
     })?;
     settings.apply_defaults(config, |RunConfig { model, training, .. }| {
         training.overlap_steps = !is_imported
-            && training.steps >= MIN_OVERLAP_STEP_COUNT
+            && compute_scaled_step_count(training) >= MIN_OVERLAP_STEP_COUNT
             && model.stage_count >= MIN_OVERLAP_STAGE_COUNT
             && (training.max_unsaved_steps > 2 || !settings.has_setting("training", "max_unsaved_steps"));
     })?;
@@ -99,6 +101,12 @@ pub fn derive_defaults(
     Ok(config.validate()?)
 }
 
+/// Returns the length of a run with `MAX_UNSCALED_BATCH_TOKENS` tokens a step that tolerates the same staleness.
+fn compute_scaled_step_count(training: &TrainingConfig) -> u64 {
+    training.steps.saturating_mul(MAX_UNSCALED_BATCH_TOKENS as u64)
+        / training.batch_tokens.max(MAX_UNSCALED_BATCH_TOKENS) as u64
+}
+
 fn count_max_stage_values(model: &ModelConfig) -> usize {
     (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index).get_value_count()).fold(1, usize::max)
 }
@@ -120,7 +128,7 @@ fn choose_max_depth(RunConfig { model, codec, training, .. }: &RunConfig, settin
         return training.min_steps_in_flight.max(2);
     }
     let memory_limit = (MAX_VALUES_IN_FLIGHT / count_max_stage_values(model)) as u64;
-    let length_limit = (1 + training.steps / STEPS_PER_DEPTH).min(MAX_DEFAULT_DEPTH);
+    let length_limit = (1 + compute_scaled_step_count(training) / STEPS_PER_DEPTH).min(MAX_DEFAULT_DEPTH);
     let mut depth = length_limit.min(memory_limit).min(model.stage_count as u64);
     if settings.has_setting("training", "max_unsaved_steps") {
         depth = depth.min(training.max_unsaved_steps / 2);
