@@ -1,0 +1,37 @@
+# What the fixes after 0.3.0 cost
+
+## Speed
+
+Three alternating runs of release builds on an idle machine with 32 AMD EPYC cores:
+
+```sh
+shapeshift local --stages 32 --replicas 4 --steps 8000 --batch-tokens 32768 --link 100mbit,80ms --time-limit 70s
+```
+
+| Commit | Saved tokens/s | Median | CPU seconds |
+| --- | --- | --- | --- |
+| 61933e7 (0.3.0) | 20,471, 20,770, 20,489 | 20,489 | 2,366, 2,355, 2,353 |
+| 33e58c5 | 20,684, 20,609, 19,210 | 20,609 | 2,369, 2,383, 2,372 |
+
+The rates overlap, and the CPU time is 0.7% higher. The slowest run also waited longest for the host's CPUs. The cores limit this
+benchmark, so it would hide a small added latency.
+
+## Formats and protocol
+
+Protocol versions 34 and 35 change ledger rules and add commands and messages. A data directory gains
+[`state/promise.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md).
+The [changelog](../CHANGELOG.md) has the upgrade steps.
+
+## Availability and defaults
+
+These are the largest costs. Each file in [bugs/](bugs) states its own.
+
+| Fix | Cost |
+| --- | --- |
+| [A restarted witness may have lost a promise](bugs/ended-generation-confirms-after-disk-loss.md) | Some runs with bare majorities confirm nothing |
+| [Leavers wait for their retirement](bugs/leaver-exits-before-retirement.md) and [for copies of a dataset](bugs/last-dataset-source-leaves.md) | A departure takes longer, and can end with exit code 1 |
+| [Removals wait for copies of a checkpoint](bugs/revocations-take-checkpoints.md) | Up to `membership.eviction_timeout` |
+| [Checkpoints leave working space](bugs/checkpoints-fill-disk.md) | A nearly full disk holds fewer |
+| [Balances are confirmed](bugs/unconfirmed-balance.md) | A round trip, or a 503 in a run that cannot confirm |
+| [No ACK frequency extension](bugs/ack-frequency-panic.md) | More acknowledgements |
+| [Finer whitening and less overlap](bugs/loss-of-approximations.md) | About twice the reduction's bytes below 300 steps; fewer steps in flight above 32,768 tokens a step |
