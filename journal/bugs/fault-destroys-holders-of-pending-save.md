@@ -10,4 +10,9 @@ already proposed, and the lost voters committed it when they returned. Only lost
 **Fix:** If the previous generation commits such a save, one of its holders returns too. The progress check is unchanged,
 and a survivor that loses a version afterwards still fails it.
 
-**Test:** Seed 1506 in `keep_every_promise_on_a_thousand_seeds`.
+**A second form:** Seed 148 with a Byzantine member destroyed all five recorded holders in the instant of the first save. The
+survivor had a copy from before its restart, which the save did not count, and never learned of the save. It deleted that file
+to write the same version again. A holder now also returns when such a node deletes a file. A recorded holder, or a node
+that knows the save, still fails the check. Overwriting the file instead was rejected: it needs the space of another snapshot.
+
+**Test:** Seed 1506 in `keep_every_promise_on_a_thousand_seeds`, and seed 148 in `keep_every_promise_with_a_byzantine_member`.

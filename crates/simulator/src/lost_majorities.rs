@@ -36,8 +36,9 @@ impl World {
         Some(lost_machines)
     }
 
-    /// Called when a save commits. Lost voters that return may commit a save that was proposed before the loss. If only
-    /// lost machines have one of its stages, a holder returns too, because the fault must leave one in each stage.
+    /// Lost voters that return may commit a save that was proposed before the loss, and a survivor may delete a copy
+    /// that it never voted for. If only lost machines have a stage of the saved version, a holder returns too, because
+    /// the fault must leave one in each stage.
     pub(crate) fn revive_last_holders(&mut self) {
         let ledger = &self.consensus.ledger;
         let Some(dead_machines) = &self.faults.dead_machines else { return };

@@ -119,8 +119,21 @@ impl World {
         if let (StorageRequest::Delete { name }, Some(stage_index), None) =
             (request, self.machines[index].stage_index, &self.script)
         {
+            if self.is_unaware_of_save(index, stage_index) {
+                self.revive_last_holders();
+            }
             self.check_saved_copy(stage_index, &format!("machine {index} has deleted {name}"));
         }
+    }
+
+    /// Whether the saved version does not rely on the machine, and its node has not learned of that save. Such a node
+    /// may delete a copy from before its restart, so a fault must not leave it as the only holder.
+    fn is_unaware_of_save(&self, index: MachineIndex, stage_index: usize) -> bool {
+        let ledger = &self.consensus.ledger;
+        let (Some(saved), Some(node_ledger)) = (&ledger.saved, self.get_node_ledger(index)) else { return false };
+        let member_id = ledger.find_member_id(&self.machines[index].public_key);
+        node_ledger.get_saved_position() < Some(saved.position)
+            && member_id.is_some_and(|id| !saved.stages[stage_index].holders.contains(&id))
     }
 
     pub(super) fn check_saved_copy(&mut self, stage_index: usize, occasion: &str) {
