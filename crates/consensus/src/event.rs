@@ -80,6 +80,8 @@ pub struct Status {
     pub leader: Option<PeerId>,
     /// The voters of the last committed membership.
     pub voters: BTreeSet<PeerId>,
+    /// The `voters` that a joint membership is adding. They cannot complete a majority of the previous voters.
+    pub incoming_voters: BTreeSet<PeerId>,
     /// Index of the last applied entry.
     pub applied_index: u64,
     /// While inquiring, the voters that have not answered.

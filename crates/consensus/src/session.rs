@@ -362,6 +362,10 @@ impl<F: FileSystem> Session<'_, F> {
             self.member.request_witnesses();
         }
         let lost_voters = self.find_lost_voters(metrics);
+        let incoming_voters = match metrics.committed_membership_config.get_joint_config().as_slice() {
+            [previous, .., next] => next.difference(previous).map(|id| id.peer).collect(),
+            _ => BTreeSet::new(),
+        };
         self.member.status.send_modify(|status| {
             status.role = match (is_leader, is_committed_voter) {
                 (true, _) => Role::Leader,
@@ -371,7 +375,7 @@ impl<F: FileSystem> Session<'_, F> {
             status.voters = metrics.committed_membership_config.voter_ids().map(|id| id.peer).collect();
             status.applied_index = get_index(metrics.last_applied);
             status.awaited_peers.clear();
-            status.lost_voters = lost_voters;
+            (status.lost_voters, status.incoming_voters) = (lost_voters, incoming_voters);
         });
         Ok(())
     }

@@ -127,3 +127,22 @@ pub(crate) fn get_wait_reason(consensus: &Consensus) -> Option<String> {
         _ => None,
     }
 }
+
+/// Names the voters that `ledger` lists as reachable and that cannot vote yet, because consensus follows the ledger.
+pub(crate) fn describe_uncounted_voters(consensus: &Consensus, ledger: &Ledger, identity: PublicKey) -> Option<String> {
+    let status = consensus.get_status();
+    // Without a leader, this member's log may be outdated.
+    let is_known = |key: &PublicKey| status.leader.is_some() || (*key == identity && status.role == Role::Learner);
+    let is_counted = |PublicKey(peer): &PublicKey| {
+        status.voters.contains(peer) && !status.incoming_voters.contains(peer) && !status.lost_voters.contains(peer)
+    };
+    let keys = ledger.get_voter_ids().filter(|id| ledger.is_live(*id)).map(|id| ledger.members[&id].public_key);
+    let keys = Vec::from_iter(keys.filter(|key| is_known(key) && !is_counted(key)).map(|key| key.to_string()));
+    (!keys.is_empty()).then(|| {
+        format!(
+            "consensus does not count the vote of {} yet, so stage 0 tolerates fewer failures than its replicas \
+             suggest; stop no other voter until then",
+            keys.join(", ")
+        )
+    })
+}

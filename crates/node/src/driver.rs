@@ -320,6 +320,10 @@ impl Driver {
         status.wait_reasons.extend(self.state.import_wait_reason.clone());
         let stage_zero = self.state.stage_zero.as_ref();
         status.wait_reasons.extend(stage_zero.and_then(|stage_zero| consensus::get_wait_reason(&stage_zero.consensus)));
+        let current_ledger = self.node.get_ledger().filter(|_| status.is_registered && !status.is_availability_unknown);
+        if let Some((stage_zero, ledger)) = stage_zero.zip(current_ledger) {
+            status.warnings.extend(consensus::describe_uncounted_voters(&stage_zero.consensus, ledger, self.identity));
+        }
         let dataset = stage_zero.map(|stage_zero| stage_zero.datasets.get_status()).unwrap_or_default();
         status.warnings.extend(stage_zero.iter().flat_map(|stage_zero| stage_zero.datasets.list_warnings()));
         if let Some(reason) = dataset.wait_reason.or_else(|| self.memory_budget.wait_reason.clone()) {
