@@ -3,7 +3,8 @@
 **Found by:** It was a documented limit of 61933e7.
 
 **Symptom:** Four of seven voters leave, and one of the rest is down. The run trains, but a joiner gets no certificate
-for 10 minutes.
+for 10 minutes. Independent testing of 62b3678 (churn) met the pause with no voter down, after five voters had become four and
+two of four witnesses had left. Five voters need all five answers or a majority of the witnesses. The manual had omitted that case.
 
 **Cause:** The quorums for a pledge are counted from the largest sizes of the last 10 minutes.
 
@@ -23,4 +24,5 @@ sequence comes from reading the code, and was not run.
 
 No notice helps after evictions, which only the coordinator attests, or after half of the witnesses have left.
 
-**Test:** `departures::known_issue_joiner_is_admitted_after_most_voters_have_left`, which is expected to fail.
+**Test:** `departures::known_issue_joiner_is_admitted_after_most_voters_have_left` and
+`known_issue_joiner_is_admitted_after_a_voter_and_half_of_the_witnesses_have_left`, which are expected to fail.

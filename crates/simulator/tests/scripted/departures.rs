@@ -244,3 +244,20 @@ fn known_issue_joiner_is_admitted_after_most_voters_have_left() {
     cluster.run_for(Duration::from_secs(40));
     assert!(cluster.is_serving(joiner), "known issue: admission pauses after most voters have left");
 }
+
+#[test]
+#[should_panic(expected = "known issue: admission pauses after a voter and half of the witnesses have left")]
+fn known_issue_joiner_is_admitted_after_a_voter_and_half_of_the_witnesses_have_left() {
+    let mut config = create_config(2, 3);
+    config.placement.formation_sizes = vec![5, 6];
+    let mut cluster = TestCluster::form(config);
+    for index in [&cluster.list_voters()[4..], &cluster.list_replicas(1)[3..]].concat() {
+        leave_run(&mut cluster, index);
+    }
+    let joiner = cluster.invite_node(true);
+    cluster.run_for(Duration::from_secs(40));
+    assert!(
+        cluster.is_serving(joiner),
+        "known issue: admission pauses after a voter and half of the witnesses have left"
+    );
+}
