@@ -12,8 +12,8 @@
   write and one that is lost just after it leave the same ledger and the same disk, so any rule either charges for an
   answer that was never written or gives one away. The collective bears that loss, which the gateway's reservations
   bound. [Charging after delivery](../charging-after-delivery.md) has the other options.
-- **A damaged disk:** Independent testing of 62b3678 showed that a corrupt byte in the file drops its charges. They then have
-  no other copy, as after the loss of the disk.
+- **Follow-ups:** [A corrupt record](corrupt-record-drops-charges.md), [a failed write](failed-record-write-not-repeated.md) and
+  [insufficient funds](late-charge-dropped-whole.md) each dropped stored charges.
 - **Wrong guess:** Two examinations took that argument to cover the whole time until the commit, which lasts as long as an
   outage. It covers only the time until the disk write.
 - **Test:** `charge_delivered_answer_after_expiry_of_its_lease`, `charge_delivered_answer_once_after_restart_of_its_gateway`

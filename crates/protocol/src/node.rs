@@ -153,11 +153,14 @@ impl Node {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.environment.now = now;
         match &input {
-            Input::StorageFinished { request_id, .. } => self.environment.finished_request_id = *request_id,
+            Input::StorageFinished { request_id, result } => {
+                self.environment.handle_storage_result(*request_id, result.is_ok())
+            }
             Input::JobFinished(JobResult { id: Some(id), .. }) => {
                 self.environment.job_submission_times.remove(id);
             }
             Input::Tick => {
+                self.environment.retry_record_writes();
                 self.uploads.remove_idle_uploads(now);
                 self.downloads
                     .handle_tick(&mut self.environment, self.participant.as_ref().map(Participant::get_ledger));

@@ -134,6 +134,21 @@ impl Account {
         }
     }
 
+    /// Returns the longest prefix of `tokens`, prompt first, that the unreserved quota and balance cover.
+    fn limit_to_free_funds(&self, tokens: TokenCounts, prices: Prices) -> TokenCounts {
+        let available_tokens = self.token_quota.unwrap_or(u64::MAX).saturating_sub(self.usage.get_total());
+        let mut free_tokens = available_tokens.saturating_sub(self.reserved_tokens);
+        let mut free_amount = self.balance - self.reserved_amount;
+        let mut take_tokens = |count: u64, price: u64| {
+            let count = count.min(free_tokens).min(free_amount.checked_div(price).unwrap_or(u64::MAX));
+            (free_tokens, free_amount) = (free_tokens - count, free_amount - count * price);
+            count
+        };
+        let prompt = take_tokens(tokens.prompt, prices.prompt);
+        let completion = if prompt == tokens.prompt { take_tokens(tokens.completion, prices.completion) } else { 0 };
+        TokenCounts { prompt, completion }
+    }
+
     fn hold_funds(&mut self, tokens: TokenCounts, prices: Prices) {
         self.reserved_tokens += tokens.get_total();
         self.reserved_amount += prices.compute_cost(tokens);
@@ -295,8 +310,8 @@ impl Metering {
         charged_tokens.get_total()
     }
 
-    /// Charges for a reservation that was already settled free of charge, if funds that nothing else holds cover it.
-    /// Returns the number of tokens charged.
+    /// Charges for a reservation that was already settled free of charge, as far as funds that nothing else holds cover
+    /// it. Returns the number of tokens charged.
     pub(crate) fn charge_released_reservation(&mut self, reservation: Reservation, completion_tokens: u64) -> u64 {
         let Some(account) = self.accounts.get(&reservation.member) else { return 0 };
         // A retry may have paid since the reservation was made.
@@ -305,11 +320,17 @@ impl Metering {
             receipt.filter(|receipt| receipt.fingerprint == own.fingerprint)
         });
         let paid_tokens = receipt.map_or(reservation.get_paid_tokens(), |receipt| receipt.charged_tokens);
-        let held_tokens = reservation.get_used_tokens(completion_tokens).get_excess(paid_tokens);
-        if account.check_funds(held_tokens, reservation.prices).is_err() {
+        let used_tokens = reservation.get_used_tokens(completion_tokens);
+        let unpaid_tokens = used_tokens.get_excess(paid_tokens);
+        let held_tokens = account.limit_to_free_funds(unpaid_tokens, reservation.prices);
+        // The receipt omits the uncovered tokens, so that a retry pays for them.
+        let limit = used_tokens.get_excess(unpaid_tokens.get_excess(held_tokens));
+        // The receipt of a later choice cannot record a prompt without a completion token.
+        let is_unrecordable = reservation.later_choice.is_some() && limit.completion == 0;
+        if limit != used_tokens && (held_tokens.get_total() == 0 || is_unrecordable) {
             return 0;
         }
-        let reservation = Reservation { held_tokens, paid_tokens: Some(paid_tokens), ..reservation };
+        let reservation = Reservation { held_tokens, limit, paid_tokens: Some(paid_tokens), ..reservation };
         self.charge_tokens(&reservation, completion_tokens).unwrap_or_default().get_total()
     }
 

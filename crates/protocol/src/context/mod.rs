@@ -6,6 +6,7 @@
 
 mod gate;
 mod outbox;
+mod record_writes;
 mod send_credit;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ use shapeshift_model::compute::{Job, JobError};
 
 pub(crate) use self::gate::Gate;
 use self::outbox::Outbox;
-use crate::encoding::encode_versioned;
+use self::record_writes::RecordWrite;
 use crate::event::Event;
 use crate::feature::{UnsupportedProtocolVersion, check_protocol_version};
 use crate::identity::{PublicKey, Signer};
@@ -101,6 +102,8 @@ pub(crate) struct Environment {
     pub job_submission_times: BTreeMap<u64, Instant>,
     next_request_id: u64,
     pub finished_request_id: u64,
+    /// By log name.
+    record_writes: BTreeMap<String, RecordWrite>,
 }
 
 impl Environment {
@@ -130,6 +133,7 @@ impl Environment {
             job_submission_times: BTreeMap::new(),
             next_request_id: 0,
             finished_request_id: 0,
+            record_writes: BTreeMap::new(),
         }
     }
 
@@ -179,6 +183,11 @@ impl Environment {
 
     /// Returns the `request_id` with which the driver reports the result.
     pub fn store(&mut self, request: StorageRequest) -> u64 {
+        let (StorageRequest::WriteFile { name, .. }
+        | StorageRequest::ReplaceLog { name, .. }
+        | StorageRequest::AppendLog { name, .. }
+        | StorageRequest::Delete { name }) = &request;
+        self.record_writes.remove(name);
         self.next_request_id += 1;
         self.outbox.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
         self.next_request_id
@@ -192,11 +201,6 @@ impl Environment {
     /// `Input::ContentsRead` brings the contents.
     pub fn read_contents(&mut self) {
         self.outbox.outputs.push_back(Output::ReadContents);
-    }
-
-    /// Replaces the log `name` with one record, which thereby has a checksum.
-    pub fn store_record(&mut self, name: &str, value: &impl serde::Serialize) -> u64 {
-        self.store(StorageRequest::ReplaceLog { name: name.to_owned(), records: vec![encode_versioned(value).into()] })
     }
 
     /// The number of storage requests that the driver has not answered.

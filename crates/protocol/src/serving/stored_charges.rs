@@ -13,41 +13,52 @@ use crate::ledger::serving::{Lease, Settlement};
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const CHARGE_LOG_NAME: &str = "charges.log";
+/// No peer holds an uncommitted charge, so a corrupt record can be repaired only from a second file.
+const COPY_LOG_NAME: &str = "charges-copy.log";
 /// Bounds the share of the disk's syncs that serving takes.
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct ChargeRecord {
     /// The process that numbered the requests.
     incarnation: u64,
     settlements: Vec<Settlement>,
 }
 
-pub(crate) fn read_stored_charges(contents: &StoredContents) -> Result<Option<ChargeRecord>, RecordError> {
-    Ok(contents.read_records::<ChargeRecord, _>(CHARGE_LOG_NAME)?.pop())
+/// Returns the intact records of both logs.
+pub(crate) fn read_stored_charges(contents: &StoredContents) -> Result<Vec<ChargeRecord>, RecordError> {
+    let mut records = contents.read_records::<ChargeRecord, _>(CHARGE_LOG_NAME)?;
+    records.extend(contents.read_records::<ChargeRecord, _>(COPY_LOG_NAME)?);
+    Ok(records)
 }
 
 #[derive(Default)]
 pub(super) struct StoredCharges {
-    previous_record: ChargeRecord,
+    /// By incarnation and request ID.
+    previous_charges: BTreeMap<(u64, u64), Settlement>,
     stored_request_ids: BTreeSet<u64>,
+    copied_request_ids: BTreeSet<u64>,
     /// The storage request of the last write, and its time.
     last_write: Option<(u64, Instant)>,
 }
 
 impl StoredCharges {
     pub fn load_charges(&mut self, contents: &StoredContents) {
-        self.previous_record = read_stored_charges(contents).expect(CHECKED_AT_START).unwrap_or_default();
+        for ChargeRecord { incarnation, settlements } in read_stored_charges(contents).expect(CHECKED_AT_START) {
+            let entries = settlements.into_iter().map(|settlement| ((incarnation, settlement.request_id), settlement));
+            self.previous_charges.extend(entries);
+        }
     }
 
     /// Returns the charges of an earlier process that `lease` has not settled.
     pub fn list_previous_charges<'a>(&'a self, lease: &'a Lease) -> impl Iterator<Item = &'a Settlement> {
-        let ChargeRecord { incarnation, settlements } = &self.previous_record;
-        let settlements = if *incarnation == lease.incarnation { &settlements[..] } else { &[] };
-        settlements.iter().filter(|settlement| lease.find_reservation(settlement.request_id).is_some())
+        let entries = self.previous_charges.range((lease.incarnation, 0)..=(lease.incarnation, u64::MAX));
+        let settlements = entries.map(|(_, settlement)| settlement);
+        settlements.filter(|settlement| lease.find_reservation(settlement.request_id).is_some())
     }
 
-    /// Replaces the record if `requests` have a charge that it lacks.
+    /// Replaces the record if `requests` have a charge that it lacks, and the copy if that lacks a charge of the previous
+    /// write. Most charges commit within `WRITE_INTERVAL`, and therefore cost no second write.
     pub fn store_charges(&mut self, context: &mut Context, requests: &BTreeMap<u64, Request>) {
         let is_blocking = |(write_id, time): (u64, Instant)| {
             context.environment.finished_request_id < write_id || context.now - time < WRITE_INTERVAL
@@ -57,10 +68,16 @@ impl StoredCharges {
         }
         let settlements = Vec::from_iter(requests.iter().filter_map(|(id, request)| request.create_charge(*id)));
         let request_ids = BTreeSet::from_iter(settlements.iter().map(|settlement| settlement.request_id));
-        if !request_ids.is_subset(&self.stored_request_ids) {
-            let record = ChargeRecord { incarnation: context.incarnation, settlements };
-            let write_id = context.environment.store_record(CHARGE_LOG_NAME, &record);
-            (self.stored_request_ids, self.last_write) = (request_ids, Some((write_id, context.now)));
+        let delayed_request_ids = &request_ids & &self.stored_request_ids;
+        let record = ChargeRecord { incarnation: context.incarnation, settlements };
+        for (log_name, required_ids, written_ids) in [
+            (CHARGE_LOG_NAME, &request_ids, &mut self.stored_request_ids),
+            (COPY_LOG_NAME, &delayed_request_ids, &mut self.copied_request_ids),
+        ] {
+            if !required_ids.is_subset(written_ids) {
+                written_ids.clone_from(&request_ids);
+                self.last_write = Some((context.environment.store_record(log_name, &record), context.now));
+            }
         }
     }
 }

@@ -31,6 +31,13 @@ impl Cluster {
         self.wait_for_last_response(barrier_id);
         self.run_until(|cluster| cluster.get_status(1).serving.request_count == 0);
     }
+
+    /// Restarts gateway 1, and resumes its settlements once the proposals of its previous process are lost.
+    fn restart_and_resume_settlements(&mut self) {
+        self.restart_node(1);
+        self.run_for(Duration::from_secs(5));
+        self.resume_settlements();
+    }
 }
 
 #[test]
@@ -197,5 +204,73 @@ fn leaving_gateway_exits_only_after_its_charges() {
     assert!(reason.contains("the charges of 1 answers"), "{reason}");
     cluster.stopped_nodes.clear();
     cluster.run_until(|cluster| cluster.nodes[machine_index].exit_reason.is_some());
+    assert_eq!(cluster.get_token_counts(), (60, 0));
+}
+
+#[test]
+fn charge_late_for_the_part_that_the_quota_covers() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(100));
+    let request_id = cluster.generate_unsettled_answer(None);
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+    let other_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
+    cluster.wait_for_answer(other_id);
+    assert_eq!(cluster.finish_request(0, other_id, 60), ServingResponse::Settled);
+    cluster.resume_settlements();
+    // The two prompts take 8 tokens of the quota.
+    assert_eq!(cluster.get_token_counts(), (92, 0));
+}
+
+#[test]
+fn retry_in_progress_pays_the_rest_of_a_partial_late_charge() {
+    for (token_quota, late_token_count) in [(66, 2), (100, 36)] {
+        let (mut cluster, idempotency) =
+            (Cluster::new(ServingConfig::default()), Some(Idempotency::new(&[7; 32], b"body")));
+        let get_used_tokens = |cluster: &Cluster| {
+            let usage = &cluster.ledger.metering.create_report().members[0];
+            usage.prompt_tokens + usage.completion_tokens
+        };
+        cluster.add_account("alice", Some(token_quota));
+        let request_id = cluster.generate_unsettled_answer(idempotency);
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+        let retry_id = cluster.submit_request(0, create_paid_generation("alice", 60, idempotency));
+        cluster.wait_for_answer(retry_id);
+        cluster.stopped_nodes.clear();
+        cluster.run_until(|cluster| cluster.get_status(1).serving.request_count == 0);
+        assert_eq!(get_used_tokens(&cluster), late_token_count);
+        assert_eq!(cluster.finish_request(0, retry_id, 60), ServingResponse::Settled);
+        assert_eq!((get_used_tokens(&cluster), cluster.get_token_counts()), (64, (60, 0)));
+    }
+}
+
+#[test]
+fn charge_after_restart_although_one_stored_record_is_corrupt() {
+    for log_name in ["charges.log", "charges-copy.log"] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let request_id = cluster.generate_unsettled_answer(None);
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        cluster.run_for(Duration::from_secs(1));
+        // The store omits a record whose checksum is wrong.
+        cluster.edit_disk(1, |disk| disk.logs.get_mut(log_name).unwrap().clear());
+        cluster.restart_and_resume_settlements();
+        assert_eq!(cluster.get_token_counts(), (60, 0), "log_name={log_name}");
+    }
+}
+
+#[test]
+fn store_charges_once_a_full_disk_has_space() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    let machine_index = cluster.list_replicas(0)[1];
+    cluster.get_file_system(machine_index).set_unwritable_prefix(Some("charges"));
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_for(Duration::from_secs(3));
+    cluster.get_file_system(machine_index).set_unwritable_prefix(None);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.restart_and_resume_settlements();
     assert_eq!(cluster.get_token_counts(), (60, 0));
 }
