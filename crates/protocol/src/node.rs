@@ -22,8 +22,8 @@ use crate::io::{
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
 use crate::message::{AdmissionMessage, Message, SnapshotKind, SnapshotTransfer};
-use crate::participant::{Participant, read_stored_fork};
-use crate::replica::{check_download_records, check_update_records};
+use crate::participant::{Participant, REJOIN_WAIT_REASON, read_stored_fork};
+use crate::replica::{check_download_records, check_update_records, has_stored_version};
 use crate::serving::read_stored_charges;
 use crate::status::Status;
 use crate::stored_records::RecordError;
@@ -67,6 +67,8 @@ pub struct Node {
     participant: Option<Participant>,
     downloads: SnapshotDownloads,
     uploads: SnapshotUploads,
+    /// The applicant has deferred `Input::Leave`, because the run may need the stage in its directory.
+    is_leave_deferred: bool,
 }
 
 impl Node {
@@ -75,7 +77,14 @@ impl Node {
         applicant: Option<(Applicant, StoredContents)>,
         participant: Option<Participant>,
     ) -> Self {
-        Self { environment, applicant, participant, downloads: Default::default(), uploads: Default::default() }
+        Self {
+            environment,
+            applicant,
+            participant,
+            downloads: Default::default(),
+            uploads: Default::default(),
+            is_leave_deferred: false,
+        }
     }
 
     pub fn new(options: NodeOptions, contents: StoredContents, now: Instant) -> Result<Self, StartError> {
@@ -217,12 +226,16 @@ impl Node {
         match (&mut self.participant, &mut self.applicant, input) {
             (Some(participant), _, input) => participant.handle(environment, input),
             (None, Some((applicant, _)), Input::Tick) => applicant.handle_tick(environment),
+            (None, Some((_, contents)), Input::Leave) if has_stored_version(contents) => self.is_leave_deferred = true,
             (None, Some((applicant, _)), Input::Leave) => applicant.request_exit(environment, ExitReason::Left),
             (None, Some((applicant, _)), Input::Message { peer, message: Message::Admission(message) }) => {
                 if let Some(ledger) = applicant.handle_message(environment, peer, message)
                     && let Some((applicant, contents)) = self.applicant.take()
                 {
                     self.participant = Participant::new(environment, ledger, contents, Some(applicant.redemption));
+                    if std::mem::take(&mut self.is_leave_deferred) {
+                        self.dispatch_input(Input::Leave);
+                    }
                 }
             }
             (None, Some((applicant, _)), Input::Message { peer, .. }) => applicant.recent_peers.record_peer(peer),
@@ -280,6 +293,10 @@ impl Node {
         let status = self.participant.as_ref().map(|participant| participant.get_status(&self.environment));
         let status = status.or_else(|| self.applicant.as_ref().map(|(applicant, _)| applicant.get_status()));
         let mut status = status.unwrap_or_default();
+        if self.is_leave_deferred {
+            status.handover_wait_reason = Some(REJOIN_WAIT_REASON.to_owned());
+            status.wait_reasons.insert(0, REJOIN_WAIT_REASON.to_owned());
+        }
         let byte_count = self.downloads.get_received_byte_count();
         status.wait_reasons.extend(byte_count.map(|count| format!("copying the ledger: {} MiB received", count >> 20)));
         Status { rejected_message_count: self.environment.rejected_message_count, ..status }

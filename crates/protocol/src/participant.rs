@@ -20,6 +20,7 @@ use shapeshift_model::compute::StateId;
 
 use self::address_book::AddressBook;
 use self::departure::Departure;
+pub(crate) use self::departure::REJOIN_WAIT_REASON;
 use self::departure_barrier::DepartureBarrier;
 pub(crate) use self::fork::read_stored_fork;
 use self::fork::{Fork, SupersededHistory};

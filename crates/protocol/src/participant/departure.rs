@@ -14,6 +14,9 @@ use crate::ledger::admission::Proposal;
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// `status` explains a submitted removal for this long after its last repetition.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Why a leaving node waits that has kept its stage and lost its ledger.
+pub(crate) const REJOIN_WAIT_REASON: &str =
+    "this node has not rejoined the run, and has no ledger that shows who else holds its stage";
 
 #[derive(Default)]
 pub(super) struct Departure {
@@ -66,6 +69,10 @@ impl Participant {
     pub(super) fn describe_handover_wait(&self, now: Instant) -> Option<String> {
         let is_ledger_current = self.departure_barrier.is_passed;
         let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
+        // A first voter without a ledger starts from the genesis.
+        if !self.is_registered && self.get_ledger().saved.is_none() && copies.may_hold_saved_version {
+            return Some(REJOIN_WAIT_REASON.to_owned());
+        }
         describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current)
             .or_else(|| self.describe_vote_wait(now))
             .or_else(|| self.describe_retirement_wait())

@@ -100,6 +100,11 @@ pub(crate) fn check_update_records(contents: &StoredContents) -> Result<(), Reco
     log_names.try_for_each(|name| contents.decode_records(name, decode_update).map(drop))
 }
 
+/// Whether the directory has a segment, a checkpoint or another archived version.
+pub(crate) fn has_stored_version(contents: &StoredContents) -> bool {
+    !contents.archives.is_empty() || contents.files.keys().any(|name| parse_segment_name(name).is_some())
+}
+
 pub(super) fn read_segments(contents: &StoredContents) -> Vec<StoredSegment> {
     let segments = contents.files.iter().filter_map(|(name, snapshot)| {
         let base = parse_segment_name(name)?;

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError, InvitationTerms};
 use shapeshift_protocol::message::AdmissionMessage;
-use shapeshift_protocol::{Message, PublicKey};
+use shapeshift_protocol::{Input, Message, PublicKey};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
+use super::holders::{assert_handover_wait, leave_run};
 
 fn replace_contacts_with_absent_one(cluster: &mut TestCluster, index: usize) {
     let contact = Contact { public_key: PublicKey([7; 32]), addresses: Vec::new() };
@@ -129,4 +131,40 @@ fn member_whose_new_invitation_has_expired_continues_with_a_warning() {
     let index = cluster.list_replicas(1)[2];
     restart_with_new_invitation(&mut cluster, index, 1);
     cluster.wait_until(|it| it.is_serving(index) && it.get_status(index).warnings.join("; ").contains("expired"));
+}
+
+#[test]
+fn member_with_a_new_invitation_does_not_leave_before_it_has_rejoined() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let index = cluster.list_replicas(1)[2];
+    cluster.partition = [index].into();
+    restart_with_new_invitation(&mut cluster, index, DEFAULT_EXPIRY + 1);
+    cluster.handle_input(index, Input::Leave);
+    assert_handover_wait(&mut cluster, index, "no coordinator confirms");
+}
+
+#[test]
+fn member_with_a_stage_and_a_corrupt_ledger_does_not_leave_before_it_has_rejoined() {
+    // A first voter starts from the genesis, and any other member as an applicant.
+    for stage_index in [0, 1] {
+        let mut cluster = TestCluster::form(create_config(2, 3));
+        let index = cluster.list_replicas(stage_index)[2];
+        cluster.partition = [index].into();
+        cluster.stop_node(index);
+        cluster.edit_disk(index, |contents| contents.logs.get_mut("ledger.log").unwrap().clear());
+        cluster.restart_node(index);
+        cluster.handle_input(index, Input::Leave);
+        assert_handover_wait(&mut cluster, index, "has not rejoined");
+        cluster.partition.clear();
+        assert_eq!(cluster.wait_for_exit(index), ExitReason::Left);
+    }
+}
+
+#[test]
+fn member_with_an_empty_disk_leaves_before_it_has_rejoined() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let index = cluster.list_replicas(1)[2];
+    cluster.partition = [index].into();
+    restart_with_empty_disk(&mut cluster, index);
+    leave_run(&mut cluster, index);
 }
