@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::{NodeDirectory, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
 use shapeshift_protocol::ledger::admission::InvitationToken;
-use shapeshift_protocol::{Genesis, SecretKey};
+use shapeshift_protocol::{Genesis, Input, SecretKey};
 use shapeshift_testbed::cluster::exit_with_supervisor;
 use shapeshift_testbed::units::{BitRate, ByteCount};
 
@@ -258,6 +258,8 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
 
 /// Says why the stage of a leaving node may still need its copy. A node that has just left no longer answers.
 async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
+    // A second signal can arrive while a gateway still settles its requests, before it has started to leave.
+    handle.send_input(Input::Leave);
     match tokio::time::timeout(STATUS_TIMEOUT, handle.get_status()).await {
         Ok(reply) => reply.ok()?.status.handover_wait_reason,
         Err(_) => Some(format!("it did not report its state within {STATUS_TIMEOUT:?}")),

@@ -1,5 +1,7 @@
 //! The processes of `local`: none outlives it, and `nodes.json` describes them.
 
+use std::net::{TcpListener, TcpStream};
+
 use rustix::process::Signal;
 
 use crate::harness::{Workspace, is_running, send_signal, wait_until};
@@ -76,4 +78,23 @@ fn nodes_follow_a_wall_clock_that_is_corrected_after_their_start() {
     assert!(workspace.read_histories().iter().all(|records| records[0].time > unix_seconds + 29.0 * 86_400.0));
     workspace.write_file("offset", "+0");
     wait_until("a proposal to commit", || workspace.run_command("propose pause --data-dir cluster").status.success());
+}
+
+#[test]
+fn second_signal_to_a_gateway_reports_the_missing_handover() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{LONG_RUN} --stages 2"));
+    local.wait_for_step(1);
+    let voters = workspace.read_stage_nodes(0);
+    let directory = &voters[2].data_dir;
+    voters[2].kill_process();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut gateway = workspace.spawn_process(&format!("node --data-dir {directory} --http {address}"));
+    workspace.wait_for_available_replica(directory);
+    voters[..2].iter().for_each(|voter| voter.kill_process());
+    send_signal(gateway.get_id(), Signal::INT);
+    wait_until("the end of the HTTP server", || TcpStream::connect(address).is_err());
+    send_signal(gateway.get_id(), Signal::INT);
+    assert_eq!(gateway.wait_for_exit().code(), Some(1));
+    assert!(gateway.read_output().contains("stopped before it had handed over"), "{}", gateway.read_output());
 }
