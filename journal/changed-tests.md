@@ -19,6 +19,7 @@ f1fa0bb changed no existing test. `ack_frequency.rs` was deleted together with i
 
 | Commit | Change | Judgment |
 | --- | --- | --- |
+| 4e6d519 | A destroyed holder returns if a survivor that the save does not list, and that has not learned of it, deletes a file | Read by a second model, not run. The fault was wrong: it spared a copy that the protocol never counted and destroyed every recorded holder. The exemption is a little wider than that case, because it also covers an unlisted replica that has voted for the version. It applies only between a loss of majorities and the recovery; recorded holders and all other deletions are checked as before |
 | d7d4c1f | The 2% bound on default whitening follows the finer default, and gains a case; the cluster test pins its former step | The product was wrong. No test bounds the loss of the defaults from 300 steps on, which [reached +2.7%](whitened-reduction.md) |
 | e4c8ce3, e41ee72 | Two tests cut their witnesses off instead of restarting them | They required [a confirmation that can be lost](bugs/ended-generation-confirms-after-disk-loss.md). The former workload is an expected failure, and the quorums are the same |
 | 550dae6 | A recovery is submitted again after its refusal | Intended, since that recovery now warns. The version that it must reach is the same |
