@@ -377,7 +377,7 @@ impl Participant {
         }
         let max_version = context.environment.max_protocol_version;
         report.newer_protocol_version = (max_version > context.ledger.get_protocol_version()).then_some(max_version);
-        report.health.is_leaving = self.leave_deadline.is_some();
+        report.health.is_leaving = self.is_departure_reported();
         let has_contact = self.group.has_coordinator_contact(context.now);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);

@@ -73,13 +73,18 @@ impl Participant {
         if !self.is_registered && self.get_ledger().saved.is_none() && copies.may_hold_saved_version {
             return Some(REJOIN_WAIT_REASON.to_owned());
         }
-        describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current)
+        self.describe_charge_wait()
+            .or_else(|| describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current))
             .or_else(|| self.describe_vote_wait(now))
             .or_else(|| self.describe_retirement_wait())
-            .or_else(|| self.describe_charge_wait())
     }
 
-    /// A gateway that has left the replica set can still settle its lease, until another gateway expires it.
+    /// Whether this node reports its departure. The eviction that follows would delete a gateway's expired reservations,
+    /// so its charges commit first.
+    pub(super) fn is_departure_reported(&self) -> bool {
+        self.leave_deadline.is_some() && self.describe_charge_wait().is_none()
+    }
+
     fn describe_charge_wait(&self) -> Option<String> {
         let lease = self.get_ledger().serving.leases.get(&self.process.member_id)?;
         let charge_count = self.serving.count_pending_charges(lease);

@@ -1,8 +1,10 @@
 //! The charges of delivered answers that cannot commit at once.
 
 use serde::{Deserialize, Serialize};
+use shapeshift_protocol::Input;
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::ledger::MemberId;
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::serving::Settlement;
 
 use super::*;
@@ -30,6 +32,16 @@ impl Cluster {
         let barrier_id = self.submit_request(1, ServingRequest::Synchronize);
         self.wait_for_last_response(barrier_id);
         self.run_until(|cluster| cluster.get_status(1).serving.request_count == 0);
+    }
+
+    /// Gives gateway 1 a successor, because stage 0 keeps three voters. Its lease updates commit only meanwhile.
+    fn add_spare_voter(&mut self) {
+        self.stopped_nodes.clear();
+        while self.list_replicas(0).len() == REPLICA_COUNT {
+            let joiner = self.invite_node(true);
+            self.run_until(|cluster| cluster.is_serving(joiner));
+        }
+        self.stopped_nodes.insert(1);
     }
 
     /// Restarts gateway 1, and resumes its settlements once the proposals of its previous process are lost.
@@ -188,17 +200,10 @@ fn leaving_gateway_exits_only_after_its_charges() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);
     let request_id = cluster.generate_unsettled_answer(None);
-    // Stage 0 keeps three voters, so the gateway needs a successor.
-    cluster.stopped_nodes.clear();
-    while cluster.list_replicas(0).len() == REPLICA_COUNT {
-        let joiner = cluster.invite_node(true);
-        cluster.run_until(|cluster| cluster.is_serving(joiner));
-    }
-    cluster.stopped_nodes.insert(1);
+    cluster.add_spare_voter();
     cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
     let machine_index = cluster.request_departure(1);
-    cluster.run_until(|cluster| !cluster.list_replicas(0).contains(&machine_index));
-    cluster.run_for(Duration::from_secs(3));
+    cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.nodes[machine_index].exit_reason, None);
     let reason = cluster.get_status(1).handover_wait_reason.unwrap();
     assert!(reason.contains("the charges of 1 answers"), "{reason}");
@@ -273,4 +278,40 @@ fn store_charges_once_a_full_disk_has_space() {
     cluster.run_for(Duration::from_secs(3));
     cluster.restart_and_resume_settlements();
     assert_eq!(cluster.get_token_counts(), (60, 0));
+}
+
+#[test]
+fn leaving_gateway_charges_after_expiry_of_its_lease() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    cluster.add_spare_voter();
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+    let machine_index = cluster.request_departure(1);
+    cluster.run_for(Duration::from_secs(10));
+    // Any lease update deletes the expired reservations of the evicted gateways.
+    let barrier_id = cluster.submit_request(0, ServingRequest::Synchronize);
+    cluster.wait_for_last_response(barrier_id);
+    cluster.stopped_nodes.clear();
+    cluster.run_until(|cluster| cluster.nodes[machine_index].exit_reason.is_some());
+    assert_eq!(cluster.get_token_counts(), (60, 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the last answers of a removed gateway are free")]
+fn known_issue_delivered_answer_is_charged_after_removal_of_gateway() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    cluster.add_spare_voter();
+    let [submitter, gateway, ..] = cluster.list_replicas(0)[..] else { panic!("stage 0 must have 4 replicas") };
+    let action = FounderAction::RemoveIdentity(cluster.nodes[gateway].identity);
+    let proposal = cluster.run.create_proposal(action, 2);
+    cluster.handle_input(submitter, Input::SubmitProposal(Box::new(proposal)));
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_for(Duration::from_secs(12));
+    cluster.stopped_nodes.clear();
+    cluster.run_until(|cluster| cluster.nodes[gateway].exit_reason.is_some() && cluster.get_token_counts().1 == 0);
+    assert_eq!(cluster.get_token_counts().0, 60, "known issue: the last answers of a removed gateway are free");
 }
