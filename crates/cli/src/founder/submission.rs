@@ -17,9 +17,12 @@ use super::{Founders, fetch_ledger, get_unix_time};
 use crate::target::find_node;
 
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// Replaces `SUBMISSION_TIMEOUT` for a recovery. Its survey accepts a checkpoint after 40 s, and expires with its wait
+/// reason after 60 s.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(58);
 /// Polls start at this interval and back off, so that a file of proposals takes one commit's latency for each.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// At this interval every poll also submits the proposal again.
+/// Polls at least this far apart submit the proposal again.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A command that matches an older record is probably a new action rather than a retry.
 const MAX_RETRY_AGE: Duration = Duration::from_secs(24 * 3600);
@@ -191,15 +194,17 @@ fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str
 
 /// Returns a confirmed ledger that has executed the ID of `proposal`.
 async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<Ledger> {
-    let deadline = Instant::now() + SUBMISSION_TIMEOUT;
+    let max_duration = if proposal.get_recovery_voters().is_some() { RECOVERY_TIMEOUT } else { SUBMISSION_TIMEOUT };
+    let deadline = Instant::now() + max_duration;
     let mut poll_interval = MIN_POLL_INTERVAL;
+    let mut submission_time: Option<Instant> = None;
     let mut printed_warnings = BTreeSet::new();
     loop {
         let node_directory = find_node(directory).await?;
         let ledger = ControlClient::get_ledger(&node_directory).await?;
         if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
             let reasons = ControlClient::get_status(&node_directory).await?.status.wait_reasons;
-            let timeout = format!("some stage has not prepared the checkpoint within {SUBMISSION_TIMEOUT:?}");
+            let timeout = format!("some stage has not prepared the checkpoint within {max_duration:?}");
             ensure!(Instant::now() < deadline, "{}", [vec![timeout], reasons].concat().join("; "));
             tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
             continue;
@@ -212,12 +217,12 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
                 }
                 return Ok(ledger);
             }
-            let timeout = format!("too few replicas have confirmed its entry within {SUBMISSION_TIMEOUT:?}");
+            let timeout = format!("too few replicas have confirmed its entry within {max_duration:?}");
             ensure!(Instant::now() < deadline, "{}", [vec![timeout], status.wait_reasons].concat().join("; "));
             continue;
         }
         ledger.check_proposal(proposal, get_unix_time())?;
-        if [MIN_POLL_INTERVAL, MAX_POLL_INTERVAL].contains(&poll_interval) {
+        if submission_time.is_none_or(|time| time.elapsed() >= MAX_POLL_INTERVAL) {
             let status = ControlClient::get_status(&node_directory).await?.status;
             if let Some(notice) = status.expiry_notice.filter(|notice| notice.proposal_id == proposal.terms.id) {
                 let result = ledger.check_proposal(proposal, notice.unix_time);
@@ -230,11 +235,12 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
                 }
             }
             if Instant::now() >= deadline {
-                let timeout = format!("no commit was seen within {SUBMISSION_TIMEOUT:?}");
+                let timeout = format!("no commit was seen within {max_duration:?}");
                 bail!("{}", [vec![timeout], status.wait_reasons].concat().join("; "));
             }
             let request = ControlRequest::SubmitProposal(proposal.to_string());
             ControlClient::query_node::<()>(&node_directory, &request).await?;
+            submission_time = Some(Instant::now());
         }
         tokio::time::sleep(poll_interval).await;
         poll_interval = (poll_interval * 2).min(MAX_POLL_INTERVAL);

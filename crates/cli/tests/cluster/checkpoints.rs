@@ -66,6 +66,31 @@ fn one_backup_of_a_pinned_checkpoint_rescues_a_lost_stage() {
 }
 
 #[test]
+fn first_recovery_command_succeeds_from_one_backup_of_stage_0() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(4);
+    ["pause", "checkpoint"].iter().for_each(|action| propose_action(&workspace, action));
+    let (probe, voters) = (probe_model(&workspace), workspace.read_stage_nodes(0));
+    let (step, NodeEntry { identity, data_dir, .. }) = (probe.0, &voters[0]);
+    workspace.wait_for_status(data_dir, |status| has_checkpoint(status, step, 3));
+    back_up_disks(&voters[..1], "old");
+    propose_action(&workspace, "resume");
+    local.wait_for_step(step + 15);
+    propose_action(&workspace, "pause");
+
+    kill_nodes(&voters);
+    restore_disks(&voters[..1], "old");
+    let _voter = workspace.restart_node(&voters[0]);
+    workspace.wait_for_status(data_dir, |status| status["stage_index"] == 0);
+    propose_action(&workspace, &format!("recover --voter {identity}"));
+    propose_action(&workspace, &format!("rollback --step {step}"));
+    // Answers follow the rollback's rotation, which needs a second replica.
+    let _joiner = crate::quorums::spawn_joiner(&workspace, "joiner", true);
+    assert_same_probe(&workspace, &probe);
+}
+
+#[test]
 fn diverged_run_serves_a_good_checkpoint_and_finishes_with_a_lower_rate() {
     let workspace = Workspace::new();
     workspace.append_config("[optimizer]\nhead_learning_rate = 100\nwarmup_fraction = 1");
