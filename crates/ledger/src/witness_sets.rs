@@ -92,16 +92,23 @@ impl ConfirmationQuorum<'_> {
             SetSelection::Oldest => &sets[..1],
             SetSelection::Present => &sets[sets.len() - 1..],
         };
-        let has_quorum = |WitnessSet { members, is_merged, .. }: &WitnessSet| {
-            let holder_count = members.iter().filter(|member_id| is_holder(**member_id)).count();
-            let required_count = match self.selection {
-                SetSelection::All if *is_merged => members.len(),
-                _ if *is_merged => 1,
-                _ => get_size(members.len()),
-            };
-            (holder_count + self.old_disk_count).min(members.len()) >= required_count
-        };
+        let has_quorum = |set| self.has_set_quorum(set, &is_holder, &get_size);
         sets.iter().filter(|set| !set.members.is_empty()).map(has_quorum).min()
+    }
+
+    fn has_set_quorum(
+        &self,
+        WitnessSet { members, is_merged, .. }: &WitnessSet,
+        is_holder: impl Fn(MemberId) -> bool,
+        get_size: impl Fn(usize) -> usize,
+    ) -> bool {
+        let holder_count = members.iter().filter(|member_id| is_holder(**member_id)).count();
+        let required_count = match self.selection {
+            SetSelection::All if *is_merged => members.len(),
+            _ if *is_merged => 1,
+            _ => get_size(members.len()),
+        };
+        (holder_count + self.old_disk_count).min(members.len()) >= required_count
     }
 }
 
@@ -123,9 +130,13 @@ impl WitnessSets {
         let mut sets = self.clone();
         sets.retire_sets(ledger.get_generation().first_index);
         let quorum = sets.get_quorum(SetSelection::All);
-        let intersects_every_majority = |stage_index| {
-            let has_verified_half = quorum.has_holders(stage_index, &is_verified, |count| count.div_ceil(2))?;
-            Some(has_verified_half || quorum.is_reached_by_stage(stage_index, &is_holder))
+        // A recovery has a majority of one set, so each set may have its own kind of evidence.
+        let has_evidence = |set| {
+            quorum.has_set_quorum(set, &is_verified, |count| count.div_ceil(2))
+                || quorum.has_set_quorum(set, &is_holder, |count| count.div_ceil(2) + 1)
+        };
+        let intersects_every_majority = |stage_index: usize| {
+            sets.0[stage_index].iter().filter(|set| !set.members.is_empty()).map(has_evidence).min()
         };
         // A run without witnesses cannot have been recovered.
         quorum.has_holders(0, &is_verified, |count| count) == Some(true)
@@ -222,6 +233,22 @@ impl Ledger {
     pub(crate) fn reset_witness_sets(&mut self) {
         self.witness_sets.0.iter_mut().skip(1).for_each(Vec::clear);
         self.update_witness_sets();
+        // `has_unconfirmed_recovery` needs a replaced set even if the voters are the same.
+        if self.is_active(Feature::LongRunRules) && !self.has_unconfirmed_recovery() {
+            let (members, first_position) = (self.get_witnesses(0).collect(), self.get_saved_position());
+            let set = WitnessSet { members, first_index: self.index, is_merged: false, first_position };
+            self.witness_sets.0[0].push(set);
+            self.update_witness_sets();
+        }
+    }
+
+    /// Whether no entry records the confirmation of this generation's first ledger. No node reports such a ledger to a
+    /// user.
+    pub fn has_unconfirmed_recovery(&self) -> bool {
+        let mut successor_sets = self.witness_sets.0.first().into_iter().flatten().skip(1);
+        self.is_active(Feature::LongRunRules)
+            && self.get_generation_number() > 0
+            && successor_sets.any(|set| set.first_index == self.get_generation().first_index)
     }
 
     pub(super) fn retire_witness_sets(&mut self, confirmed_index: u64) -> Result<(), Refusal> {

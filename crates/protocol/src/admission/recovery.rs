@@ -100,7 +100,7 @@ pub(super) struct Survey {
     conflicting_members: BTreeSet<MemberId>,
     /// This node has examined the fork, and its history may continue.
     is_fork_accepted: bool,
-    /// The members that answer from a process that has not registered, so that their disks may be old.
+    /// The members that answer from a process that is not registered or not verified, so that their disks may be old.
     restarted_members: BTreeSet<MemberId>,
     /// Since when the answers have failed to rule out a later confirmed entry.
     warning_time: Option<Instant>,
@@ -234,6 +234,16 @@ impl Survey {
         };
         self.may_lack_confirmed_entry(ledger, TOLERATED_OLD_DISK_COUNT)
             || (1..ledger.get_stage_count()).any(lacks_majority)
+            || self.may_follow_other_recovery(ledger)
+    }
+
+    /// Whether an earlier recovery may have ended this generation, with members that have since been evicted from it.
+    fn may_follow_other_recovery(&self, ledger: &Ledger) -> bool {
+        let has_answered = |id| self.has_answered(ledger, id);
+        let is_verified = |id| has_answered(id) && !self.restarted_members.contains(&id);
+        ledger
+            .get_recorded_witness_sets()
+            .is_some_and(|sets| !sets.rules_out_recovery(ledger, has_answered, is_verified))
     }
 
     /// Whether this node's history may be confirmed after its split from that of `member_id`. A fork survey then permits
@@ -244,7 +254,8 @@ impl Survey {
                 !self.conflicting_members.contains(&id)
                     && self.lineages.get(&id).is_some_and(|lineage| lineage.conflicts_with(rival))
             };
-            ledger.has_confirmation_quorum(SetSelection::Oldest, is_holder, TOLERATED_OLD_DISK_COUNT)
+            let old_disk_count = if ledger.has_unconfirmed_recovery() { 0 } else { TOLERATED_OLD_DISK_COUNT };
+            ledger.has_confirmation_quorum(SetSelection::Oldest, is_holder, old_disk_count)
         })
     }
 

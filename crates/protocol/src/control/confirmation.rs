@@ -7,8 +7,12 @@
 //! A recovery ends a generation with promises, and an old or empty disk has lost its promise. A process is therefore
 //! *verified* only once it knows that no earlier process of its member has promised to end the present generation or a
 //! later one. A confirmation needs enough verified holders to rule out a recovery, and verifies the confirming process.
+//!
+//! A generation's first confirmation only lets the coordinator retire the previous voters. Users wait for the next one,
+//! so that a ledger without that retirement proves that it was never reported.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crate::context::{Confirmation, Context};
@@ -34,6 +38,7 @@ struct Round {
     holders: BTreeSet<MemberId>,
     verified_holders: BTreeSet<MemberId>,
     is_background: bool,
+    has_unconfirmed_recovery: bool,
     attempt_count: u32,
     next_attempt_time: Instant,
 }
@@ -43,6 +48,8 @@ pub(crate) struct LedgerConfirmer {
     round: Option<Round>,
     generation_number: u64,
     is_verified: bool,
+    /// This process has promised to end `generation_number`, so it is verified in later generations.
+    has_promised: bool,
     /// Since when quorums have answered that cannot rule out a recovery.
     unverified_quorum_time: Option<Instant>,
     /// Without `Feature::SafetyRules`, the sets that this process has seen since its registration.
@@ -61,7 +68,7 @@ impl LedgerConfirmer {
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
         let (ledger, generation_number) = (context.ledger, context.ledger.get_generation_number());
         if self.generation_number != generation_number {
-            *self = Self { generation_number, is_verified: self.is_verified, ..Self::default() };
+            *self = Self { generation_number, is_verified: self.is_verified || self.has_promised, ..Self::default() };
             context.environment.confirmation = Confirmation::default();
         }
         // A member's first process has no predecessor.
@@ -104,12 +111,31 @@ impl LedgerConfirmer {
 
     /// Says why the live replicas cannot confirm.
     pub fn describe_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
-        self.describe_retirement_wait(ledger, now).or_else(|| {
-            self.unverified_quorum_time.filter(|time| now - *time >= WAIT_REASON_DELAY)?;
-            let reason = "answers and proposals are not confirmed, because a restarted replica may have an old disk that \
-                has forgotten a recovery; start an absent replica, or else use `shapeshift propose recover`";
-            Some(reason.to_owned())
-        })
+        self.describe_retirement_wait(ledger, now).or_else(|| self.describe_verification_wait(ledger, now))
+    }
+
+    /// Names the witnesses that could hold a later generation. A returning voter is unverified, so it does not help.
+    fn describe_verification_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
+        self.unverified_quorum_time.filter(|time| now - *time >= WAIT_REASON_DELAY)?;
+        let describe_stage = |stage_index| {
+            let absent = self.list_absent_keys(ledger, stage_index..stage_index + 1);
+            (!absent.is_empty()).then(|| format!(" (stage {stage_index}: {})", absent.join(", ")))
+        };
+        Some(format!(
+            "answers and proposals are not confirmed, because a restarted replica may have an old disk that has \
+             forgotten a recovery, and only absent replicas could rule that out{}; start those of one stage, or use \
+             `shapeshift propose remove` on them if they will never run again and no recovery from generation {} has \
+             started, or else use `shapeshift propose recover`",
+            String::from_iter((1..ledger.get_stage_count()).filter_map(describe_stage)),
+            self.generation_number
+        ))
+    }
+
+    /// Returns the public keys of the members of the unretired sets of `stage_indices` that are not live.
+    fn list_absent_keys(&self, ledger: &Ledger, stage_indices: Range<usize>) -> Vec<String> {
+        let members = stage_indices.flat_map(|stage_index| self.get_sets(ledger).list_members(stage_index));
+        let absent = members.filter(|id| !ledger.is_live(*id)).filter_map(|id| ledger.members.get(&id));
+        absent.map(|member| member.public_key.to_string()).collect()
     }
 
     /// Names the former replicas without which the live ones cannot confirm.
@@ -118,12 +144,10 @@ impl LedgerConfirmer {
         let sets = self.get_sets(ledger);
         let has_live_quorum = |selection| sets.get_quorum(selection).is_reached(|id| ledger.is_live(id));
         (has_live_quorum(SetSelection::Present) && !has_live_quorum(SetSelection::All)).then(|| {
-            let members = (0..ledger.get_stage_count()).flat_map(|stage_index| sets.list_members(stage_index));
-            let absent = members.filter(|id| !ledger.is_live(*id)).filter_map(|id| ledger.members.get(&id));
             format!(
                 "answers and proposals are not confirmed, because the absent replicas {} could restart the run without \
                  them; start some, or use `shapeshift propose remove` on those that will never run again",
-                Vec::from_iter(absent.map(|member| member.public_key.to_string())).join(", ")
+                self.list_absent_keys(ledger, 0..ledger.get_stage_count()).join(", ")
             )
         })
     }
@@ -132,9 +156,8 @@ impl LedgerConfirmer {
         self.requests.insert(sender, state);
     }
 
-    /// This process has promised to end its generation, so no later one has started before.
     pub fn record_promise(&mut self) {
-        self.is_verified = true;
+        self.has_promised = true;
     }
 
     pub fn record_holder(&mut self, context: &mut Context, sender: MemberId, state: LedgerStateId, is_verified: bool) {
@@ -147,7 +170,12 @@ impl LedgerConfirmer {
         } else if sets.rules_out_recovery(context.ledger, is_holder, |id| round.verified_holders.contains(&id)) {
             (self.is_verified, self.unverified_quorum_time) = (true, None);
             let confirmation = &mut context.environment.confirmation;
-            (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);
+            if round.has_unconfirmed_recovery {
+                confirmation.recovery_index = state.index;
+                confirmation.is_requested |= !round.is_background;
+            } else {
+                (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);
+            }
             self.observed_sets.retire_sets(state.index);
         } else {
             self.unverified_quorum_time.get_or_insert(context.now);
@@ -155,7 +183,8 @@ impl LedgerConfirmer {
         }
     }
 
-    fn needs_verification(&self, ledger: &Ledger) -> bool {
+    /// Whether this process has yet to rule out that an earlier one has promised to end the generation of `ledger`.
+    pub fn needs_verification(&self, ledger: &Ledger) -> bool {
         !self.is_verified && ledger.is_active(Feature::LongRunRules)
     }
 
@@ -189,7 +218,8 @@ impl LedgerConfirmer {
             (round.attempt_count == MAX_ATTEMPT_COUNT && now >= round.next_attempt_time)
                 || (round.is_background && confirmation.is_requested)
         });
-        if self.round.is_none() {
+        let awaits_retirement = confirmation.recovery_index > 0 && ledger.has_unconfirmed_recovery();
+        if self.round.is_none() && !awaits_retirement {
             let is_background = !std::mem::take(&mut confirmation.is_requested);
             let deletion_index = std::mem::take(&mut confirmation.deletion_index);
             let required_index = if is_background && !needs_verification { deletion_index } else { ledger.index };
@@ -199,6 +229,7 @@ impl LedgerConfirmer {
                 holders: BTreeSet::new(),
                 verified_holders: BTreeSet::new(),
                 is_background,
+                has_unconfirmed_recovery: ledger.has_unconfirmed_recovery(),
                 attempt_count: 0,
                 next_attempt_time: now,
             });
@@ -222,7 +253,7 @@ impl LedgerConfirmer {
 pub(super) fn decide_retirement(context: &mut Context) -> Option<Command> {
     let retirement_index = context.ledger.get_recorded_witness_sets()?.find_retirement_index()?;
     let confirmation = &mut context.environment.confirmation;
-    let confirmed_index = confirmation.ledger_index;
+    let confirmed_index = confirmation.ledger_index.max(confirmation.recovery_index);
     confirmation.is_requested |= confirmed_index < retirement_index;
     (confirmed_index >= retirement_index).then_some(Command::RetireWitnessSets { confirmed_index })
 }

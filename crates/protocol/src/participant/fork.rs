@@ -231,6 +231,7 @@ impl Participant {
         environment.outbox.request_consensus(ConsensusRequest::DiscardLog);
         self.stop_at_fork(environment);
         self.delivered_history = DeliveredHistory::EMPTY;
+        environment.confirmation.recovery_index = 0;
         self.replace_history(environment, other);
     }
 
@@ -245,7 +246,7 @@ impl Participant {
             let (saved, other_saved) = (ledger.get_saved_position(), other.get_saved_position());
             environment.emit_event(Event::HistorySetAside { saved, other_saved });
             let (ledger_index, saved_step) = (ledger.index, ledger.get_saved_step());
-            let is_recovery = ledger.compare_generation(other.index).is_lt();
+            let is_recovery = ledger.compare_generation(other.index).is_lt() || ledger.has_unconfirmed_recovery();
             self.superseded_history = Some(SupersededHistory { ledger_index, saved_step, is_recovery });
         }
         if self.process.feed.install_ledger(environment, endorsed) {

@@ -92,8 +92,10 @@ impl ForkSurvey {
         }
 
         let confirmed_prefix = own.get_lineage().get_prefix(context.environment.confirmation.ledger_index);
+        let own_old_disk_count = self.count_old_disks(own, &own_holders);
         let may_be_confirmed = |ledger: &Ledger, holders: &BTreeSet<_>| {
-            ledger.has_confirmation_quorum(SetSelection::Oldest, |id| holders.contains(&id), TOLERATED_OLD_DISK_COUNT)
+            let old_disk_count = self.count_old_disks(ledger, holders);
+            ledger.has_confirmation_quorum(SetSelection::Oldest, |id| holders.contains(&id), old_disk_count)
         };
         // A silent replica that the other history has evicted will never answer.
         let is_silent = |id| !self.lineages.contains_key(&id) && other.is_replica(id);
@@ -113,12 +115,19 @@ impl ForkSurvey {
             Verdict::BothConfirmed
         } else if !other.has_confirmation_quorum(SetSelection::All, |id| other_holders.contains(&id), 0) {
             Verdict::OtherMayBeConfirmed
-        } else if own.has_confirmation_quorum(SetSelection::Oldest, is_own_holder, TOLERATED_OLD_DISK_COUNT) {
+        } else if own.has_confirmation_quorum(SetSelection::Oldest, is_own_holder, own_old_disk_count) {
             Verdict::OtherConfirmed
         } else {
             Verdict::OnlyOtherConfirmed
         };
         Some(self.verdict)
+    }
+
+    /// Returns how many disks of each stage may have lost a confirmed entry of `ledger`. None has if the history of its
+    /// `holders` ends before its recovery was confirmed. Otherwise old disks alone would be a quorum of sole survivors.
+    fn count_old_disks(&self, ledger: &Ledger, holders: &BTreeSet<MemberId>) -> usize {
+        let is_contained = |id| ledger.get_lineage().contains_history(&self.lineages[id]) == Some(true);
+        if ledger.has_unconfirmed_recovery() && holders.iter().all(is_contained) { 0 } else { TOLERATED_OLD_DISK_COUNT }
     }
 
     /// Returns the members that hold an entry of `ledger` which `rival` lacks.

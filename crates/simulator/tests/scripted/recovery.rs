@@ -353,6 +353,113 @@ fn ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise() {
 }
 
 #[test]
+fn recovery_warns_if_a_registered_witness_may_have_lost_its_promise() {
+    for is_holder_evicted in [false, true] {
+        let mut cluster = create_paused_cluster(2, 3);
+        let [restored, holder, stale] = cluster.list_replicas(1).try_into().unwrap();
+        cluster.partition = [1, 2, stale].into();
+        let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(restored));
+        recover_run(&mut cluster, 0);
+        assert!(confirm_ledger(&mut cluster, 0));
+        assert!(!confirm_in_ended_generation(&mut cluster, old_ledger, (restored, old_disk), &[1, 2, stale]));
+        if is_holder_evicted {
+            let settings = [("membership.eviction_timeout".to_owned(), "4s".to_owned())].into();
+            cluster.execute_action(1, FounderAction::Configure(settings));
+            cluster.wait_until(|cluster| !cluster.list_replicas(1).contains(&holder));
+        }
+        submit_recovery(&mut cluster, &[1, 2]);
+        cluster.wait_until(|cluster| has_warning(cluster, 1) || get_generation_number(cluster, 1) == 1);
+        assert!(has_warning(&cluster, 1), "is_holder_evicted={is_holder_evicted}");
+    }
+}
+
+/// Restarts all voters and two replicas of every other stage. Returns the run, and the other replicas once they are
+/// evicted.
+fn restart_all_voters_and_bare_majorities() -> (TestCluster, [usize; 2]) {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let absent = [1, 2].map(|stage_index| cluster.list_replicas(stage_index)[2]);
+    (0..9).for_each(|index| cluster.stop_node(index));
+    (0..9).filter(|index| !absent.contains(index)).for_each(|index| cluster.restart_node(index));
+    cluster.wait_for_steps(3);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.wait_until(|cluster| (1..3).all(|stage_index| cluster.list_replicas(stage_index).len() == 2));
+    (cluster, absent)
+}
+
+/// The running nodes see the same as in `ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage`.
+#[test]
+#[should_panic(expected = "known issue: restarted voters and bare majorities cannot rule out a recovery")]
+fn known_issue_all_voters_and_bare_majorities_confirm_after_a_restart_of_every_node() {
+    let (mut cluster, _) = restart_all_voters_and_bare_majorities();
+    assert!(
+        confirm_ledger(&mut cluster, 0),
+        "known issue: restarted voters and bare majorities cannot rule out a recovery"
+    );
+}
+
+#[test]
+fn ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let [restored, holder, stale] = cluster.list_replicas(1).try_into().unwrap();
+    cluster.partition = [1, 2, stale].into();
+    let (old_ledger, old_disks) = (cluster.ledger.clone(), [0, restored].map(|it| (it, cluster.read_disk(it))));
+    recover_run(&mut cluster, 0);
+    assert!(confirm_ledger(&mut cluster, 0));
+
+    (0..6).for_each(|index| cluster.stop_node(index));
+    old_disks.into_iter().for_each(|(index, old_disk)| cluster.edit_disk(index, |contents| *contents = old_disk));
+    cluster.partition.clear();
+    (cluster.ledger, cluster.leader) = (old_ledger, None);
+    (0..6).filter(|index| *index != holder).for_each(|index| cluster.restart_node(index));
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
+    assert!(!confirm_ledger(&mut cluster, 0));
+}
+
+#[test]
+fn each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm() {
+    for remedy in ["start", "propose remove", "propose recover"] {
+        let (mut cluster, absent) = restart_all_voters_and_bare_majorities();
+        assert!(!confirm_ledger(&mut cluster, 0));
+        let identities = absent.map(|index| cluster.nodes[index].identity);
+        let running = Vec::from_iter((0..9).filter(|index| !absent.contains(index)));
+        for index in &running {
+            let reasons = cluster.get_status(*index).wait_reasons.join("; ");
+            assert!(identities.iter().all(|identity| reasons.contains(&identity.to_string())), "{reasons}");
+            assert!(reasons.contains(remedy), "{reasons}");
+        }
+        match remedy {
+            "start" => cluster.restart_node(absent[1]),
+            "propose remove" => cluster.execute_action(0, FounderAction::RemoveIdentity(identities[1])),
+            _ => {
+                let voters = cluster.nodes[..3].iter().map(|node| node.identity).collect();
+                cluster.execute_action(0, FounderAction::Recover { generation: 1, voters });
+            }
+        }
+        assert!(running.iter().all(|index| confirm_ledger(&mut cluster, *index)), "remedy={remedy}");
+        cluster.execute_action(0, FounderAction::Resume);
+        cluster.wait_until(|cluster| running.iter().all(|index| cluster.get_status(*index).wait_reasons.is_empty()));
+    }
+}
+
+#[test]
+fn sole_survivors_confirm_after_the_lost_nodes_have_returned_together() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let lost = [&[1, 2], &cluster.list_replicas(1)[1..]].concat();
+    lost.iter().for_each(|index| cluster.stop_node(*index));
+    recover_run(&mut cluster, 0);
+    assert!(confirm_ledger(&mut cluster, 0));
+
+    // The survivors' sets stay unretired, and the returning nodes unverified, until all have joined.
+    cluster.interceptor =
+        Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::DurabilityRequest(_))));
+    cluster.execute_action(0, FounderAction::Resume);
+    lost.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.wait_until(|cluster| lost.iter().all(|index| cluster.is_serving(*index)));
+    cluster.interceptor = Box::new(|_, _, _| true);
+    assert!(confirm_ledger(&mut cluster, 0));
+}
+
+#[test]
 fn replicas_that_restart_one_at_a_time_still_confirm_as_bare_majorities() {
     let mut cluster = create_paused_cluster(2, 3);
     for index in 0..cluster.nodes.len() {
@@ -439,6 +546,78 @@ fn voter_of_an_unconfirmed_recovery_follows_another_of_the_same_generation() {
     cluster.wait_for_steps(2);
     assert_eq!(cluster.get_process(0).unwrap().get_ledger().unwrap().get_generation(), cluster.ledger.get_generation());
     assert!(has_superseded_ledger(&cluster, 0));
+}
+
+#[test]
+fn voter_of_an_unconfirmed_recovery_from_sole_survivors_follows_another_of_the_same_generation() {
+    for first_voters in [&[0][..], &[0, 1, 2]] {
+        let mut cluster = create_paused_cluster(2, 3);
+        let lost_witnesses = cluster.list_replicas(1).split_off(1);
+        lost_witnesses.iter().copied().chain(first_voters.len()..3).for_each(|index| cluster.stop_node(index));
+        cluster.is_consensus_stopped = true;
+        let voters = first_voters.iter().map(|index| cluster.nodes[*index].identity).collect();
+        let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
+        cluster.wait_until(|cluster| has_warning(cluster, 0));
+        cluster.run_for(Duration::from_secs(8));
+        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
+        cluster.wait_until(|cluster| get_generation_number(cluster, 0) == 1);
+        cluster.stop_node(0);
+
+        cluster.restart_node(1);
+        cluster.run_for(Duration::from_secs(5));
+        cluster.is_consensus_stopped = false;
+        recover_run(&mut cluster, 1);
+        lost_witnesses.iter().chain(&[2]).for_each(|index| cluster.restart_node(*index));
+        cluster.execute_action(1, FounderAction::Resume);
+        cluster.wait_for_steps(2);
+
+        cluster.restart_node(0);
+        let has_fork = |cluster: &TestCluster| (0..6).any(|it| cluster.read_disk(it).logs.contains_key("fork.log"));
+        cluster.wait_until(|cluster| has_superseded_ledger(cluster, 0) || has_fork(cluster));
+        assert!(!has_fork(&cluster), "first_voters={first_voters:?}");
+        cluster.wait_until(|cluster| cluster.is_serving(0));
+        cluster.wait_for_steps(2);
+    }
+}
+
+#[test]
+fn confirmed_recovery_from_sole_survivors_with_old_disks_forks_from_another_of_the_same_generation() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let witnesses = cluster.list_replicas(1);
+    witnesses[1..].iter().chain(&[1, 2]).for_each(|index| cluster.stop_node(*index));
+    let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(witnesses[0]));
+    recover_run(&mut cluster, 0);
+    assert!(confirm_ledger(&mut cluster, 0));
+
+    [0, witnesses[0]].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.edit_disk(witnesses[0], |contents| *contents = old_disk);
+    (cluster.ledger, cluster.leader) = (old_ledger, None);
+    [1, witnesses[0]].into_iter().for_each(|index| cluster.restart_node(index));
+    recover_run(&mut cluster, 1);
+    assert!(confirm_ledger(&mut cluster, 1));
+    cluster.restart_node(0);
+    cluster.wait_until(|cluster| [0, 1].iter().all(|index| cluster.read_disk(*index).logs.contains_key("fork.log")));
+}
+
+/// A fork survey relies on this to recognize a ledger of which no user was told.
+#[test]
+fn generation_confirms_nothing_to_users_until_an_entry_records_its_confirmation() {
+    for voters in [&[0][..], &[0, 1, 2]] {
+        let mut cluster = create_paused_cluster(2, 3);
+        cluster.is_consensus_stopped = true;
+        submit_recovery(&mut cluster, voters);
+        cluster.wait_until(|cluster| (0..6).all(|index| get_generation_number(cluster, index) == 1));
+        let witness = cluster.list_replicas(1)[0];
+        assert!(!confirm_ledger(&mut cluster, 0) && !confirm_ledger(&mut cluster, witness), "voters={voters:?}");
+
+        // The requests are still pending.
+        cluster.is_consensus_stopped = false;
+        let first_index = cluster.get_status(0).ledger_index;
+        cluster.wait_until(|cluster| {
+            [0, witness].iter().all(|index| cluster.get_status(*index).confirmed_ledger_index > first_index)
+        });
+    }
 }
 
 #[test]
