@@ -177,13 +177,18 @@ fn training_continues_after_a_rollback_on_disks_that_pins_have_filled() {
     let mut local = workspace.spawn_local("--stages 2 --steps 1000000 --rotation-interval 1h");
     local.wait_for_step(13);
     let (observer, nodes) = (&workspace.read_stage_nodes(0)[0].data_dir, workspace.read_stage_nodes(1));
-    let list_archive_sizes = |node: &NodeEntry| {
+    let list_archives = |node: &NodeEntry, prefix: &str| {
         let entries = Path::new(&node.data_dir).join("state").read_dir().unwrap().flatten();
-        let archives = entries.filter(|entry| entry.file_name().to_string_lossy().ends_with(".archive"));
-        Vec::from_iter(archives.filter_map(|entry| Some(entry.metadata().ok()?.len())))
+        let is_match = |name: &str| name.starts_with(prefix) && name.ends_with(".archive");
+        Vec::from_iter(entries.filter(|entry| is_match(&entry.file_name().to_string_lossy())))
     };
+    let snapshot_bytes = wait_for("a checkpoint with momentum, which that of step 0 lacks", || {
+        let mut archives = list_archives(&nodes[0], "checkpoint").into_iter();
+        let archive = archives.find(|entry| !entry.file_name().to_string_lossy().starts_with("checkpoint-stage-0-"))?;
+        Some(archive.metadata().ok()?.len())
+    });
     // The segments take 32/6 snapshots, and the disk check adds five.
-    let max_disk_bytes = list_archive_sizes(&nodes[0])[0] * 21 / 2;
+    let max_disk_bytes = snapshot_bytes * 21 / 2;
     nodes.iter().for_each(NodeEntry::kill_process);
     let start_node = |node: &NodeEntry| {
         workspace.spawn_process(&format!("node --data-dir {} --max-disk {max_disk_bytes}B", node.data_dir))
@@ -201,12 +206,26 @@ fn training_continues_after_a_rollback_on_disks_that_pins_have_filled() {
     });
 
     propose_action(&workspace, "pause");
-    let status = workspace.wait_for_status(observer, |status| status["is_paused"] == true);
-    let step = status["checkpoints"][1]["step"].as_u64().unwrap();
-    [&format!("rollback --step {step}"), "resume"].iter().for_each(|action| propose_action(&workspace, action));
+    // The target expires if a later checkpoint becomes complete after the pause.
+    let step = wait_for("a rollback to the second checkpoint", || {
+        let status = workspace.wait_for_status(observer, |status| status["is_paused"] == true);
+        let step = status["checkpoints"][1]["step"].as_u64().unwrap();
+        let output = workspace.run_command(&format!("propose rollback --step {step} --data-dir cluster"));
+        let messages = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || messages.contains("not among the eligible checkpoints"), "{messages}");
+        output.status.success().then_some(step)
+    });
+    propose_action(&workspace, "resume");
     workspace.wait_for_status(observer, |status| {
-        // A sixth checkpoint would take the space of the segments, which a larger stage needs to continue.
-        assert!(status["checkpoints"].as_array().unwrap().len() <= 5, "{}", status["checkpoints"]);
+        let checkpoints = status["checkpoints"].as_array().unwrap();
+        for node in &nodes {
+            let is_held = |checkpoint: &&serde_json::Value| {
+                let prefix = format!("checkpoint-stage-{}-{}-", checkpoint["step"], checkpoint["epoch"]);
+                !list_archives(node, &prefix).is_empty()
+            };
+            // A sixth checkpoint would take the space of the segments, which a larger stage needs to continue.
+            assert!(checkpoints.iter().filter(is_held).count() <= 5, "{}: {checkpoints:?}", node.data_dir);
+        }
         get_saved_step(status) >= step + 40
     });
     workspace.check_history();

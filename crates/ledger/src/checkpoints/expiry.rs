@@ -22,10 +22,8 @@ impl Ledger {
     /// expires, and the node has no incomplete one.
     pub fn replaces_held_checkpoint(&self, position: Position, has_file: impl Fn(&Checkpoint) -> bool) -> bool {
         let state = &self.checkpoints;
-        let is_incomplete =
-            |checkpoint: &&Checkpoint| checkpoint.kind == CheckpointKind::Periodic && !checkpoint.is_complete;
-        let Some(successor) = state.find_checkpoint(position).filter(|other| other.kind == CheckpointKind::Periodic)
-        else {
+        let is_incomplete = |checkpoint: &&Checkpoint| state.counts_as_periodic(checkpoint) && !checkpoint.is_complete;
+        let Some(successor) = state.find_checkpoint(position).filter(|other| state.counts_as_periodic(other)) else {
             return false;
         };
         let is_replaced = |(index, checkpoint): (usize, &Checkpoint)| {
@@ -47,7 +45,6 @@ impl Ledger {
             let is_complete = checkpoint.is_complete || self.find_min_holder_count(checkpoint).0 >= 2;
             self.checkpoints.retained[index].is_complete = is_complete;
         }
-        self.settle_pins();
         while let Some(index) = self.find_holderless_successor() {
             self.checkpoints.retained.remove(index);
         }
@@ -55,6 +52,7 @@ impl Ledger {
         for index in Vec::from_iter(indices.rev().filter(|index| self.is_checkpoint_expired(*index))) {
             self.checkpoints.retained.remove(index);
         }
+        self.settle_pins();
     }
 
     /// Returns the indices of the complete periodic checkpoints that count toward the expiry of the one at `index`.
@@ -68,7 +66,7 @@ impl Ledger {
                 && (checkpoint.kind == CheckpointKind::Periodic || other.saved.position > checkpoint.saved.position)
         };
         let later = state.retained.iter().enumerate().filter(is_later);
-        later.filter(|(_, other)| other.is_complete && other.kind == CheckpointKind::Periodic).map(|(index, _)| index)
+        later.filter(|(_, other)| other.is_complete && state.counts_as_periodic(other)).map(|(index, _)| index)
     }
 
     fn is_checkpoint_in_use(&self, index: usize) -> bool {

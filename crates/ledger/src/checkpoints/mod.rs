@@ -368,12 +368,14 @@ impl Ledger {
         if others.filter(|(_, checkpoint)| checkpoint.kind == CheckpointKind::Pinned).count() >= MAX_PINNED_COUNT {
             return Err(CheckpointRefusal::TooManyPins);
         }
+        let current = current_index.map(|index| &self.checkpoints.retained[index]);
+        let was_periodic = current.is_some_and(|other| other.kind == CheckpointKind::Periodic && !other.is_complete);
         match current_index {
             Some(index) => self.checkpoints.retained[index].kind = CheckpointKind::Pinned,
             None => self.add_checkpoint(CheckpointKind::Pinned),
         }
         let retained = &self.checkpoints.retained;
-        self.record_pin(retained[retained.len() - 1].saved.position, proposal);
+        self.record_pin(retained[retained.len() - 1].saved.position, proposal, was_periodic);
         Ok(())
     }
 

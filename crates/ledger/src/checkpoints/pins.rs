@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cancellation, Checkpoint, CheckpointKind};
+use super::{Cancellation, Checkpoint, CheckpointKind, CheckpointState};
 use crate::admission::Proposal;
 use crate::feature::Feature;
 use crate::version::Position;
@@ -18,6 +18,18 @@ pub(super) struct PendingPin {
     proposal_ids: BTreeSet<[u8; 16]>,
     /// The replicas that have the version neither in memory nor on disk.
     lacking_members: BTreeSet<MemberId>,
+    /// Whether the checkpoint was periodic and incomplete when it was pinned.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    was_periodic: bool,
+}
+
+impl CheckpointState {
+    /// Whether the completion of `checkpoint` counts toward the expiry of earlier ones. A pin does not change that, because
+    /// replicas may have written the checkpoint into the space of the one that it replaces.
+    pub(super) fn counts_as_periodic(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.kind == CheckpointKind::Periodic
+            || self.pending_pins.get(&checkpoint.saved.position).is_some_and(|pin| pin.was_periodic)
+    }
 }
 
 impl Ledger {
@@ -50,9 +62,11 @@ impl Ledger {
             || state.retained.iter().rfind(|other| other.kind == CheckpointKind::Pinned).is_some_and(is_unattributed)
     }
 
-    pub(super) fn record_pin(&mut self, position: Position, proposal: &Proposal) {
+    pub(super) fn record_pin(&mut self, position: Position, proposal: &Proposal, was_periodic: bool) {
         if self.is_active(Feature::LongRunRules) {
-            self.checkpoints.pending_pins.entry(position).or_default().proposal_ids.insert(proposal.terms.id);
+            let pin = self.checkpoints.pending_pins.entry(position).or_default();
+            pin.proposal_ids.insert(proposal.terms.id);
+            pin.was_periodic |= was_periodic;
         }
     }
 

@@ -41,3 +41,25 @@ fn checkpoint_replaces_a_held_one_exactly_if_its_completion_drops_one() {
         }
     }
 }
+
+#[test]
+fn periodic_checkpoint_that_is_pinned_before_its_completion_replaces_the_oldest() {
+    for is_complete in [true, false] {
+        let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), 3);
+        run.train_until(15);
+        run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap();
+        let position = run.ledger.get_saved_position().unwrap();
+        if is_complete {
+            run.report_files();
+        }
+        let proposal = run.execute_action(FounderAction::PinCheckpoint).unwrap();
+        assert_eq!(run.ledger.replaces_held_checkpoint(position, |other| other.is_complete), !is_complete);
+        run.report_files();
+        assert!(!run.ledger.awaits_checkpoint(&proposal) && run.ledger.find_cancellation(&proposal).is_none());
+        assert_eq!(run.list_steps(|_| true), [8, 12, 16], "is_complete={is_complete}");
+
+        // A complete pin counts toward no further expiry.
+        run.train_until(20);
+        assert_eq!(run.list_steps(|_| true), [8, 12, 16, 20], "is_complete={is_complete}");
+    }
+}
