@@ -222,9 +222,7 @@ fn format_proposal_command(action: &str) -> String {
 }
 
 /// The model: a command and its retries execute one proposal, and succeed exactly if that is the command's own.
-#[test]
-fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
-    let run = MockRun::start();
+fn check_random_proposals(run: &MockRun) {
     let billing_key = run.workspace.run_successfully("keygen --output billing.key");
     let actions = [
         "pause",
@@ -261,10 +259,23 @@ fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
         let command = format_proposal_command(&format!("{action} {id_option}"));
         let (is_success, messages) = run.repeat_until_known(&command);
         assert_eq!(run.get_execution_count(), expected_count, "{description}: {messages}");
-        assert_eq!(is_success, !has_collision || action == other_action, "{description}: {messages}");
+        let expected_success = !has_collision || action == other_action;
+        assert_eq!(is_success, expected_success, "has_collision={has_collision}, {description}: {messages}");
         assert_eq!(messages.contains("Committed"), is_success, "{description}: {messages}");
     }
     assert_eq!(run.workspace.get_path("node/pending-proposals").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
+    check_random_proposals(&MockRun::start());
+}
+
+/// The ledger of protocol version 33 records no action for an executed ID.
+#[test]
+#[should_panic(expected = "has_collision=true")]
+fn model_detects_colliding_ids_of_the_previous_protocol_version() {
+    check_random_proposals(&MockRun::start_with_version(Feature::SafetyRules.get_protocol_version() - 1));
 }
 
 #[test]
