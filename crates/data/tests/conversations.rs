@@ -144,6 +144,13 @@ fn template_whose_reply_does_not_continue_the_generation_prompt_is_refused() {
 }
 
 #[test]
+fn reply_that_opens_the_block_of_the_generation_prompt_is_accepted() {
+    let record = create_record(&[("user", "1"), ("assistant", "<think></think>2")]);
+    let encoded = encode_line(&SIMPLE_TEMPLATE.replace("%}a:", "%}a:<think>"), record).unwrap();
+    assert_eq!(encoded, ["u:1;a:<think></think>2;", "____________</think>2;_"]);
+}
+
+#[test]
 fn tool_calls_reach_the_template_as_written_or_are_refused() {
     let function = r#"{"arguments": {"path": 12345678901234567890123, "content": [0.1]}, "name": "f"}"#;
     let line = format!(
