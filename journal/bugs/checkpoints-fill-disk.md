@@ -18,6 +18,7 @@ ledger's saved version, once other nodes have confirmed the entry that supersede
 
 **Open.** If that frees less than the size of the ledger, the segment that the stored ledger names stays until there is space. Deleting it would
 leave a sole survivor without a version to recover from. A reserve file was not built, because the other program can take the released space first.
+The segment also stays if it was the only one when the disk filled. Deleting it would not help then, because a replica needs space for two.
 
 **Tests.** `disk::tests::checkpoints_leave_the_working_space_of_the_stage`,
 `deletions::released_checkpoint_is_deleted_from_a_disk_that_is_too_full_for_the_ledger`,

@@ -17,3 +17,5 @@ deposit again. The first version had one digest over the effect and the account.
 
 **Tests.** `proposals::deposit_whose_id_another_account_takes_is_not_reported_as_committed`, and the seeded
 `proposals::random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported`. Both fail with the binary of 0.3.0.
+`model_detects_colliding_ids_of_the_previous_protocol_version` runs the seeded test with the ledger rules of 0.3.0. The seeded test also
+failed when the command's other two bugs were put back one at a time: a second proposal after a retry, and a confirmation by index alone.
