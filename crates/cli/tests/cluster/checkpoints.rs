@@ -85,7 +85,7 @@ fn first_recovery_command_succeeds_from_one_backup_of_stage_0() {
     workspace.wait_for_status(data_dir, |status| status["stage_index"] == 0);
     propose_action(&workspace, &format!("recover --voter {identity}"));
     propose_action(&workspace, &format!("rollback --step {step}"));
-    // Answers follow the rollback's rotation, which needs a second replica.
+    // A verified answer needs two operators in stage 0.
     let _joiner = crate::quorums::spawn_joiner(&workspace, "joiner", true);
     assert_same_probe(&workspace, &probe);
 }
