@@ -13,9 +13,19 @@ unsaved step, so it also redivided the finished steps of every other stage.
 when the stage's certificate arrives. If that plan has changed by the save, the save lists each member's tokens. The ledger ignores changes of the plan
 within the entry of the save.
 
-**Open.** If a failure is recorded between the end of a reduction and the arrival of its certificate, or the coordinator changes after the failure, the
-substitutes get that share. The stage's total is right. The exact revision would have to be in the signed record, but a replica that adopts or replays an
-update does not know it, so the votes for one version would split.
+That left a failure that is recorded between the end of a reduction and the arrival of its certificate, and a change of the coordinator after the failure.
+In both cases the substitutes got the share. With `LongRunRules`, the signed record of an update now names the revision of its reduction, and every member
+of stage 0 keeps the replaced revisions of unsaved steps in memory. I had first ruled that out, because a replica that adopts an update would not know the
+revision and the votes would split. That was wrong: an offer carries the whole record. Two revisions that give the same digest do split the votes, which at
+worst aborts the attempt at once, like different digests. Listing each member's tokens in the record would need no history, but would add about 100 bytes to a heartbeat at 20 replicas.
 
-**Test.** The scripted `credit::credit_finished_steps_to_replicas_that_fail_before_the_save`, and `credit_a_saved_step_to_a_stage_that_has_become_unavailable` and
-`credit_a_step_by_the_plan_before_the_entry_that_saves_it` in the ledger. The expected failure in `credit` shows the remainder.
+**Cost.** One more field in each acknowledgement of an update, about 12 bytes before compression.
+
+**Open.** A coordinator that lacks the named revision uses the present plan, so the substitutes get that share and the stage's total is right. It must have
+restarted, or skipped that revision while catching up, and have been elected, all between the failure and the save. The error is at most that
+replica's share of `max_unsaved_steps` steps. Keeping the history in the ledger would close it; that was not tried.
+
+A review found that the history grew without a bound in a paused or finished run, which saves no step. It now keeps 64 plans for each stage.
+
+**Test.** The scripted tests in `credit`, whose expected failure shows the remainder, and `credit_a_saved_step_to_a_stage_that_has_become_unavailable` and
+`credit_a_step_by_the_plan_before_the_entry_that_saves_it` in the ledger.

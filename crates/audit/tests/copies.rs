@@ -98,6 +98,7 @@ fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
             training_loss: None,
             checksum: None,
             ignored_target_count: None,
+            plan_revision: None,
         };
         let message = Message::Seed(SeedMessage::Seed { epoch, boundary_index: 1, seed });
         holdings.add_recording(1, vec![Record::Fold(fold), Record::Message { is_sent: false, message }]).unwrap();

@@ -75,6 +75,10 @@ pub struct VersionRecord {
     /// The targets of the batch that `training_loss` does not cover, if there are any. Needs `Feature::SafetyRules`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ignored_target_count: Option<u64>,
+    /// The revision of the stage's plan whose reduction gave an update. Needs `Feature::LongRunRules`. The encoded
+    /// name is shorter because most heartbeats contain it.
+    #[serde(default, rename = "revision", skip_serializing_if = "Option::is_none")]
+    pub plan_revision: Option<u64>,
 }
 
 /// A prepare vote: the signer keeps `record.version` on disk until the ledger aborts it or saves a later one.
@@ -85,17 +89,23 @@ pub struct Acknowledgement {
 }
 
 const ACKNOWLEDGEMENT_DOMAIN: &str = "shapeshift acknowledgement";
+const REVISION_ACKNOWLEDGEMENT_DOMAIN: &str = "shapeshift acknowledgement with plan revision";
 
 impl VersionRecord {
     /// Signs for one process incarnation, so that a restart withdraws every vote that the ledger has not counted.
     pub fn acknowledge(&self, signer: &Signer, incarnation: u64) -> Acknowledgement {
-        let signature = signer.sign(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation));
+        let signature = signer.sign(self.get_signature_domain(), &(self, incarnation));
         Acknowledgement { record: self.clone(), signature }
     }
 
     pub fn verify_acknowledgement(&self, signer: &PublicKey, incarnation: u64, signature: &Signature) -> bool {
         // An absent field has no signed bytes, so a checksum must not pass for the field after it.
         (self.checksum.is_some() || self.ignored_target_count.is_none())
-            && signer.verify(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation), signature)
+            && signer.verify(self.get_signature_domain(), &(self, incarnation), signature)
+    }
+
+    /// Keeps `plan_revision` from passing for an absent field before it.
+    fn get_signature_domain(&self) -> &'static str {
+        if self.plan_revision.is_some() { REVISION_ACKNOWLEDGEMENT_DOMAIN } else { ACKNOWLEDGEMENT_DOMAIN }
     }
 }

@@ -45,6 +45,7 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
         training_loss,
         checksum: None,
         ignored_target_count: None,
+        plan_revision: None,
     };
     let (record, state, offer, chunk) = match (transition, forgery) {
         (Transition::Fold(_), Forgery::Seeds) => {

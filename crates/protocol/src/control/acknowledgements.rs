@@ -46,6 +46,7 @@ mod tests {
                 training_loss: None,
                 checksum: None,
                 ignored_target_count: None,
+                plan_revision: None,
             };
             record.acknowledge(&SecretKey::from_bytes([1; 32]), 0)
         });

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::plan_history::PlanHistory;
 use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Save, StagePlan, StageSave, Transition};
 use crate::message::VersionCertificate;
@@ -13,7 +14,7 @@ struct Votes {
     record: VersionRecord,
     /// The incarnation for which each signer's signature was verified.
     signers: BTreeMap<MemberId, u64>,
-    /// The stage's plan for the step when the signers first were a quorum. Later changes have not affected the update.
+    /// The plan that `record` names. If that is unknown, the stage's plan for the step when the signers first were a quorum.
     plan: Option<StagePlan>,
 }
 
@@ -68,7 +69,13 @@ impl CertificatePool {
     }
 
     /// Keeps the valid signatures of `certificate`, so that a lead cannot invent an acknowledgement.
-    pub fn add_certificate(&mut self, ledger: &Ledger, stage_index: usize, certificate: VersionCertificate) {
+    pub fn add_certificate(
+        &mut self,
+        ledger: &Ledger,
+        plan_history: &PlanHistory,
+        stage_index: usize,
+        certificate: VersionCertificate,
+    ) {
         self.observe_attempt(ledger);
         let VersionCertificate { record, signatures } = certificate;
         let is_pending = |record: &VersionRecord| {
@@ -96,7 +103,10 @@ impl CertificatePool {
         }
         let is_update = record.parent.is_some_and(|parent| parent.position.step < record.version.position.step);
         if is_update && votes.plan.is_none() && votes.find_quorum(ledger, stage_index).is_some() {
-            votes.plan = ledger.get_plan(record.version.position.step).map(|plan| plan.stages[stage_index].clone());
+            let step = record.version.position.step;
+            let named_plan =
+                record.plan_revision.and_then(|revision| plan_history.find_plan(stage_index, revision, step));
+            votes.plan = named_plan.or_else(|| Some(&ledger.get_plan(step)?.stages[stage_index])).cloned();
         }
     }
 

@@ -143,6 +143,7 @@ fn transient_statements_keep_their_signatures() {
         training_loss: Some(0.5),
         checksum: None,
         ignored_target_count: None,
+        plan_revision: None,
     };
     let statements = (
         record.acknowledge(&key, 3).signature,

@@ -234,6 +234,7 @@ mod tests {
             training_loss: None,
             checksum: None,
             ignored_target_count: None,
+            plan_revision: None,
         };
         let fold = OperationOffer::Fold { seeds: Vec::new(), is_frozen: false, is_boundary_only: true };
         for message in [

@@ -71,6 +71,7 @@ pub(super) struct Derivation {
     pub training_loss: Option<f32>,
     pub checksum: Option<u32>,
     pub ignored_target_count: Option<u64>,
+    pub plan_revision: Option<u64>,
     /// What a peer claims the result to be.
     pub expected_digest: Option<Digest>,
 }
@@ -247,6 +248,7 @@ impl Chain {
                 training_loss,
                 checksum,
                 ignored_target_count,
+                plan_revision,
                 expected_digest,
             } = derivation;
             let version = Version { position, digest: Digest(digest) };
@@ -267,6 +269,7 @@ impl Chain {
                 training_loss,
                 checksum,
                 ignored_target_count,
+                plan_revision,
             };
             Ok(HeldVersion {
                 version,

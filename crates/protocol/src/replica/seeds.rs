@@ -232,6 +232,7 @@ impl SeedExchange {
             training_loss: None,
             checksum: None,
             ignored_target_count: None,
+            plan_revision: None,
             expected_digest: None,
         };
         if !is_initial {

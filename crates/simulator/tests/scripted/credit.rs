@@ -14,9 +14,22 @@ fn list_credited_tokens(cluster: &TestCluster) -> Vec<u64> {
     cluster.nodes.iter().map(|node| find_row(node.identity.to_string()).map_or(0, |row| row.training_tokens)).collect()
 }
 
+/// The coordinator that saves the steps.
+#[derive(Clone, Copy, PartialEq)]
+enum Coordinator {
+    Unchanged,
+    Successor,
+    /// Its process has started after the failure.
+    RestartedSuccessor,
+}
+
 /// Drops the certificates of `delayed_stage` while all stages finish steps and then `failure_count` replicas of stage 1
-/// become unavailable. Returns each node's credited and computed tokens after the save of those steps.
-fn fail_replicas_before_save(failure_count: usize, delayed_stage: usize) -> (Vec<u64>, Vec<u64>) {
+/// become unavailable. Returns each node's credited and computed tokens after `coordinator` has saved those steps.
+fn fail_replicas_before_save(
+    failure_count: usize,
+    delayed_stage: usize,
+    coordinator: Coordinator,
+) -> (Vec<u64>, Vec<u64>) {
     let mut config = create_config(3, 3);
     (config.training.microbatch_sequences, config.membership.eviction_timeout) = (1, Duration::from_secs(3600));
     let mut cluster = TestCluster::form(config);
@@ -46,6 +59,14 @@ fn fail_replicas_before_save(failure_count: usize, delayed_stage: usize) -> (Vec
     let failed_nodes = Vec::from_iter(cluster.list_replicas(1).into_iter().rev().take(failure_count));
     failed_nodes.iter().for_each(|index| cluster.stop_node(*index));
     cluster.wait_until(|cluster| cluster.ledger.get_available_replicas(1).count() == 3 - failure_count);
+    if coordinator != Coordinator::Unchanged {
+        let successor = cluster.list_replicas(0).into_iter().find(|index| cluster.leader != Some(*index));
+        if let Some(index) = successor.filter(|_| coordinator == Coordinator::RestartedSuccessor) {
+            cluster.restart_node(index);
+            cluster.wait_until(|cluster| cluster.get_status(index).is_registered);
+        }
+        (cluster.leader, cluster.term) = (successor, cluster.term + 1);
+    }
     cluster.interceptor = Box::new(|_, _, _| true);
     cluster.wait_until(|cluster| cluster.ledger.get_saved_step() >= finished_step.get());
     assert_eq!((cluster.ledger.get_saved_step(), cluster.ledger.attempt), (finished_step.get(), attempt));
@@ -55,14 +76,29 @@ fn fail_replicas_before_save(failure_count: usize, delayed_stage: usize) -> (Vec
 #[test]
 fn credit_finished_steps_to_replicas_that_fail_before_the_save() {
     for failure_count in 1..=3 {
-        let (credited_tokens, computed_tokens) = fail_replicas_before_save(failure_count, 2);
+        let (credited_tokens, computed_tokens) = fail_replicas_before_save(failure_count, 2, Coordinator::Unchanged);
         assert_eq!(credited_tokens, computed_tokens, "{failure_count} replicas have failed");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a certificate does not name the revision of its plan")]
-fn known_issue_credit_a_replica_whose_failure_is_recorded_before_its_stage_reports_the_step() {
-    let (credited_tokens, computed_tokens) = fail_replicas_before_save(1, 1);
-    assert!(credited_tokens == computed_tokens, "known issue: a certificate does not name the revision of its plan");
+fn credit_a_replica_whose_failure_is_recorded_before_its_stage_reports_the_step() {
+    let (credited_tokens, computed_tokens) = fail_replicas_before_save(1, 1, Coordinator::Unchanged);
+    assert_eq!(credited_tokens, computed_tokens);
+}
+
+#[test]
+fn credit_a_failed_replica_after_a_change_of_the_coordinator() {
+    let (credited_tokens, computed_tokens) = fail_replicas_before_save(1, 2, Coordinator::Successor);
+    assert_eq!(credited_tokens, computed_tokens);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restarted coordinator lacks the replaced revisions of a plan")]
+fn known_issue_credit_a_failed_replica_after_the_election_of_a_restarted_voter() {
+    let (credited_tokens, computed_tokens) = fail_replicas_before_save(1, 2, Coordinator::RestartedSuccessor);
+    assert!(
+        credited_tokens == computed_tokens,
+        "known issue: a restarted coordinator lacks the replaced revisions of a plan"
+    );
 }

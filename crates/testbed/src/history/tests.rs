@@ -33,6 +33,7 @@ fn build_history(node_index: usize) -> History {
             training_loss: None,
             checksum: None,
             ignored_target_count: None,
+            plan_revision: None,
         };
         let saved = Event::Saved {
             ledger_index: 10 * (save_index as u64 + 1),

@@ -167,8 +167,16 @@ impl Backlog {
         let Some((operation, parent)) = self.operations.pop_front_if(is_ready).zip(chain.get_tip_state()) else {
             return;
         };
-        let VersionRecord { version, attempt, seed_commitments, training_loss, checksum, ignored_target_count, .. } =
-            operation.record;
+        let VersionRecord {
+            version,
+            attempt,
+            seed_commitments,
+            training_loss,
+            checksum,
+            ignored_target_count,
+            plan_revision,
+            ..
+        } = operation.record;
         let (position, expected_digest) = (version.position, Some(version.digest));
         let derivation = Derivation {
             position,
@@ -177,6 +185,7 @@ impl Backlog {
             training_loss,
             checksum,
             ignored_target_count,
+            plan_revision,
             expected_digest,
         };
         self.deriving_version = Some(version);

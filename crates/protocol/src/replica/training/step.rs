@@ -400,7 +400,8 @@ impl StepWork {
             return;
         };
         let (inputs, progress) = reduction.resume_update(context, &self.scope, (parent.version, &parent.state), shards);
-        self.finished_revision = Some((reduction.revision, context.now));
+        let revision = reduction.revision;
+        self.finished_revision = Some((revision, context.now));
         self.mark_update_known();
         context.emit_event(Event::StepPhase { position, phase: StepPhase::Gathered });
         let config = context.ledger.get_config();
@@ -414,6 +415,7 @@ impl StepWork {
             training_loss,
             ignored_target_count: Some(loss.ignored_count).filter(|count| is_recorded && *count > 0),
             checksum,
+            plan_revision: context.ledger.is_active(crate::feature::Feature::LongRunRules).then_some(revision),
             expected_digest: None,
         };
         chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress });
