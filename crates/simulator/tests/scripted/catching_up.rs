@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use shapeshift_protocol::blob::CHUNK_SIZE;
-use shapeshift_protocol::io::{TICK_INTERVAL, TransferSpool};
+use shapeshift_protocol::io::{LinkState, TICK_INTERVAL, TransferSpool};
 use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{Priority, TransferMessage};
@@ -74,6 +74,60 @@ fn catch_up_while_bulk_messages_overtake_control_messages() {
         cluster.is_serving(joiner)
     });
     assert!(has_joined, "{:?}", cluster.get_status(joiner).activity);
+}
+
+/// Returns the time after which a joiner becomes a replica, unless that exceeds 120 s. Its downlink carries
+/// `link_capacity` chunks a step, and an update is one chunk.
+fn join_over_long_link(round_trip_time: Duration, link_capacity: f64) -> Option<Duration> {
+    let (mut cluster, held_messages) = form_cluster(|_| true);
+    cluster.wait_for_steps(2);
+    let start_time = cluster.elapsed;
+    cluster.wait_for_steps(20);
+    let step_duration = (cluster.elapsed - start_time) / 20;
+    let (joiner, start_time) = (cluster.invite_node(true), cluster.elapsed);
+    let (mut in_transit, mut downlink_time) = (Vec::new(), start_time);
+    while cluster.elapsed - start_time < Duration::from_secs(120) {
+        let link = LinkState { round_trip_time, ..LinkState::default() };
+        let peers = cluster.nodes[..joiner].iter().map(|node| (node.identity, link)).collect();
+        cluster.handle_input(joiner, Input::Links { peers, uplink_bytes_per_second: None });
+        cluster.run_for(TICK_INTERVAL);
+        let now = cluster.elapsed;
+        for (sender, recipient, message) in held_messages.try_iter() {
+            if let Message::Transfer(TransferMessage::Chunk { bytes: Some(_), .. }) = message {
+                downlink_time = downlink_time.max(now) + step_duration.div_f64(link_capacity);
+            }
+            let is_queued = recipient == joiner && message.get_priority() == Priority::Bulk;
+            let send_time = if is_queued { downlink_time.max(now) } else { now };
+            in_transit.push((send_time + round_trip_time / 2, sender, recipient, message));
+        }
+        for (_, sender, recipient, message) in in_transit.extract_if(.., |(arrival_time, ..)| *arrival_time <= now) {
+            cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[sender].identity, message });
+        }
+        if cluster.list_replicas(cluster.nodes[joiner].stage_index.unwrap_or(0)).contains(&joiner) {
+            return Some(now - start_time);
+        }
+    }
+    None
+}
+
+#[test]
+fn join_at_round_trips_above_one_second() {
+    for milliseconds in [1200, 2000] {
+        let join_duration = join_over_long_link(Duration::from_millis(milliseconds), 100.0);
+        assert!(join_duration.is_some(), "no join at a round trip of {milliseconds} ms");
+    }
+}
+
+#[test]
+fn join_over_a_long_downlink_that_short_steps_fill_to_40_percent() {
+    assert!(join_over_long_link(Duration::from_millis(600), 2.5).is_some());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a subscriber also requests the updates that are pushed to it")]
+fn known_issue_join_over_a_long_downlink_that_short_steps_fill_to_70_percent() {
+    let join_duration = join_over_long_link(Duration::from_millis(600), 1.0 / 0.7);
+    assert!(join_duration.is_some(), "known issue: a subscriber also requests the updates that are pushed to it");
 }
 
 #[test]

@@ -38,6 +38,7 @@ const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// From this many steps in a round trip, a replica subscribes. Below it, requests are in time and share the load among
 /// the sources, whereas a subscription has only one uplink.
 const MIN_SUBSCRIPTION_STEPS_PER_ROUND_TRIP: f64 = 0.5;
+/// Two round trips are added to it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// An available replica waits this long for the last shards of a broadcast before it fetches the update.
 const BROADCAST_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -293,9 +294,15 @@ impl CatchUp {
         }
     }
 
+    /// Exceeds the round trip, because a repeated `SnapshotRequest` makes a source drop the snapshot that it has offered.
+    fn get_request_timeout(&self, context: &Context) -> Duration {
+        let round_trip_time = self.sources.iter().map(|source| context.get_round_trip_time(*source)).max();
+        REQUEST_TIMEOUT + 2 * round_trip_time.unwrap_or_default() + context.environment.timeout_margin
+    }
+
     fn request_successors(&mut self, context: &mut Context, chain: &mut Chain, parent: Version) {
         if let Some(round) = self.round.as_ref().filter(|round| round.version == parent) {
-            let has_timed_out = context.now - round.time > REQUEST_TIMEOUT + context.environment.timeout_margin;
+            let has_timed_out = context.now - round.time > self.get_request_timeout(context);
             if !has_timed_out && round.refusals.len() < self.sources.len() {
                 return;
             }
@@ -329,11 +336,7 @@ impl CatchUp {
     }
 
     fn request_snapshot(&mut self, context: &mut Context, version: Version) {
-        if self
-            .round
-            .as_ref()
-            .is_some_and(|round| context.now - round.time <= REQUEST_TIMEOUT + context.environment.timeout_margin)
-        {
+        if self.round.as_ref().is_some_and(|round| context.now - round.time <= self.get_request_timeout(context)) {
             return;
         }
         let downloader = &self.backlog.downloader;
