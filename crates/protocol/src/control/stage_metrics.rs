@@ -8,7 +8,7 @@ use super::stage_summary::StageView;
 use crate::context::Context;
 use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{ControlMessage, Message, MissingInput, PassCounts, StageMetrics};
+use crate::message::{AwaitedResult, ControlMessage, Message, MissingInput, PassCounts, StageMetrics};
 use crate::status::Status;
 
 const FIRST_STAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,6 +16,8 @@ const FIRST_STAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// After this long without a saved step, every node polls, so that its status names a missing input.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+/// Waiting for a peer's result is normal for up to this many times `MetricsPoller::save_interval`.
+const MAX_NORMAL_WAIT_FACTOR: u32 = 3;
 
 pub(super) fn combine_member_metrics(ledger: &Ledger, view: &StageView) -> StageMetrics {
     let step = ledger.get_saved_step() + 1;
@@ -42,6 +44,8 @@ fn describe_missing_input(stage_index: usize, (step, input): (u64, MissingInput)
 pub(crate) struct MetricsPoller {
     /// The saved step of a run that trains, and when this node first saw it.
     last_save: Option<(u64, Instant)>,
+    /// The longest time between two changes of the saved step. Each later change halves its weight.
+    save_interval: Option<Duration>,
     request_time: Option<Instant>,
     /// The last reply.
     stages: Vec<StageMetrics>,
@@ -60,10 +64,26 @@ impl MetricsPoller {
 
     pub fn poll_while_stalled(&mut self, context: &mut Context, coordinator_id: MemberId) {
         let saved_step = context.ledger.get_saved_step();
-        self.last_save.take_if(|(step, _)| *step != saved_step || !context.ledger.is_training());
+        let previous_save = self.last_save.take_if(|(step, _)| *step != saved_step || !context.ledger.is_training());
+        if let Some((_, time)) = previous_save.filter(|(step, _)| *step != saved_step) {
+            self.save_interval = Some((context.now - time).max(self.save_interval.unwrap_or_default() / 2));
+        }
         if context.now - self.last_save.get_or_insert((saved_step, context.now)).1 > STALL_THRESHOLD {
             self.send_due_request(context, coordinator_id);
         }
+    }
+
+    /// Names the sender of `awaited`, if its step has lasted much longer than the previous ones.
+    pub fn describe_awaited_result(&self, ledger: &Ledger, now: Instant, awaited: AwaitedResult) -> Option<String> {
+        let (_, save_time) = self.last_save.filter(|(step, _)| step + 1 == awaited.step)?;
+        let (duration, sender) = (now - save_time, ledger.members.get(&awaited.sender)?);
+        (duration > MAX_NORMAL_WAIT_FACTOR * self.save_interval?).then(|| {
+            let (seconds, step) = (duration.as_secs(), awaited.step);
+            format!(
+                "no step has been saved for {seconds} s; this node lacks a result of step {step} from replica {} of stage {}",
+                sender.public_key, sender.stage_index
+            )
+        })
     }
 
     pub fn handle_reply(&mut self, ledger: &Ledger, stages: Vec<StageMetrics>) {

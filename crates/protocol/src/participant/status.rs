@@ -61,6 +61,11 @@ impl Participant {
         }
         self.metrics_poller.describe_stages(ledger, &mut status);
         self.replica.describe_activity(ledger, environment.now, &mut status);
+        if let Some(awaited) =
+            self.group.own_report.performance.awaited_result.filter(|_| status.wait_reasons.is_empty())
+        {
+            status.wait_reasons.extend(self.metrics_poller.describe_awaited_result(ledger, environment.now, awaited));
+        }
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
         status.wait_reasons.extend(self.list_removal_waits(environment.now));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::QuarantineCause;
 use shapeshift_protocol::message::{
-    Challenge, ControlMessage, ResultId, ResultItem, StageReport, StepBody, TensorKind, TransferMessage,
+    Challenge, ControlMessage, Priority, ResultId, ResultItem, StageReport, StepBody, TensorKind, TransferMessage,
     VerificationMessage,
 };
 use shapeshift_protocol::version::Digest;
@@ -63,6 +63,42 @@ fn quarantine_a_replica_that_withholds_any_kind_of_result() {
         },
     ];
     filters.into_iter().for_each(check_quarantine);
+}
+
+/// A path that drops full datagrams delivers heartbeats, but no tensors.
+#[test]
+fn name_the_replica_whose_result_a_stalled_step_lacks() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    cluster.wait_for_steps(10);
+    let faulty = cluster.list_replicas(1)[1];
+    cluster.interceptor =
+        Box::new(move |sender, _, message| sender != faulty || message.get_priority() != Priority::Tensor);
+    let (receivers, expected_text) =
+        (cluster.list_replicas(2), format!("from replica {} of stage 1", cluster.nodes[faulty].identity));
+    let has_reason = |cluster: &TestCluster| {
+        let mut reasons = receivers.iter().flat_map(|index| cluster.get_status(*index).wait_reasons);
+        reasons.any(|reason| reason.contains(&expected_text))
+    };
+    cluster.wait_until(|cluster| has_reason(cluster) || !cluster.is_serving(faulty));
+    assert!(has_reason(&cluster), "the stall had no reason before the quarantine");
+    cluster.wait_for_steps(3);
+    assert!(!has_reason(&cluster));
+}
+
+#[test]
+fn report_no_missing_result_during_steps_that_are_always_long() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_secs(12)));
+    let wait_for_save = |cluster: &mut TestCluster, is_checked: bool| {
+        let saved_step = cluster.ledger.get_saved_step();
+        while cluster.ledger.get_saved_step() == saved_step {
+            cluster.run_for(Duration::from_secs(1));
+            assert!(cluster.elapsed < Duration::from_secs(7200), "step {} was not saved", saved_step + 1);
+            let reasons = Vec::from_iter((0..cluster.nodes.len()).flat_map(|it| cluster.get_status(it).wait_reasons));
+            assert!(!is_checked || !reasons.iter().any(|reason| reason.contains("lacks a result")), "{reasons:?}");
+        }
+    };
+    (0..6).for_each(|save_index| wait_for_save(&mut cluster, save_index >= 4));
 }
 
 #[test]
