@@ -8,5 +8,12 @@ reduction, a shard owner's own contribution is not checked.
 **Why it stays.** After a repair, one replica may be the only one that has finished a step, so requiring two offers deadlocks. A missing proof cannot be told from a lost
 message, so only a high rate of them can be punished. Only the producer has its quantization residual, so nobody can recompute its contribution exactly.
 
+**Failed attempts.**
+
+| Change | Result |
+| --- | --- |
+| Adopt no unsaved update from any replica | The false gradient is refused. But an honest repair in which one replica has finished the step now aborts the attempt (`adopt_a_step_that_only_a_vetted_machine_without_a_vote_has_finished`), and the same replica can still falsify its own contribution |
+| An answer cancels 0.05 of an omission instead of at least 0.25 | A producer that declines a tenth of its proofs still keeps its work for 300 steps, and a silent checker gets a replica quarantined (`quarantine_nobody_for_a_silent_checker`) |
+
 **Tests.** `false_offers::known_issue_vetted_replicas_false_gradient_is_refused`, `known_issues::known_issue_replica_that_declines_some_proofs_is_quarantined`.
 The own contribution has no test.

@@ -138,3 +138,28 @@ fn known_issue_forger_of_checksums_loses_its_work() {
     let (cluster, byzantine_index) = forge_checksums();
     assert!(!cluster.is_serving(byzantine_index), "known issue: nothing identifies the forger of a checksum");
 }
+
+/// One replica gets an earlier step's sum, so it sends tensors of a version that no other replica has.
+#[test]
+fn repeat_the_step_after_a_divergence_without_a_repair() {
+    let mut cluster = form_cluster(false, PROTOCOL_VERSION);
+    cluster.wait_for_steps(10);
+    cluster.forge_ledger(|ledger| ledger.abort_attempt());
+    cluster.wait_for_steps(3);
+    let [owner, _, .., diverging_index] = cluster.list_replicas(0)[..] else { panic!("expected three replicas") };
+    let (step, attempt, mut earlier_sums) =
+        (cluster.ledger.get_saved_step() + 8, cluster.ledger.attempt, BTreeMap::new());
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        if let Message::Step(StepMessage { tag, body: StepBody::Shard(part), .. }) = message
+            && (sender, recipient) == (owner, diverging_index)
+        {
+            let earlier_sum = earlier_sums.entry(part.shard_index).or_insert(part.bytes.clone());
+            if tag.position.step == step {
+                part.bytes = earlier_sum.clone();
+            }
+        }
+        true
+    });
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() > step + 2);
+    assert_eq!(cluster.ledger.attempt, attempt + 1);
+}
