@@ -15,4 +15,9 @@ survivor had a copy from before its restart, which the save did not count, and n
 to write the same version again. A holder now also returns when such a node deletes a file. A recorded holder, or a node
 that knows the save, still fails the check. Overwriting the file instead was rejected: it needs the space of another snapshot.
 
-**Test:** Seed 1506 in `keep_every_promise_on_a_thousand_seeds`, and seed 148 in `keep_every_promise_with_a_byzantine_member`.
+**A third form:** In seed 1989, a replica that the save did not count restarted with a corrupt basis file, rejected its segment and
+downloaded the version. Rewriting the basis file made that segment readable again, so the fault took the replica for a holder and
+destroyed both recorded ones. It then deleted the rejected segment before writing its snapshot. A holder now also returns if the
+deleting machine is no recorded holder and has had a file corrupted since the save.
+
+**Test:** Seeds 1506 and 1989 in `keep_every_promise_on_a_thousand_seeds`, and seed 148 in `keep_every_promise_with_a_byzantine_member`.

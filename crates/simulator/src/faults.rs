@@ -246,10 +246,15 @@ impl World {
         let machine = &mut self.machines[index];
         machine.voter_disk = VoterDisk { nonce: self.rng.random(), ..VoterDisk::default() };
         match (fault, machine.backup.take()) {
-            (Fault::CorruptDisk, _) => drop(machine.disk.corrupt_random_file(&mut self.rng)),
+            (Fault::CorruptDisk, _) => {
+                machine.corruption_position = self.consensus.ledger.get_saved_position();
+                let name = machine.disk.corrupt_random_file(&mut self.rng);
+                self.trace(index, format_args!("corrupted {name:?}"));
+            }
             (Fault::OldDisk, Some(backup)) => (machine.disk, machine.voter_disk) = backup,
             _ => machine.disk = MemoryFileSystem::new(),
         }
+        let machine = &mut self.machines[index];
         (machine.has_damaged_disk, machine.had_damaged_disk) = (true, true);
         machine.confirmed_versions.clear();
         if stage_index == Some(0) && matches!(fault, Fault::OldDisk) {

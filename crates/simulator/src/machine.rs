@@ -9,7 +9,7 @@ use shapeshift_model::compute::Executor;
 use shapeshift_protocol::MemoryLimits;
 use shapeshift_protocol::io::{JobLane, ScheduledJob, StorageRequest};
 use shapeshift_protocol::ledger::admission::InvitationToken;
-use shapeshift_protocol::version::Version;
+use shapeshift_protocol::version::{Position, Version};
 use shapeshift_protocol::{Input, Node, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
@@ -50,6 +50,8 @@ pub(crate) struct Machine {
     pub has_damaged_disk: bool,
     /// A fault has damaged the disk at any time, possibly in a file that the node has not read since.
     pub had_damaged_disk: bool,
+    /// The saved position when a file of this machine was last corrupted.
+    pub corruption_position: Option<Position>,
     /// The machine never starts again.
     pub is_retired: bool,
     /// The saved versions that the node has held in memory since that fault, oldest first.
@@ -75,6 +77,7 @@ impl Machine {
             max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             has_damaged_disk: false,
             had_damaged_disk: false,
+            corruption_position: None,
             is_retired: false,
             confirmed_versions: Vec::new(),
         }

@@ -119,20 +119,22 @@ impl World {
         if let (StorageRequest::Delete { name }, Some(stage_index), None) =
             (request, self.machines[index].stage_index, &self.script)
         {
-            if self.is_unaware_of_save(index, stage_index) {
+            if self.may_delete_saved_copy(index, stage_index) {
                 self.revive_last_holders();
             }
             self.check_saved_copy(stage_index, &format!("machine {index} has deleted {name}"));
         }
     }
 
-    /// Whether the saved version does not rely on the machine, and its node has not learned of that save. Such a node
-    /// may delete a copy from before its restart, so a fault must not leave it as the only holder.
-    fn is_unaware_of_save(&self, index: MachineIndex, stage_index: usize) -> bool {
+    /// Whether the saved version does not rely on the machine, and its node has not learned of that save or has had a
+    /// file corrupted since. Such a node may delete a copy from before its restart, so a fault must not leave it as the only
+    /// holder.
+    fn may_delete_saved_copy(&self, index: MachineIndex, stage_index: usize) -> bool {
         let ledger = &self.consensus.ledger;
         let (Some(saved), Some(node_ledger)) = (&ledger.saved, self.get_node_ledger(index)) else { return false };
         let member_id = ledger.find_member_id(&self.machines[index].public_key);
-        node_ledger.get_saved_position() < Some(saved.position)
+        let is_corrupted = self.machines[index].corruption_position == Some(saved.position);
+        (node_ledger.get_saved_position() < Some(saved.position) || is_corrupted)
             && member_id.is_some_and(|id| !saved.stages[stage_index].holders.contains(&id))
     }
 
