@@ -19,7 +19,8 @@ benchmark, so it would hide a small added latency.
 ## Formats and protocol
 
 Protocol versions 34 and 35 change ledger rules and add commands and messages. A data directory gains
-[`state/promise.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md).
+[`state/promise.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md) with a copy.
+An update's signed record gains the plan's `revision`.
 The [changelog](../CHANGELOG.md) has the upgrade steps.
 
 ## Availability and defaults
