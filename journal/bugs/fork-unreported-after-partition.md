@@ -14,7 +14,7 @@ the founders have signed. It starts a fork survey.
 
 **Cost.** A recovered run keeps dialing its lost voters; `propose remove` ends that. A modified node that a signed but unused recovery
 names can start a fork survey, as [any voter can](voter-forges-ledger.md). Two sides stay unaware of each other if each has lost all of the other's
-dropped voters.
+dropped voters. [A later fix](ended-generation-continues-after-partition.md) closes that gap and two others.
 
 **Test.** `forks::two_recoveries_report_their_fork_once_a_partition_has_healed` on real processes, and the scripted
 `forks::recovered_run_tells_the_voters_that_it_has_dropped_about_its_generation`.

@@ -54,13 +54,6 @@ impl Ledger {
         Generation { number, voters, first_index: number * GENERATION_SPAN }
     }
 
-    /// Returns the voters that the last recovery has dropped, unless they have returned or were removed.
-    pub fn list_abandoned_voters(&self) -> impl Iterator<Item = MemberId> + '_ {
-        let toggled = self.admission.find_last_recovery().into_iter().flat_map(|change| &change.toggled);
-        let member_ids = toggled.filter_map(|identity| self.find_member_id(identity));
-        member_ids.filter(|id| !self.admission.is_active(*id) && !self.admission.is_removed(*id))
-    }
-
     /// Withdraws work and access from a replica that did not answer a recovery. It may return.
     pub fn deactivate_lost_replica(&mut self, member_id: MemberId) {
         self.set_availability(member_id, false);
@@ -149,5 +142,10 @@ impl Proposal {
     /// Returns the new voters if this is a recovery. The first of them carries it out.
     pub fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
         if let FounderAction::Recover { voters, .. } = &self.terms.action { Some(voters) } else { None }
+    }
+
+    /// Returns the number of the generation that this proposal starts, if it is a recovery.
+    pub(super) fn get_recovery_generation(&self) -> Option<u64> {
+        if let FounderAction::Recover { generation, .. } = self.terms.action { Some(generation) } else { None }
     }
 }

@@ -16,6 +16,7 @@ mod member_records;
 mod operators;
 mod placement;
 mod proposal;
+mod recovery_proof;
 mod signatures;
 mod spares;
 mod stage_assignment;
@@ -37,6 +38,7 @@ pub use self::draw::{Candidate, Contribution, Draw, MAX_CANDIDATE_COUNT, compute
 pub use self::generation::Generation;
 pub use self::invitation::{InvitationError, InvitationTerms, InvitationToken, NotFounderError, Redemption};
 pub use self::proposal::{FounderAction, Proposal, ProposalTerms};
+pub use self::recovery_proof::RecoveryProof;
 pub use self::signatures::{QuorumError, SignatureSet, get_majority_size};
 pub use self::stage_sizes::describe_vacancy_wait;
 pub use self::state::{AdmissionState, AdmissionStatus, Exposure, ExposureInterval};

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::proposal::{FounderAction, Proposal};
+use super::proposal::Proposal;
 use super::signatures::SignatureSet;
 use super::state::AdmissionState;
 use crate::Ledger;
@@ -48,7 +48,7 @@ impl VoterSetChange {
     /// Returns the generation that this change starts, if it is a founders' recovery.
     fn get_generation_number(&self) -> Option<u64> {
         let ChangeAuthority::Founders(proposal) = &self.authority else { return None };
-        if let FounderAction::Recover { generation, .. } = proposal.terms.action { Some(generation) } else { None }
+        proposal.get_recovery_generation()
     }
 }
 

@@ -313,6 +313,12 @@ impl AdmissionRole {
         self.suspension.is_active(ledger, now)
     }
 
+    /// Stops the present generation permanently. Returns whether that promise is durable.
+    pub fn end_generation(&mut self, context: &mut Context) -> bool {
+        self.suspension.store_promise(context);
+        self.suspension.has_durable_promise(context.ledger)
+    }
+
     /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
     pub fn submit_proposal(&mut self, context: &mut Context, proposal: Box<Proposal>) {
         match proposal.get_recovery_voters().and_then(<[_]>::first) {

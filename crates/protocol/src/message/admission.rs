@@ -9,7 +9,7 @@ use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
 use crate::introduction::IntroductionDetails;
 use crate::ledger::admission::{
-    Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, Redemption,
+    Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, RecoveryProof, Redemption,
 };
 use crate::ledger::{Lineage, MemberId};
 use crate::message::Message;
@@ -91,6 +91,12 @@ pub enum AdmissionMessage {
         is_restarted: bool,
     },
     SnapshotTransfer(SnapshotKind, SnapshotTransfer),
+    /// From a coordinator to an inactive member of stage 0, and the answer to a non-member's `LedgerIndexRequest`.
+    RecoveryProof {
+        proof: Box<RecoveryProof>,
+        /// The sender's ledger names the recipient.
+        is_member: bool,
+    },
 }
 
 /// A message between voters. Pledges also go to witnesses.

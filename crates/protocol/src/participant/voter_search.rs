@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use super::Participant;
+use super::former_voters::send_recovery_proof;
 use crate::admission::{RecentPeers, send_introduction};
 use crate::context::Environment;
 use crate::genesis::Contact;
@@ -50,6 +51,16 @@ impl Participant {
     /// Whether the running search has asked `peer` for its ledger. This node's ledger need not name `peer`.
     pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {
         self.voter_search.ledger_sources.list_peers().any(|source| source == *peer)
+    }
+
+    /// Asks `peer`, which this node's ledger need not name, for its ledger, unless another request is recent.
+    pub(super) fn request_ledger(&mut self, environment: &mut Environment, peer: PublicKey) {
+        let (search, now) = (&mut self.voter_search, environment.now);
+        if search.ledger_request_time.is_none_or(|time| now - time >= LEDGER_REQUEST_INTERVAL) {
+            search.ledger_request_time = Some(now);
+            search.ledger_sources.record_peer(peer);
+            environment.send_public_message(peer, AdmissionMessage::LedgerRequest);
+        }
     }
 
     /// Keeps a source that delivers chunks among the `ledger_sources`, while the search asks further peers.
@@ -111,7 +122,7 @@ impl Participant {
         message: Message,
     ) -> Option<Message> {
         let (search, context) = (&mut self.voter_search, &mut self.process.get_context(environment));
-        let (ledger, now) = (context.ledger, context.now);
+        let ledger = context.ledger;
         if search.round_time.is_some() && peer != context.environment.public_key {
             search.recent_peers.record_peer(peer);
         }
@@ -126,12 +137,15 @@ impl Participant {
                 let known_voters = ledger.get_voter_contacts();
                 let has_newer_voters =
                     details.ledger_index > ledger.index && voters.iter().any(|voter| !known_voters.contains(voter));
-                let is_due = search.ledger_request_time.is_none_or(|time| now - time >= LEDGER_REQUEST_INTERVAL);
-                if has_newer_voters && is_due && search.round_time.is_some() {
-                    search.ledger_request_time = Some(now);
-                    search.ledger_sources.record_peer(peer);
-                    context.environment.send_public_message(peer, AdmissionMessage::LedgerRequest);
+                if has_newer_voters && search.round_time.is_some() {
+                    self.request_ledger(environment, peer);
                 }
+            }
+            Message::Admission(AdmissionMessage::LedgerIndexRequest) if ledger.find_member_id(&peer).is_none() => {
+                send_recovery_proof(context, peer)
+            }
+            Message::Admission(AdmissionMessage::RecoveryProof { proof, is_member }) => {
+                self.handle_recovery_proof(environment, peer, &proof, is_member)
             }
             Message::Admission(AdmissionMessage::Ledger(snapshot))
                 if search.ledger_sources.list_peers().any(|source| source == peer) =>

@@ -3,14 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shapeshift_protocol::io::ConsensusEvent;
-use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::ledger::{Command, Entry};
+use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
+use shapeshift_protocol::ledger::admission::{
+    ChangeAuthority, FounderAction, RecoveryProof, VOTER_SET_DOMAIN, VoterSet, VoterSetChange,
+};
+use shapeshift_protocol::ledger::{Command, Entry, Ledger};
 use shapeshift_protocol::message::{AdmissionMessage, FeedMessage};
 use shapeshift_protocol::{Feature, Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
+use super::forgery::sign_by_all;
 
 pub fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_process(index).unwrap().get_ledger().unwrap().conflicts_with(&cluster.ledger)
@@ -155,4 +158,149 @@ fn recovered_run_tells_the_voters_that_it_has_dropped_about_its_generation() {
     });
     cluster.partition.clear();
     cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.is_serving(2));
+}
+
+fn recover_with_voter(cluster: &mut TestCluster, index: usize, generation: u64) {
+    cluster.execute_action(index, FounderAction::Recover { generation, voters: vec![cluster.nodes[index].identity] });
+}
+
+/// Admits volunteers until each stage has `replica_count` of them, and returns them.
+fn admit_newcomers(cluster: &mut TestCluster, replica_count: usize) -> Vec<usize> {
+    let mut newcomers = Vec::new();
+    while (0..2)
+        .any(|stage| cluster.list_replicas(stage).iter().filter(|it| newcomers.contains(*it)).count() < replica_count)
+    {
+        let index = cluster.invite_node(true);
+        cluster.wait_until(|cluster| cluster.is_serving(index));
+        newcomers.push(index);
+    }
+    newcomers
+}
+
+#[test]
+fn second_recovery_still_tells_the_voters_that_the_first_has_dropped() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.partition = [1, 2].into();
+    for generation in [1, 2] {
+        recover_with_voter(&mut cluster, 0, generation);
+        cluster.run_for(Duration::from_secs(20));
+    }
+
+    let mut contacted_voters = BTreeSet::new();
+    cluster.interceptor = Box::new(move |sender, recipient, _| {
+        contacted_voters.extend((sender == 0).then_some(recipient));
+        ![1, 2].contains(&sender) || contacted_voters.contains(&sender)
+    });
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.is_serving(2));
+}
+
+#[test]
+fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledger() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
+    cluster.partition = minority.clone();
+    let newcomers = admit_newcomers(&mut cluster, 3);
+    cluster.partition = (0..cluster.nodes.len()).filter(|index| !minority.contains(index)).collect();
+    recover_with_voter(&mut cluster, 2, 1);
+
+    let non_members = newcomers.clone();
+    cluster.interceptor = Box::new(move |_, recipient, message| {
+        if let Message::Feed(FeedMessage::Snapshot(snapshot)) | Message::Admission(AdmissionMessage::Ledger(snapshot)) =
+            message
+        {
+            let generation_number = Ledger::from_bytes(&snapshot.bytes).unwrap().get_generation_number();
+            assert!(generation_number == 0 || !non_members.contains(&recipient));
+        }
+        true
+    });
+    cluster.partition.clear();
+    for index in &newcomers {
+        assert_eq!(cluster.wait_for_exit(*index), ExitReason::AdmissionLost);
+    }
+    cluster.wait_until(|cluster| (0..6).all(|index| cluster.is_serving(index)));
+
+    cluster.partition.extend(&newcomers);
+    for index in newcomers {
+        cluster.restart_node(index);
+        let reasons = cluster.get_status(index).wait_reasons.join("; ");
+        assert!(reasons.contains("recovery has ended generation 0"), "{reasons}");
+    }
+}
+
+/// Replaces voter 0, which has recovered without voters 1 and 2, with newcomers. Outside a fork survey, those two
+/// then reach only the newcomers.
+fn heal_partition_after_voter_replacement(cluster: &mut TestCluster) {
+    let newcomers = admit_newcomers(cluster, 3);
+    cluster.stop_node(0);
+    cluster.wait_until(|cluster| !cluster.list_replicas(0).contains(&0));
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        // Voters that have a coordinator of their own do not search for other voters.
+        let is_introduction = matches!(message, Message::Admission(AdmissionMessage::Introduction { .. }));
+        let pair = [sender, recipient];
+        !pair.iter().any(|index| [1, 2].contains(index))
+            || matches!(message, Message::Feed(FeedMessage::LineageRequest | FeedMessage::Lineage(_)))
+            || (pair.iter().any(|index| newcomers.contains(index)) && !is_introduction)
+    });
+    cluster.partition.clear();
+}
+
+#[test]
+fn dropped_voters_follow_a_generation_whose_voters_they_do_not_know() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.partition = [1, 2].into();
+    recover_with_voter(&mut cluster, 0, 1);
+    heal_partition_after_voter_replacement(&mut cluster);
+    cluster.wait_until(|cluster| [1, 2].iter().all(|index| cluster.get_status(*index).ledger_index >> 40 == 1));
+}
+
+#[test]
+fn recovered_voter_detects_another_recovery_whose_voters_it_does_not_know() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let witness = cluster.list_replicas(1)[2];
+    cluster.partition = [1, 2, witness].into();
+    recover_with_voter(&mut cluster, 0, 1);
+    let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[1].identity] };
+    let proposal = cluster.run.create_proposal(action, 2);
+    for _ in 0..60 {
+        cluster.handle_input(1, Input::SubmitProposal(Box::new(proposal.clone())));
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert!(holds_lost_entry(&cluster, 1));
+    cluster.stop_node(witness);
+    heal_partition_after_voter_replacement(&mut cluster);
+    cluster.wait_until(|cluster| !holds_lost_entry(cluster, 1) || cluster.get_status(1).activity.contains("forked"));
+}
+
+#[test]
+fn unused_recovery_ends_a_generation_only_through_a_voter_that_it_names() {
+    let mut cluster = TestCluster::form(create_config(2, 4));
+    let (witnesses, outsider_key) = (cluster.list_replicas(1), cluster.run.create_key());
+    let (named_voter, outsider) = (cluster.nodes[2].identity, outsider_key.get_public_key());
+    let action = FounderAction::Recover { generation: 1, voters: vec![named_voter] };
+    let create_proof =
+        |recovery| RecoveryProof { founder_changes: vec![], recovery, voter_set_index: 1, changes: vec![] };
+    let unsigned_proof = create_proof(cluster.run.create_proposal(action.clone(), 1));
+    let signed_proof = create_proof(cluster.run.create_proposal(action, 2));
+    let named_set = VoterSet { run_id: cluster.ledger.get_run_id(), index: 1, voters: vec![named_voter] };
+    let next_set = named_set.derive_next(&[named_voter, outsider]);
+    let signatures = sign_by_all(&named_set, &[cluster.nodes[2].key.clone()], VOTER_SET_DOMAIN, &next_set);
+    let change =
+        VoterSetChange { toggled: vec![named_voter, outsider], authority: ChangeAuthority::Voters(signatures) };
+    let extended_proof = RecoveryProof { changes: vec![change], ..signed_proof.clone() };
+    assert!(extended_proof.verify_sender(&cluster.ledger, &outsider));
+    let assert_proof_is_ignored = |cluster: &mut TestCluster, peer, proof: &RecoveryProof| {
+        let message = AdmissionMessage::RecoveryProof { proof: Box::new(proof.clone()), is_member: false }.into();
+        cluster.handle_input(0, Input::Message { peer, message });
+        assert!(!cluster.read_disk(0).logs.contains_key("promise.log"));
+    };
+
+    assert_proof_is_ignored(&mut cluster, named_voter, &unsigned_proof);
+    for peer in [cluster.nodes[1].identity, cluster.nodes[witnesses[0]].identity, outsider] {
+        assert_proof_is_ignored(&mut cluster, peer, &signed_proof);
+    }
+    cluster.execute_action(0, FounderAction::RemoveIdentity(named_voter));
+    assert_proof_is_ignored(&mut cluster, named_voter, &signed_proof);
+    assert_proof_is_ignored(&mut cluster, outsider, &extended_proof);
+    cluster.wait_for_steps(5);
 }
