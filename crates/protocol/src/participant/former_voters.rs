@@ -38,7 +38,9 @@ impl Participant {
     pub(super) fn poll_former_voters(&mut self, environment: &mut Environment) {
         let context = &mut self.process.get_context(environment);
         let Context { ledger, now, member_id: own_id, .. } = *context;
-        let lacks_coordinator = now - self.contact_time >= REQUEST_INTERVAL + 2 * context.environment.timeout_margin;
+        // A fork stops the heartbeats that would show the loss of contact.
+        let lacks_coordinator =
+            self.fork.is_some() || now - self.contact_time >= REQUEST_INTERVAL + 2 * context.environment.timeout_margin;
         let is_coordinator = self.coordinator.is_some();
         if !(is_coordinator || lacks_coordinator) || now - self.former_voter_request_time < REQUEST_INTERVAL {
             return;
