@@ -38,12 +38,23 @@ impl World {
         self.lost_history.as_ref().is_some_and(|lost| is_member(&lost.ledger) && !is_member(&self.consensus.ledger))
     }
 
+    /// Whether only a generation that a recovery has ended names the machine at `index`.
+    pub(crate) fn has_superseded_admission(&self, index: MachineIndex) -> bool {
+        let ledger = &self.consensus.ledger;
+        ledger.find_member_id(&self.machines[index].public_key).is_none()
+            && self.get_node_ledger(index).is_some_and(|own| ledger.compare_generation(own.index).is_gt())
+    }
+
     pub(crate) fn retire_unadmitted_machines(&mut self) {
         for index in Vec::from_iter((0..self.machines.len()).filter(|index| self.has_lost_admission(*index))) {
-            self.stop_process(index, false);
-            let machine = &mut self.machines[index];
-            (machine.is_retired, machine.stage_index, machine.has_damaged_disk) = (true, None, false);
+            self.retire_machine(index);
         }
+    }
+
+    pub(crate) fn retire_machine(&mut self, index: MachineIndex) {
+        self.stop_process(index, false);
+        let machine = &mut self.machines[index];
+        (machine.is_retired, machine.stage_index, machine.has_damaged_disk) = (true, None, false);
     }
 
     pub(crate) fn holds_lost_entries(&self, index: MachineIndex) -> bool {

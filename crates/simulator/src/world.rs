@@ -452,6 +452,9 @@ impl World {
                     self.check_response(index, request_id, self.bug_injector.alter_response(response));
                 }
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
+                Output::Exit(ExitReason::AdmissionLost) if self.has_superseded_admission(index) => {
+                    self.retire_machine(index)
+                }
                 Output::Exit(ExitReason::Outdated(error))
                     if error.max_version < self.consensus.ledger.get_protocol_version() =>
                 {
