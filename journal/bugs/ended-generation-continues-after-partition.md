@@ -32,3 +32,6 @@ them has been its voter, and the other side has replaced them.
 `dropped_voters_follow_a_generation_whose_voters_they_do_not_know` and
 `recovered_voter_detects_another_recovery_whose_voters_it_does_not_know`.
 `unused_recovery_ends_a_generation_only_through_a_voter_that_it_names` sends forged proofs.
+
+In simulator seed 1115 the ended generation admits a joiner, which now exits. The simulator counted every such exit as a violation. It now accepts one
+if the run has a later generation whose ledger lacks that identity.

@@ -13,4 +13,5 @@ having no coordinator. The first version went by the last contact, which a fork 
 
 **Cost.** None beyond that of the polls.
 
-**Test.** `forks::restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side` on real processes.
+**Test.** The scripted `forks::restarted_voter_of_a_fork_follows_the_recovery_of_the_other_history`. A test on real processes with six replicas a
+stage and no newcomers also passed without the fix, and was dropped.

@@ -8,7 +8,7 @@ use shapeshift_protocol::ledger::admission::{
     ChangeAuthority, FounderAction, RecoveryProof, VOTER_SET_DOMAIN, VoterSet, VoterSetChange,
 };
 use shapeshift_protocol::ledger::{Command, Entry, Ledger};
-use shapeshift_protocol::message::{AdmissionMessage, FeedMessage};
+use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, Snapshot};
 use shapeshift_protocol::{Feature, Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -254,8 +254,8 @@ fn dropped_voters_follow_a_generation_whose_voters_they_do_not_know() {
     cluster.wait_until(|cluster| [1, 2].iter().all(|index| cluster.get_status(*index).ledger_index >> 40 == 1));
 }
 
-#[test]
-fn recovered_voter_detects_another_recovery_whose_voters_it_does_not_know() {
+/// Returns a run that voter 0 has recovered, and voter 1 too behind a partition.
+fn create_two_recoveries() -> TestCluster {
     let mut cluster = TestCluster::form(create_config(2, 3));
     let witness = cluster.list_replicas(1)[2];
     cluster.partition = [1, 2, witness].into();
@@ -268,8 +268,34 @@ fn recovered_voter_detects_another_recovery_whose_voters_it_does_not_know() {
     }
     assert!(holds_lost_entry(&cluster, 1));
     cluster.stop_node(witness);
+    cluster
+}
+
+#[test]
+fn recovered_voter_detects_another_recovery_whose_voters_it_does_not_know() {
+    let mut cluster = create_two_recoveries();
     heal_partition_after_voter_replacement(&mut cluster);
     cluster.wait_until(|cluster| !holds_lost_entry(cluster, 1) || cluster.get_status(1).activity.contains("forked"));
+}
+
+#[test]
+fn restarted_voter_of_a_fork_follows_the_recovery_of_the_other_history() {
+    let mut cluster = create_two_recoveries();
+    let snapshot = Box::new(Snapshot {
+        bytes: cluster.ledger.to_bytes().into(),
+        endorsement: Endorsement::new(&cluster.ledger, cluster.get_member_id(0).unwrap(), &cluster.nodes[0].key),
+    });
+    for message in [FeedMessage::ForkNotice { generation_number: 1 }, FeedMessage::Snapshot(snapshot)] {
+        cluster.handle_input(1, Input::Message { peer: cluster.nodes[0].identity, message: Message::Feed(message) });
+    }
+    cluster.restart_node(1);
+    assert!(cluster.get_status(1).activity.contains("forked"));
+    recover_with_voter(&mut cluster, 0, 2);
+    cluster.run_for(Duration::from_secs(20));
+
+    cluster.stop_node(2);
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.is_serving(1));
 }
 
 #[test]
