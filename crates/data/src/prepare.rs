@@ -149,7 +149,8 @@ struct Preparation<'a> {
 }
 
 impl<'a> Preparation<'a> {
-    /// `stored_manifest` determines the format version and, under [`Rules::Version1`], the tokenizer's settings.
+    /// `stored_manifest` determines the format version. It also has the tokenizer's settings under [`Rules::Version1`], and
+    /// under [`Rules::Version3`] if `options.tokenizer` is that dataset's own copy.
     fn new(
         options: &'a PrepareOptions,
         rules: Rules,
@@ -160,7 +161,9 @@ impl<'a> Preparation<'a> {
         let (tokenizer, tokenizer_definition) = match &options.tokenizer {
             Some(path) => {
                 let path = resolve_tokenizer_path(path);
-                let files = if rules == Rules::Version1 {
+                let is_stored_copy =
+                    || path.parent().and_then(|parent| DatasetManifest::read(parent).ok()).as_ref() == stored_manifest;
+                let files = if rules == Rules::Version1 || (rules == Rules::Version3 && is_stored_copy()) {
                     let stored = stored_manifest.and_then(|manifest| manifest.tokenizer.as_ref());
                     let config = stored.map(|tokenizer| tokenizer.config.clone()).unwrap_or_default();
                     TokenizerFiles::from_definition(fs::read_to_string(&path).with_path(&path)?, config)

@@ -20,6 +20,9 @@ fn dataset_of_conversations_keeps_its_tokens_and_batches() {
     assert!(is_prepared_from(directory, &options, &|_| {}).unwrap());
     let stored = DatasetManifest::read(&fixture).unwrap();
     assert_eq!(prepare_dataset(&options, directory).unwrap(), stored);
+    // `local` compares with the dataset's own tokenizer once the import's directory has been deleted.
+    let stored_options = PrepareOptions { tokenizer: Some(directory.join("tokenizer.json")), ..options.clone() };
+    assert!(is_prepared_from(directory, &stored_options, &|_| {}).unwrap());
 
     // A sequence that starts with a conversation has all of its targets, also those of the preceding sequence.
     let sequences = Dataset::open(directory)
