@@ -8,7 +8,7 @@
   stays a replica and waits while no other live member can, unless the run has finished.
 - **Cost:** One command for each start of a member of stage 0. If no peer has the space for a copy, the leaver waits until a
   second signal, and `status` names the dataset.
-- **Rejected:** Withholding removals too. The founders can supply the corpus again, and a wait for a copy that fits no disk would
+- **Rejected:** Withholding the founders' removals too ([revocations wait](revocation-takes-last-dataset-source.md)). The founders can supply the corpus again, and a wait for a copy that fits no disk would
   keep them from removing that member.
 - **Tests:** `holders::leaver_waits_for_another_copy_of_the_dataset` and
   `holders::last_source_of_a_dataset_leaves_once_a_peer_has_copied_it` in the simulator, and

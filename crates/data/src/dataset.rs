@@ -95,6 +95,11 @@ impl Dataset {
         self.prefetcher = prefetcher;
     }
 
+    /// Replaces the tokenizer with an equal one, so that several datasets hold one copy in memory.
+    pub fn share_tokenizer(&mut self, tokenizer: Arc<Tokenizer>) {
+        self.tokenizer = tokenizer;
+    }
+
     /// Creates an in-memory dataset with the byte tokenizer.
     pub fn from_tokens(training: Vec<u32>, validation: Vec<u32>) -> Self {
         Self {

@@ -7,16 +7,30 @@ use crate::version::Digest;
 use crate::{Ledger, MemberId, Refusal};
 
 impl Ledger {
-    /// Returns the datasets of the unsaved steps and of the next scheduled mixture. A finished run needs none.
+    /// Returns the datasets of the unsaved steps and of all scheduled mixtures in the order of their use, and then those
+    /// that only a rollback to a retained checkpoint needs.
+    pub fn list_usable_datasets(&self) -> Vec<Digest> {
+        let saved_step = self.get_saved_step();
+        let checkpoint_steps = self.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position.step);
+        let steps = [saved_step, checkpoint_steps.fold(saved_step, u64::min)];
+        let digests = steps.into_iter().flat_map(|step| self.list_datasets_from(step.saturating_add(1)));
+        let mut listed_digests = BTreeSet::new();
+        digests.filter(|digest| listed_digests.insert(*digest)).collect()
+    }
+
+    /// Returns [`Self::list_usable_datasets`], unless the run has finished.
     pub fn list_required_datasets(&self) -> BTreeSet<Digest> {
-        let (mixture, next_mixture) =
-            (self.get_mixture(), self.list_pending_changes().find_map(|change| change.mixture.as_ref()));
-        let digests = mixture.list_digests().chain(next_mixture.into_iter().flat_map(|mixture| mixture.list_digests()));
-        digests.filter(|_| self.get_saved_step() < self.total_steps).collect()
+        self.list_usable_datasets().into_iter().filter(|_| self.get_saved_step() < self.total_steps).collect()
     }
 
     pub fn is_dataset_source(&self, member_id: MemberId, digest: Digest) -> bool {
         self.dataset_sources.get(&member_id).is_some_and(|digests| digests.contains(&digest))
+    }
+
+    /// Whether `member_id` is or was a source of `digest`. A former source may still have the only copy of most shards.
+    pub fn may_hold_dataset(&self, member_id: MemberId, digest: Digest) -> bool {
+        self.is_dataset_source(member_id, digest)
+            || self.former_dataset_sources.get(&member_id).is_some_and(|digests| digests.contains(&digest))
     }
 
     /// Returns the required datasets without a live source that satisfies `remains`.
@@ -42,8 +56,13 @@ impl Ledger {
         if !self.can_report_datasets(member_id) {
             return Err(Refusal::UnknownMember(member_id));
         }
-        self.dataset_sources.insert(member_id, digests & &self.list_required_datasets());
-        self.dataset_sources.retain(|id, digests| !digests.is_empty() && self.admission.is_active(*id));
+        let required_digests = self.list_required_datasets();
+        let former_digests = required_digests.difference(digests).filter(|it| self.may_hold_dataset(member_id, **it));
+        self.former_dataset_sources.insert(member_id, former_digests.copied().collect());
+        self.dataset_sources.insert(member_id, digests & &required_digests);
+        for sources in [&mut self.dataset_sources, &mut self.former_dataset_sources] {
+            sources.retain(|id, digests| !digests.is_empty() && self.admission.is_active(*id));
+        }
         Ok(())
     }
 }

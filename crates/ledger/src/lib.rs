@@ -195,6 +195,9 @@ pub struct Ledger {
     /// The datasets that each member of stage 0 can supply without its peers. Needs `Feature::LongRunRules`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     dataset_sources: BTreeMap<MemberId, BTreeSet<Digest>>,
+    /// The datasets that each member no longer reports in `dataset_sources`, for example because one shard is corrupt.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    former_dataset_sources: BTreeMap<MemberId, BTreeSet<Digest>>,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -237,6 +240,7 @@ impl Ledger {
             verdicts: BTreeMap::new(),
             lead_penalties: BTreeMap::new(),
             dataset_sources: BTreeMap::new(),
+            former_dataset_sources: BTreeMap::new(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

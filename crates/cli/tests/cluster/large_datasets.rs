@@ -9,7 +9,7 @@ use shapeshift_data::DatasetManifest;
 
 use crate::disks::wait_for_steps;
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
-use crate::harness::{Process, Workspace, send_signal};
+use crate::harness::{Process, Workspace, send_signal, wait_until};
 
 /// Answers one range request, and returns the file's name and the range's length. With `is_corrupt`, tokens are altered.
 fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Option<(String, usize)> {
@@ -18,6 +18,10 @@ fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Opt
     let name = lines.first()?.split(' ').nth(1)?.strip_prefix("/corpus/")?.strip_suffix("?signature=1")?;
     let (start, last) = lines.iter().find_map(|line| line.strip_prefix("range: bytes="))?.split_once('-')?;
     let (path, range) = (directory.join(name), start.parse().ok()?..last.parse::<usize>().ok()? + 1);
+    if !path.exists() {
+        stream.write_all(b"HTTP/1.0 404 Not Found\r\n\r\n").ok()?;
+        return None;
+    }
     let mut bytes = shapeshift_storage::read_file_range(&path, range).ok()?.to_vec();
     if is_corrupt && name.ends_with(".tokens") {
         bytes.fill_with(rand::random);
@@ -184,4 +188,56 @@ fn only_source_of_a_dataset_does_not_leave() {
     let _second_source = start_voter(1, "--dataset dataset");
     source.wait_for_success();
     wait_for_steps(&workspace, "voter-2", 20);
+}
+
+/// Starts a run whose first voter has `--dataset dataset`, and whose other voters have `peer_options`.
+fn start_run_with_one_source(workspace: &Workspace, peer_options: &str) -> Vec<Process> {
+    let (options, voters) = generate_genesis_keys(workspace);
+    workspace.run_successfully(&format!(
+        "init --config config.toml --dataset dataset --stages 2 --replicas 2 --steps 1000000 {options}"
+    ));
+    let voters = [(0, "--dataset dataset"), (1, peer_options), (2, peer_options)].map(|(index, source)| {
+        let options = format!("--genesis genesis.json --listen {} {source}", voters[index].1);
+        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
+    });
+    let volunteers = ["vetted-0", "vetted-1"].map(|name| spawn_vetted_node(workspace, name, ""));
+    workspace.wait_for_status("voter-2", |status| status["saved_step"].as_u64() > Some(3));
+    voters.into_iter().chain(volunteers).collect()
+}
+
+/// Starts a server of the directory `store`, which is empty, and returns its `--dataset-url` option.
+fn start_empty_store(workspace: &Workspace) -> String {
+    let (listener, directory) = (TcpListener::bind("127.0.0.1:0").unwrap(), workspace.get_path("store"));
+    let option = format!("--dataset-url http://{}/corpus/?signature=1", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(serve_range(it, &directory, false))));
+    option
+}
+
+#[test]
+fn url_counts_as_a_source_only_once_it_serves_the_dataset() {
+    let workspace = Workspace::new();
+    let (directory, _) = prepare_large_dataset(&workspace);
+    // The limit leaves less space than a copy needs.
+    let mut nodes =
+        start_run_with_one_source(&workspace, &format!("--max-disk 69MB {}", start_empty_store(&workspace)));
+    send_signal(nodes[0].get_id(), rustix::process::Signal::TERM);
+    workspace.wait_for_status("voter-0", |status| {
+        status["wait_reasons"].to_string().contains("a whole copy of the dataset")
+    });
+    wait_for_steps(&workspace, "voter-2", 20);
+
+    std::os::unix::fs::symlink(directory, workspace.get_path("store")).unwrap();
+    nodes[0].wait_for_success();
+    wait_for_steps(&workspace, "voter-2", 20);
+}
+
+#[test]
+fn node_copies_a_large_dataset_that_its_url_lacks() {
+    let workspace = Workspace::new();
+    let (directory, mut manifest) = prepare_large_dataset(&workspace);
+    // The repeated shard counts as 400 MB, which fit in half of the free disk.
+    manifest.training.truncate(100);
+    manifest.write(&directory).unwrap();
+    let _nodes = start_run_with_one_source(&workspace, &start_empty_store(&workspace));
+    wait_until("a copy", || manifest.find_missing_files(&workspace.get_path("voter-1/dataset")).is_empty());
 }

@@ -1,9 +1,12 @@
 //! Mid-run changes that the nodes cannot follow, and their correction.
 
+use std::path::PathBuf;
+
 use rustix::process::Signal;
+use shapeshift_data::DatasetManifest;
 
 use crate::checkpoints::propose_action;
-use crate::harness::{Workspace, send_signal, wait_for};
+use crate::harness::{NodeEntry, Workspace, send_signal, wait_for, wait_until};
 use crate::restarts::{get_saved_step, kill_nodes};
 
 fn wait_for_text(workspace: &Workspace, directory: &str, field: &str, text: &str) {
@@ -109,4 +112,67 @@ fn final_validation_keeps_its_size_after_a_change_of_the_sequence_length() {
     let status =
         workspace.wait_for_status("cluster", |status| status["serving"]["validation"]["position"]["step"] == 3);
     assert_eq!(status["serving"]["validation"]["token_count"], 65_536);
+}
+
+/// Prepares the dataset `name` from a corpus that repeats `name`.
+fn prepare_named_dataset(workspace: &Workspace, name: &str) {
+    workspace.write_file("corpus.txt", &format!("{name}\n").repeat(20_000));
+    workspace.run_successfully(&format!("prepare --corpus corpus.txt --output {name}"));
+}
+
+/// Returns the directory in which `node` stores the later dataset `name`.
+fn locate_copy(workspace: &Workspace, node: &NodeEntry, name: &str) -> PathBuf {
+    let digest = DatasetManifest::read(&workspace.get_path(name)).unwrap().get_digest();
+    workspace.get_path(&node.data_dir).join("dataset").join(hex::encode(digest))
+}
+
+#[test]
+fn nodes_open_the_datasets_of_every_scheduled_mixture_and_of_checkpoints() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    let voters = workspace.read_stage_nodes(0);
+    let wait_for_manifest = |name| {
+        let path = locate_copy(&workspace, &voters[0], name).join(DatasetManifest::FILE_NAME);
+        wait_until(&format!("the manifest of the dataset {name}"), || path.exists());
+    };
+    for (name, first_step) in [("second", 6), ("third", 8), ("fourth", 1000), ("fifth", 2000)] {
+        prepare_named_dataset(&workspace, name);
+        propose_action(&workspace, &format!("dataset {name} --from-step {first_step}"));
+    }
+    wait_for_manifest("fifth");
+
+    propose_action(&workspace, "checkpoint");
+    propose_action(&workspace, "extend --steps 10");
+    workspace.wait_for_status(&voters[0].data_dir, |status| get_saved_step(status) == 10);
+    kill_nodes(&voters[..1]);
+    std::fs::remove_dir_all(locate_copy(&workspace, &voters[0], "second")).unwrap();
+    let _restarted = workspace.restart_node(&voters[0]);
+    wait_for_manifest("second");
+}
+
+#[test]
+fn restarted_gateway_without_the_first_dataset_serves_while_training_data_is_missing() {
+    let workspace = Workspace::new();
+    ["second", "third"].into_iter().for_each(|name| prepare_named_dataset(&workspace, name));
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    let voter = workspace.read_stage_nodes(0).remove(0);
+    propose_action(&workspace, "dataset second");
+    propose_action(&workspace, "extend --steps 10");
+    let path = locate_copy(&workspace, &voter, "second").join(DatasetManifest::FILE_NAME);
+    wait_until("the manifest of the second dataset", || path.exists());
+    workspace.wait_for_status(&voter.data_dir, |status| get_saved_step(status) == 10);
+    propose_action(&workspace, "dataset third --uploaded");
+    propose_action(&workspace, "extend --steps 20");
+    wait_for_text(&workspace, &voter.data_dir, "wait_reasons", "/manifest.json");
+
+    // A node that has joined after the first change has no manifest of the first dataset.
+    kill_nodes(std::slice::from_ref(&voter));
+    for directory in [workspace.get_path(&voter.data_dir), workspace.get_path("cluster")] {
+        std::fs::remove_file(directory.join("dataset").join(DatasetManifest::FILE_NAME)).unwrap();
+    }
+    let _restarted = workspace.restart_node(&voter);
+    let command = format!("generate --data-dir {} abc --max-tokens 4", voter.data_dir);
+    wait_until("an answer", || workspace.run_command(&command).status.success());
 }

@@ -66,6 +66,13 @@ impl Ledger {
         self.get_step_mixture(self.get_saved_step() + 1)
     }
 
+    /// The datasets of `step` and of all later steps, in the order of their use and with repetitions.
+    pub fn list_datasets_from(&self, step: u64) -> Vec<Digest> {
+        let later_changes = self.amendments.schedule.iter().filter(|change| change.first_step > Some(step));
+        let later_digests = later_changes.flat_map(|change| &change.mixture).flat_map(Mixture::list_digests);
+        self.get_step_mixture(step).list_digests().chain(later_digests).collect()
+    }
+
     fn get_step_mixture(&self, step: u64) -> Mixture {
         let scheduled = self.list_changes_until(step).filter_map(|change| change.mixture.as_ref());
         let digest = self.amendments.dataset_digest.unwrap_or(Digest(self.genesis.dataset_digest));

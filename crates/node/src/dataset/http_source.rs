@@ -1,5 +1,6 @@
 //! Reads ranges of a dataset's files from an HTTP server or an S3 bucket.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use reqwest::header::{CONTENT_RANGE, RANGE};
 use reqwest::redirect::Policy;
 use reqwest::{Client, StatusCode, Url};
+use shapeshift_data::{DatasetFile, DatasetManifest};
 
 use super::remote::FileRange;
 use super::s3::S3Location;
@@ -16,6 +18,9 @@ use crate::file_transfer::CHUNK_TIMEOUT;
 
 /// A slower response fails, so that the read continues with a peer. All prefetching threads together need 2 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 4 << 10;
+
+/// The store has answered, but without the file. A reader would report `NotFound` under the path of its local store.
+pub(super) const MISSING_OBJECT_ERROR: io::ErrorKind = io::ErrorKind::InvalidInput;
 
 /// The value of `--dataset-url`.
 pub struct HttpSource {
@@ -70,6 +75,21 @@ impl HttpSource {
         Ok(url)
     }
 
+    /// Checks that the store serves the first and the last shard of each split of `manifest` under `name_prefix`.
+    pub(super) async fn check_shards(&self, name_prefix: &str, manifest: &DatasetManifest) -> io::Result<()> {
+        let splits = [&manifest.training, &manifest.validation];
+        let shards = splits.into_iter().flat_map(|shards| shards.first().into_iter().chain(shards.last()));
+        let files = BTreeSet::from_iter(shards.map(|shard| manifest.get_shard_file(shard)));
+        for DatasetFile { name, byte_count, .. } in files.into_iter().filter(|file| file.byte_count > 0) {
+            let stored_byte_count = self.read_range(&format!("{name_prefix}{name}"), 0..1).await?.file_byte_count;
+            if stored_byte_count != byte_count {
+                let reason = format!("{name} has {stored_byte_count} bytes, expected {byte_count}");
+                return Err(io::Error::new(MISSING_OBJECT_ERROR, reason));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) async fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<FileRange> {
         let url = self.locate_file(name).map_err(io::Error::other)?;
         let client = self.client.clone().map_err(io::Error::other)?;
@@ -79,10 +99,11 @@ impl HttpSource {
         let content_range = response.headers().get(CONTENT_RANGE).and_then(|value| value.to_str().ok());
         let file_byte_count = content_range.and_then(|value| value.rsplit_once('/')?.1.parse().ok());
         let (StatusCode::PARTIAL_CONTENT, Some(file_byte_count)) = (response.status(), file_byte_count) else {
-            return Err(io::Error::other(format!(
-                "the status is {}, expected 206 with Content-Range",
-                response.status()
-            )));
+            let status = response.status();
+            // Without the permission to list a bucket, S3 answers 403 for a missing key.
+            let is_missing = [StatusCode::FORBIDDEN, StatusCode::NOT_FOUND, StatusCode::GONE].contains(&status);
+            let kind = if is_missing { MISSING_OBJECT_ERROR } else { io::ErrorKind::Other };
+            return Err(io::Error::new(kind, format!("the status is {status}, expected 206 with Content-Range")));
         };
         let mut bytes = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(convert_error)? {

@@ -14,7 +14,9 @@ mod tests;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use shapeshift_data::{Dataset, DatasetManifest, DirectoryStore, FileStore, Prefetcher, VerifiedReader};
+use shapeshift_data::{
+    Dataset, DatasetManifest, DirectoryStore, FileStore, HuggingFaceTokenizer, Prefetcher, Tokenizer, VerifiedReader,
+};
 use shapeshift_protocol::identity::PublicKey;
 pub(crate) use shapeshift_protocol::io::DATASET_WAIT_REASON;
 use shapeshift_protocol::status::DownloadProgress;
@@ -63,6 +65,8 @@ pub(crate) struct DatasetExchange {
     client: Arc<PeerClient>,
     served_datasets: ServedDatasets,
     prefetcher: OnceLock<Option<Arc<Prefetcher>>>,
+    /// That of the first dataset that has opened, with its identity.
+    tokenizer: OnceLock<(Option<HuggingFaceTokenizer>, Arc<Tokenizer>)>,
 }
 
 impl DatasetExchange {
@@ -70,7 +74,7 @@ impl DatasetExchange {
     pub fn start(client: PeerClient, incoming: mpsc::Receiver<(PublicKey, FileMessage)>) -> Arc<Self> {
         let (client, served_datasets) = (Arc::new(client), ServedDatasets::default());
         tokio::spawn(server::handle_messages(incoming, client.clone(), served_datasets.clone()));
-        Arc::new(Self { client, served_datasets, prefetcher: OnceLock::new() })
+        Arc::new(Self { client, served_datasets, prefetcher: OnceLock::new(), tokenizer: OnceLock::new() })
     }
 }
 
@@ -161,6 +165,11 @@ impl DatasetLoader {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         };
+        let (identity, tokenizer) =
+            self.exchange.tokenizer.get_or_init(|| (manifest.tokenizer.clone(), dataset.get_tokenizer()));
+        if *identity == manifest.tokenizer {
+            dataset.share_tokenizer(tokenizer.clone());
+        }
         let is_small = manifest.count_token_bytes() <= MAX_EAGER_BYTES;
         if !is_small && !replication.is_complete() {
             dataset.set_prefetcher(self.exchange.prefetcher.get_or_init(Prefetcher::start).clone());

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use walkdir::WalkDir;
 
+use super::http_source::{HttpSource, MISSING_OBJECT_ERROR};
 use super::server::ServedFiles;
 use super::{DatasetLocations, DatasetStatus, MAX_EAGER_BYTES, report_error, run_blocking};
 use crate::file_transfer::RETRY_DELAY;
@@ -19,6 +20,8 @@ use crate::resources::get_available_disk_bytes;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The object store is checked this long after a success, and `COPY_RETRY_INTERVAL` after a failure.
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Replication {
     locations: DatasetLocations,
@@ -28,7 +31,7 @@ pub(crate) struct Replication {
     pending_files: VecDeque<DatasetFile>,
     /// Otherwise absent files are only ever read remotely.
     keeps_whole_copy: bool,
-    /// Whether this node has every file, or an object store.
+    /// Whether this node has every file, or an object store that serves this dataset.
     pub(super) is_source: watch::Sender<bool>,
     /// Peers can read the dataset for as long as its copy is maintained.
     _served_files: Arc<ServedFiles>,
@@ -164,11 +167,31 @@ impl Replication {
         }
     }
 
+    /// Returns whether `store` serves this dataset. Once it answers without it, this node copies as if it had no store.
+    async fn check_object_store(&mut self, store: &HttpSource) -> bool {
+        let Err(error) = store.check_shards(&self.locations.name_prefix, &self.manifest).await else { return true };
+        if error.kind() == MISSING_OBJECT_ERROR && self.locations.object_store.take().is_some() {
+            tracing::info!(digest = hex::encode(self.locations.digest), %error, "--dataset-url lacks the dataset");
+            if !self.keeps_whole_copy {
+                self.queue_absent_files().await;
+            }
+        }
+        false
+    }
+
     /// Runs until the node stops. Passes do not wait for it, because they read a missing range remotely.
     pub async fn maintain_copy(mut self, report_corruption: impl Fn(String)) {
         let mut next_copy_time = Instant::now();
+        let (object_store, mut next_check_time, mut is_in_store) =
+            (self.locations.object_store.clone(), Instant::now(), false);
         loop {
-            let is_source = self.is_complete() || self.locations.object_store.is_some();
+            if let Some(store) =
+                object_store.as_ref().filter(|_| !self.is_complete() && Instant::now() >= next_check_time)
+            {
+                is_in_store = self.check_object_store(store).await;
+                next_check_time = Instant::now() + if is_in_store { STORE_CHECK_INTERVAL } else { COPY_RETRY_INTERVAL };
+            }
+            let is_source = self.is_complete() || is_in_store;
             self.is_source.send_if_modified(|previous| std::mem::replace(previous, is_source) != is_source);
             let copied_file = self.pending_files.front().filter(|_| Instant::now() >= next_copy_time).cloned();
             if copied_file.is_none() {

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use hex::FromHex;
 use parking_lot::Mutex;
 use shapeshift_data::Dataset;
 use shapeshift_protocol::version::Digest;
@@ -11,15 +12,21 @@ use shapeshift_protocol::{Event, Genesis, Input, Ledger, PublicKey};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::{DatasetExchange, DatasetLoader, DatasetLocations, DatasetStatus, PeerClient};
+use super::{DatasetExchange, DatasetLoader, DatasetLocations, DatasetStatus, PeerClient, run_blocking};
 use crate::driver::Driver;
-use crate::file_transfer::FileMessage;
+use crate::file_transfer::{FileMessage, RETRY_DELAY};
 use crate::handle::NodeHandle;
 use crate::serving::Inference;
 
 /// Returns where the dataset with `digest` is, if `directory` is for the first one, which has `first_digest`.
 pub fn locate_dataset(directory: &Path, first_digest: [u8; 32], digest: Digest) -> PathBuf {
     if digest.0 == first_digest { directory.to_owned() } else { directory.join(hex::encode(digest.0)) }
+}
+
+/// Returns the digests that name the subdirectories of `directory`.
+fn list_later_datasets(directory: &Path) -> Vec<Digest> {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| FromHex::from_hex(entry.file_name().to_str()?).ok().map(Digest)).collect()
 }
 
 impl DatasetLocations {
@@ -51,19 +58,30 @@ struct TrackedDataset {
     _task: JoinSet<()>,
 }
 
+impl TrackedDataset {
+    /// Whether it has opened, or has failed to at least once.
+    fn has_finished_attempt(&self) -> bool {
+        self.opened_dataset.is_some() || self.status.borrow().wait_reason.is_some()
+    }
+}
+
 #[derive(Default)]
 struct TrackedState {
     /// Those of the unsaved steps.
     present_digests: Vec<Digest>,
+    /// Those of the unsaved and all later steps.
+    scheduled_digests: Vec<Digest>,
+    /// The keys of `datasets`, in the order of `Ledger::list_usable_datasets`.
+    ordered_digests: Vec<Digest>,
     datasets: BTreeMap<Digest, TrackedDataset>,
-    /// The first dataset, whose tokenizer serves a restarted node until a later dataset is open.
-    stored_dataset: Option<Arc<Dataset>>,
+    /// An earlier dataset, whose tokenizer serves a restarted node until the present one is open.
+    stored_dataset: Option<(Digest, Arc<Dataset>)>,
     stored_dataset_task: Option<JoinSet<()>>,
     /// The settings and the validation dataset with which requests are served, and the task of the validation.
     serving: Option<(Arc<Genesis>, Digest, JoinSet<()>)>,
 }
 
-/// Loads and serves the datasets of the unsaved steps and of the next scheduled mixture.
+/// Loads and serves the datasets of the unsaved steps, of the scheduled mixtures and of the retained checkpoints.
 pub(crate) struct DatasetTracker {
     locations: DatasetLocations,
     exchange: Arc<DatasetExchange>,
@@ -73,10 +91,31 @@ pub(crate) struct DatasetTracker {
 }
 
 impl TrackedState {
+    fn have_finished_attempts(&self, digests: &[Digest]) -> bool {
+        digests.iter().all(|digest| self.datasets[digest].has_finished_attempt())
+    }
+
+    /// Datasets reserve their share of the `CopyBudget` when they open, so those that the run needs earlier open first.
+    fn may_open_dataset(&self, digest: Digest) -> bool {
+        let index = self.ordered_digests.iter().position(|other| *other == digest).unwrap_or(0);
+        self.present_digests.contains(&digest) || self.have_finished_attempts(&self.ordered_digests[..index])
+    }
+
+    fn lacks_opened_dataset(&self) -> bool {
+        self.serving.is_none() && self.datasets.values().all(|tracked| tracked.opened_dataset.is_none())
+    }
+
     fn send_datasets(&self, handle: &NodeHandle) {
         let partial = self.datasets.iter().filter(|(_, tracked)| !tracked.is_source);
         handle.send_input(Input::PartialDatasets(partial.map(|(digest, _)| *digest).collect()));
         handle.send_input(Input::Datasets(self.datasets.values().filter_map(|it| it.dataset.clone()).collect()));
+    }
+}
+
+/// Returns once `condition` holds or the tracker has been dropped.
+async fn wait_for_state(state: &Weak<Mutex<TrackedState>>, condition: impl Fn(&TrackedState) -> bool) {
+    while state.upgrade().is_some_and(|state| !condition(&state.lock())) {
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
@@ -102,21 +141,22 @@ impl DatasetTracker {
     pub fn follow_ledger(&self, ledger: &Ledger) {
         let mut state = self.state.lock();
         state.present_digests = ledger.get_mixture().list_digests().collect();
-        let next_mixture = ledger.list_pending_changes().find_map(|change| change.mixture.as_ref());
-        let mut digests = state.present_digests.clone();
-        digests.extend(next_mixture.iter().flat_map(|mixture| mixture.list_digests()));
+        let digests = ledger.list_usable_datasets();
+        state.scheduled_digests = ledger.list_datasets_from(ledger.get_saved_step().saturating_add(1));
+        state.ordered_digests.clone_from(&digests);
         if state.datasets.extract_if(.., |digest, _| !digests.contains(digest)).count() > 0 {
             state.send_datasets(&self.handle);
         }
         for digest in &digests {
             state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
         }
-        let first_digest = Digest(self.locations.digest);
-        if state.serving.is_none() && digests[0] != first_digest {
-            state.stored_dataset_task.get_or_insert_with(|| self.start_opening_stored_dataset());
+        if state.serving.is_none() {
+            state.stored_dataset_task.get_or_insert_with(|| self.start_opening_stored_dataset(digests[0]));
         }
-        let stored = state.stored_dataset.take().filter(|_| state.serving.is_none()).map(|it| (first_digest, it));
-        let opened = state.datasets[&digests[0]].opened_dataset.clone().map(|dataset| (digests[0], dataset));
+        let find_opened = |digest: &Digest| Some((*digest, state.datasets[digest].opened_dataset.clone()?));
+        let (opened, other) = (find_opened(&digests[0]), digests.iter().find_map(find_opened));
+        let other = other.filter(|_| state.datasets[&digests[0]].has_finished_attempt());
+        let stored = state.stored_dataset.take().or(other).filter(|_| state.serving.is_none());
         if let Some((digest, dataset)) = opened.or(stored)
             && !state.serving.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, &ledger.genesis) && it.1 == digest)
         {
@@ -125,12 +165,32 @@ impl DatasetTracker {
         }
     }
 
-    fn start_opening_stored_dataset(&self) -> JoinSet<()> {
-        let loader = DatasetLoader::new(self.locations.clone(), self.exchange.clone());
+    /// Opens the genesis's dataset, unless it is `present_digest`. Without it, it opens any other that this node has
+    /// stored, once `present_digest` has failed to open.
+    fn start_opening_stored_dataset(&self, present_digest: Digest) -> JoinSet<()> {
+        let (locations, exchange) = (self.locations.clone(), self.exchange.clone());
         let (handle, state) = (self.handle.clone(), Arc::downgrade(&self.state));
         spawn_owned_task(async move {
-            if let Some((dataset, state)) = loader.open_stored_dataset().await.zip(state.upgrade()) {
-                state.lock().stored_dataset = Some(dataset);
+            let open_any = async |digests: Vec<Digest>| {
+                for digest in digests.into_iter().filter(|digest| *digest != present_digest) {
+                    let loader = DatasetLoader::new(locations.select_dataset(digest), exchange.clone());
+                    if let Some(dataset) = loader.open_stored_dataset().await {
+                        return Some((digest, dataset));
+                    }
+                }
+                None
+            };
+            let mut stored = open_any(vec![Digest(locations.digest)]).await;
+            if stored.is_none() {
+                wait_for_state(&state, |state| state.have_finished_attempts(&state.present_digests[..1])).await;
+                handle.post_call(|driver| driver.follow_datasets());
+                if state.upgrade().is_some_and(|state| state.lock().lacks_opened_dataset()) {
+                    let directory = locations.own_directory.clone();
+                    stored = open_any(run_blocking(move || list_later_datasets(&directory)).await).await;
+                }
+            }
+            if let Some((stored, state)) = stored.zip(state.upgrade()) {
+                state.lock().stored_dataset = Some(stored);
                 handle.post_call(|driver| driver.follow_datasets());
             }
         })
@@ -140,6 +200,7 @@ impl DatasetTracker {
         let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
         let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
         let task = spawn_owned_task(async move {
+            wait_for_state(&state, |state| state.may_open_dataset(digest)).await;
             let start_serving = |dataset| {
                 if let Some(state) = state.upgrade() {
                     state.lock().datasets.entry(digest).and_modify(|tracked| tracked.opened_dataset = Some(dataset));
@@ -185,11 +246,15 @@ impl DatasetTracker {
         DatasetStatus { progress, wait_reason: statuses.find_map(|status| status.wait_reason) }
     }
 
-    /// Describes the scheduled datasets that no source has, while there is time to supply them.
+    /// Describes the datasets of later steps and of checkpoints that no source has, while there is time to supply them.
     pub fn list_warnings(&self) -> Vec<String> {
         let state = self.state.lock();
         let scheduled = state.datasets.iter().filter(|(digest, _)| !state.present_digests.contains(digest));
-        let reasons = scheduled.filter_map(|(_, tracked)| tracked.status.borrow().wait_reason.clone());
-        reasons.map(|reason| format!("for a scheduled dataset, {reason}")).collect()
+        let describe_wait = |(digest, tracked): (&Digest, &TrackedDataset)| {
+            let is_scheduled = state.scheduled_digests.contains(digest);
+            let purpose = if is_scheduled { "a scheduled dataset" } else { "a rollback to an earlier dataset" };
+            Some(format!("for {purpose}, {}", tracked.status.borrow().wait_reason.as_ref()?))
+        };
+        scheduled.filter_map(describe_wait).collect()
     }
 }

@@ -30,15 +30,22 @@ pub(crate) fn describe_handover_wait(
             describe_checkpoint_shortage(ledger, checkpoint, stage_index, |id| id != member_id, usize::MAX)
         })
     });
-    let shortage = shortage.or_else(|| {
-        let digests = ledger.list_sourceless_datasets(|id| id != member_id);
-        let digest = digests.into_iter().find(|digest| ledger.is_dataset_source(member_id, *digest))?;
-        Some(format!(
-            "no reachable member of stage 0 has a whole copy of the dataset {} or its --dataset-url",
-            hex::encode(digest.0)
-        ))
-    });
+    let shortage = shortage.or_else(|| describe_dataset_shortage(ledger, &[member_id].into(), &BTreeSet::new()));
     shortage.map(|shortage| format!("without this node, {shortage}"))
+}
+
+/// Says which dataset would lack a source without `targets` and `leavers`, if one of `targets` may hold it.
+pub(super) fn describe_dataset_shortage(
+    ledger: &Ledger,
+    targets: &BTreeSet<MemberId>,
+    leavers: &BTreeSet<MemberId>,
+) -> Option<String> {
+    let digests = ledger.list_sourceless_datasets(|id| !targets.contains(&id) && !leavers.contains(&id));
+    let digest = digests.into_iter().find(|digest| targets.iter().any(|id| ledger.may_hold_dataset(*id, *digest)))?;
+    Some(format!(
+        "no reachable member of stage 0 has a whole copy of the dataset {} or its --dataset-url",
+        hex::encode(digest.0)
+    ))
 }
 
 /// Says which copy the stage would lack without `targets` and `leavers`, if one of `targets` holds it. `reported_holders`
@@ -111,14 +118,19 @@ pub(super) fn select_checkpoint_sources(
     checkpoints.filter_map(find_source).copied().collect()
 }
 
-/// Selects one of `leavers` for each dataset that only they can supply. An evicted member supplies none.
+/// Selects one of `leavers` for each dataset that only they can supply, or else all its former sources, which may have
+/// different intact shards. An evicted member supplies none.
 pub(super) fn select_dataset_sources(ledger: &Ledger, leavers: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
     if leavers.is_empty() {
         return BTreeSet::new();
     }
-    let find_source =
-        |digest| leavers.iter().find(|id| ledger.admission.is_active(**id) && ledger.is_dataset_source(**id, digest));
-    ledger.list_sourceless_datasets(|id| !leavers.contains(&id)).into_iter().filter_map(find_source).copied().collect()
+    let select_sources = |digest| {
+        let holders =
+            leavers.iter().filter(|id| ledger.admission.is_active(**id) && ledger.may_hold_dataset(**id, digest));
+        let source = holders.clone().find(|id| ledger.is_dataset_source(**id, digest));
+        Vec::from_iter(holders.filter(|id| source.is_none_or(|source| source == *id)).copied())
+    };
+    ledger.list_sourceless_datasets(|id| !leavers.contains(&id)).into_iter().flat_map(select_sources).collect()
 }
 
 /// Whether `command` would complete a rollback although a running holder of the saved version has yet to write its

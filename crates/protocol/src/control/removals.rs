@@ -1,10 +1,10 @@
 //! Withholds a removal or a revocation while it would take the ledger's majority, or the last copies of the saved version or
-//! a checkpoint. Its target exits at the entry.
+//! a checkpoint. A revocation also waits for another source of each dataset. Its target exits at the entry.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::handover::describe_copy_shortage;
+use super::handover::{describe_copy_shortage, describe_dataset_shortage};
 use super::membership::{Membership, ReceivedReport};
 use super::voter_survey::VoterSurvey;
 use crate::context::Context;
@@ -38,12 +38,12 @@ pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTre
 /// Says why the removal of `targets` is withheld, if the ledger shows it.
 pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
     describe_majority_wait(ledger, targets).or_else(|| {
-        let shortage = describe_copy_shortage(ledger, targets, &BTreeSet::new(), &BTreeSet::new())?;
-        let target = targets.iter().find(|id| ledger.admission.is_active(**id))?;
-        Some(format!(
-            "the removal of member {} waits, because without it {shortage}",
-            ledger.members[target].public_key
-        ))
+        let key = ledger.members[targets.iter().find(|id| ledger.admission.is_active(**id))?].public_key;
+        if let Some(shortage) = describe_copy_shortage(ledger, targets, &BTreeSet::new(), &BTreeSet::new()) {
+            return Some(format!("the removal of member {key} waits, because without it {shortage}"));
+        }
+        let shortage = describe_dataset_shortage(ledger, targets, &BTreeSet::new())?;
+        Some(format!("only the founders can remove member {key} now, because without it {shortage}"))
     })
 }
 
@@ -133,10 +133,13 @@ impl PendingRemovals {
             }
         }
         for removal in &mut self.removals {
-            let Removal { targets, awaits_copies, .. } = removal;
+            let Removal { proposal, targets, awaits_copies, .. } = removal;
+            // The founders can supply a dataset again, so their removals do not wait for a copy that may fit no disk.
+            let is_revocation = matches!(proposal.terms.action, FounderAction::RevokeMachine { .. });
             // The machine may be lost or stolen, so its copies are given up after the eviction timeout.
             *awaits_copies = targets.iter().any(|id| !membership.has_contact_expired(ledger, *now, *id))
-                && describe_copy_shortage(ledger, targets, &leavers, &reported_holders).is_some();
+                && (describe_copy_shortage(ledger, targets, &leavers, &reported_holders).is_some()
+                    || (is_revocation && describe_dataset_shortage(ledger, targets, &leavers).is_some()));
             leavers.extend(targets.iter().filter(|_| !*awaits_copies));
         }
     }

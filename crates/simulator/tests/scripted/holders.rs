@@ -372,3 +372,55 @@ fn last_source_of_a_dataset_leaves_once_a_peer_has_copied_it() {
     cluster.handle_input(others[0], Input::PartialDatasets(Vec::new()));
     [first, second].into_iter().for_each(|index| assert_eq!(cluster.wait_for_exit(index), ExitReason::Left));
 }
+
+/// Makes `indices` read the dataset from their peers, and waits until the ledger has recorded that.
+fn withdraw_dataset_sources(cluster: &mut TestCluster, indices: &[usize]) {
+    let digest = cluster.ledger.list_usable_datasets()[0];
+    indices.iter().for_each(|index| cluster.handle_input(*index, Input::PartialDatasets(vec![digest])));
+    cluster.wait_until(|cluster| {
+        indices.iter().all(|index| !cluster.ledger.is_dataset_source(cluster.get_member_id(*index).unwrap(), digest))
+    });
+}
+
+/// Returns a run and the only source of its dataset, followed by the other members of stage 0.
+fn form_cluster_with_one_dataset_source() -> (TestCluster, Vec<usize>) {
+    let mut cluster = TestCluster::form(create_config(2, 4));
+    let (indices, digest) = (cluster.list_replicas(0), cluster.ledger.list_usable_datasets()[0]);
+    cluster.wait_until(|cluster| cluster.ledger.is_dataset_source(cluster.get_member_id(indices[0]).unwrap(), digest));
+    withdraw_dataset_sources(&mut cluster, &indices[1..]);
+    (cluster, indices)
+}
+
+#[test]
+fn last_source_with_a_corrupt_shard_leaves_once_a_peer_has_a_whole_copy() {
+    let (mut cluster, indices) = form_cluster_with_one_dataset_source();
+    withdraw_dataset_sources(&mut cluster, &indices[..1]);
+    cluster.handle_input(indices[0], Input::Leave);
+    assert_handover_wait(&mut cluster, indices[0], "a whole copy of the dataset");
+    assert!(cluster.list_replicas(0).contains(&indices[0]), "an evicted member supplies no dataset");
+
+    cluster.handle_input(indices[1], Input::PartialDatasets(Vec::new()));
+    assert_eq!(cluster.wait_for_exit(indices[0]), ExitReason::Left);
+}
+
+#[test]
+fn revocation_of_the_last_source_of_a_dataset_waits_for_another_copy() {
+    let (mut cluster, indices) = form_cluster_with_one_dataset_source();
+    let node = &cluster.nodes[indices[0]];
+    let proposals = [Proposal::create_machine_revocation(&cluster.run.genesis, &node.key, node.identity)];
+    assert!(!submit_proposals(&mut cluster, &proposals, 30), "the last source of the dataset was revoked");
+    let reasons = cluster.get_status(cluster.list_replicas(1)[0]).wait_reasons.concat();
+    assert!(reasons.contains("a whole copy of the dataset"), "{reasons}");
+    cluster.wait_for_steps(3);
+
+    cluster.handle_input(indices[1], Input::PartialDatasets(Vec::new()));
+    assert!(submit_proposals(&mut cluster, &proposals, 60));
+}
+
+#[test]
+fn founders_can_remove_the_last_source_of_a_dataset() {
+    let (mut cluster, indices) = form_cluster_with_one_dataset_source();
+    let member_id = cluster.get_member_id(indices[0]).unwrap();
+    cluster.execute_action(indices[1], FounderAction::RemoveIdentity(cluster.nodes[indices[0]].identity));
+    cluster.wait_until(|cluster| cluster.ledger.admission.is_removed(member_id));
+}
