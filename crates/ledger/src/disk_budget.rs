@@ -12,10 +12,10 @@ const MAX_SMALL_STAGE_PARAMETER_COUNT: u64 = 1_400_000;
 /// Bounds the log of a run that only rotates. At the default interval it lasts for 17 hours.
 pub const MAX_SEGMENT_FOLD_COUNT: usize = 2048;
 /// Bounds the replay time of a small stage's restart.
-pub const MIN_SEGMENT_UPDATE_COUNT: usize = 8;
+const SMALL_SEGMENT_UPDATE_COUNT: usize = 8;
 /// Bounds the replay time of a large stage's restart.
 const MAX_SEGMENT_UPDATE_COUNT: usize = 64;
-/// The expected size of a large stage's full log.
+/// Bounds the gradients in a large stage's log. A node's disk and memory requirements rely on it.
 pub const LOG_BYTES_PER_PARAMETER: u64 = 16;
 
 impl RunConfig {
@@ -33,11 +33,20 @@ impl RunConfig {
     pub fn compute_segment_update_count(&self, stage_index: usize) -> usize {
         let parameter_count = self.count_stage_parameters(stage_index);
         if parameter_count <= MAX_SMALL_STAGE_PARAMETER_COUNT {
-            return MIN_SEGMENT_UPDATE_COUNT;
+            return SMALL_SEGMENT_UPDATE_COUNT;
         }
         let log_bytes = (LOG_BYTES_PER_PARAMETER * parameter_count) as f64;
         let update_bytes = ReductionCodec::new(&self.model, stage_index, &self.codec).estimate_byte_count();
-        ((log_bytes / update_bytes) as usize).clamp(MIN_SEGMENT_UPDATE_COUNT, MAX_SEGMENT_UPDATE_COUNT)
+        ((log_bytes / update_bytes) as usize).clamp(1, MAX_SEGMENT_UPDATE_COUNT)
+    }
+
+    /// Whether a segment of the stage may log `update_count` updates whose gradients total `gradient_byte_count`. The count
+    /// alone is no bound, because earlier updates may have had other codec settings.
+    pub fn is_within_log_budget(&self, stage_index: usize, update_count: usize, gradient_byte_count: usize) -> bool {
+        let parameter_count = self.count_stage_parameters(stage_index);
+        update_count <= self.compute_segment_update_count(stage_index)
+            && (parameter_count <= MAX_SMALL_STAGE_PARAMETER_COUNT
+                || gradient_byte_count as u64 <= LOG_BYTES_PER_PARAMETER * parameter_count)
     }
 }
 

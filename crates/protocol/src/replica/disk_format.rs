@@ -85,6 +85,7 @@ pub(super) fn parse_segment_name(name: &str) -> Option<Version> {
 pub(super) struct LogLength {
     pub update_count: usize,
     pub fold_count: usize,
+    pub gradient_byte_count: usize,
 }
 
 /// A segment as it was found at the start.
@@ -145,9 +146,10 @@ impl StoredSegment {
     }
 
     pub fn count_records(&self) -> LogLength {
-        let is_fold = |record: &&Bytes| decode_update(record).expect(CHECKED_AT_START).basis_digest.is_some();
-        let fold_count = self.records.iter().filter(is_fold).count();
-        LogLength { update_count: self.records.len() - fold_count, fold_count }
+        let updates = Vec::from_iter(self.records.iter().map(|record| decode_update(record).expect(CHECKED_AT_START)));
+        let fold_count = updates.iter().filter(|update| update.basis_digest.is_some()).count();
+        let gradient_byte_count = updates.iter().map(|update| update.gradient.len()).sum();
+        LogLength { update_count: updates.len() - fold_count, fold_count, gradient_byte_count }
     }
 
     /// Returns the snapshot and the updates that lead to `version`, which must be one of [`Self::get_versions`].

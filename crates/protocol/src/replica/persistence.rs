@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
-use crate::ledger::disk_budget::{MAX_SEGMENT_FOLD_COUNT, MIN_SEGMENT_UPDATE_COUNT};
+use crate::ledger::disk_budget::MAX_SEGMENT_FOLD_COUNT;
 use crate::version::{Digest, Position, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -272,6 +272,7 @@ impl Persistence {
         };
         let (lane, priority) = (JobLane::State, JobPriority::Deferred);
         if let Some((segment, record, gradient)) = self.create_log_record(context, held) {
+            self.segments.entry(segment).or_default().gradient_byte_count += gradient.len();
             context.submit_task(lane, priority, move || {
                 let bytes = encode_versioned(&StoredUpdate { gradient: &gradient, ..record });
                 build_output(segment, record.basis_digest.is_some(), Ok(vec![bytes.into()]))
@@ -296,7 +297,7 @@ impl Persistence {
     ) -> Option<(Version, StoredUpdate<'static>, Bytes)> {
         let (version, parent) = (held.version, held.record.as_ref()?.parent?);
         let segment = *self.durable_versions.get(&parent)?;
-        let LogLength { update_count, fold_count } = self.segments[&segment];
+        let LogLength { update_count, fold_count, gradient_byte_count } = self.segments[&segment];
         let record = StoredUpdate {
             parent,
             version,
@@ -314,12 +315,13 @@ impl Persistence {
         else {
             return None;
         };
-        let is_appendable = update_count < MIN_SEGMENT_UPDATE_COUNT
-            || update_count < context.ledger.get_config().compute_segment_update_count(context.stage_index);
+        let (config, gradient) = (context.ledger.get_config(), gradient.get_bytes()?);
+        let is_appendable =
+            config.is_within_log_budget(context.stage_index, update_count + 1, gradient_byte_count + gradient.len());
         is_appendable.then_some((
             segment,
             StoredUpdate { learning_rate_scale, setting_changes: setting_changes.clone(), ..record },
-            gradient.get_bytes()?.clone(),
+            gradient.clone(),
         ))
     }
 
@@ -332,7 +334,7 @@ impl Persistence {
                 return;
             }
         };
-        let LogLength { update_count, fold_count } = self.segments.entry(segment).or_default();
+        let LogLength { update_count, fold_count, .. } = self.segments.entry(segment).or_default();
         let request = if segment == version {
             StorageRequest::WriteFile { name: get_snapshot_name(segment), parts, reserved_snapshot_count: None }
         } else {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use shapeshift_protocol::io::ConsensusEvent;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::checkpoints::CheckpointKind;
+use shapeshift_protocol::ledger::disk_budget::LOG_BYTES_PER_PARAMETER;
 use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_protocol::message::{ControlMessage, FeedMessage, Message};
 use shapeshift_protocol::{Input, Ledger, RunConfig, read_stored_ledger, restore_stored_version};
@@ -374,4 +375,34 @@ fn release_cancels_a_pending_pin() {
     assert!(!cluster.ledger.awaits_checkpoint(&proposal));
     let reason = cluster.ledger.find_cancellation(&proposal).map(|cancellation| cancellation.to_string());
     assert!(reason.as_ref().is_some_and(|reason| reason.contains("by a release")), "{reason:?}");
+}
+
+#[test]
+fn log_of_a_large_stage_stays_within_its_disk_budget_at_any_reduction_bits() {
+    let mut config = create_config(2, 3);
+    (config.model.width, config.model.ffn_width) = (32, 16_384);
+    (config.training.steps, config.codec.whitening_threshold) = (7, None);
+    let parameter_count = config.count_stage_parameters(1);
+    assert!(parameter_count > 1_400_000, "parameter_count={parameter_count}");
+    // The margin covers the records' headers.
+    let max_log_bytes = (LOG_BYTES_PER_PARAMETER * parameter_count) as usize + 16_384;
+    let mut cluster = TestCluster::form(config);
+    let index = cluster.list_replicas(1)[0];
+    let train_until_step = |cluster: &mut TestCluster, last_step: u64| {
+        for step in cluster.ledger.get_saved_step() + 1..=last_step {
+            cluster.wait_until(|cluster| cluster.ledger.get_saved_step() >= step);
+            for (name, records) in cluster.read_disk(index).logs.iter().filter(|(name, _)| name.starts_with("stage-")) {
+                let log_bytes: usize = records.iter().map(|record| record.len()).sum();
+                assert!(log_bytes <= max_log_bytes, "step={step}, {name}: {log_bytes} > {max_log_bytes}");
+            }
+        }
+    };
+    train_until_step(&mut cluster, 7);
+
+    // The restarted replica appends smaller updates to a log that has larger ones.
+    cluster.restart_node(index);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    cluster.execute_action(0, crate::scheduled_changes::create_change(Some(9), "codec.reduction_bits=8"));
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 18 });
+    train_until_step(&mut cluster, 18);
 }
