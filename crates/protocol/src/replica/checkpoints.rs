@@ -1,5 +1,6 @@
 //! A vetted replica's part in checkpoints: it writes them, replaces lost copies, and loads one when the ledger needs it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::Replica;
@@ -7,11 +8,16 @@ use super::archive::ArchiveKey;
 use crate::context::Context;
 use crate::held_copies::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
 use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand, CheckpointKind};
-use crate::ledger::{Command, Ledger};
-use crate::version::Version;
+use crate::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
+use crate::ledger::{Command, Ledger, MemberId};
+use crate::version::{Position, Version};
 
 /// Newcomers download a checkpoint while their stage has fewer available holders than this.
 const TARGET_HOLDER_COUNT: usize = 6;
+/// Further replicas download a checkpoint whose shortage of holders lasts this long, plus the duration of one download.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The rate that is assumed for that download.
+const DOWNLOAD_BYTES_PER_SECOND: u64 = 1_000_000;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A report that was proposed this long ago is either in the ledger or lost.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -19,20 +25,38 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The last command that this replica has proposed, and when.
 pub(super) type LastReport = Option<(CheckpointCommand, Instant)>;
 
+/// Since when each checkpoint that this replica lacks has had fewer than `TARGET_HOLDER_COUNT` available holders.
+pub(super) type ShortageTimes = BTreeMap<Position, Instant>;
+
 fn get_key(context: &Context, checkpoint: &Checkpoint) -> ArchiveKey {
     ArchiveKey { version: checkpoint.get_version(context.stage_index), generation_number: None }
 }
 
-/// Whether this node is among the newest replicas that bring `checkpoint` to `TARGET_HOLDER_COUNT`.
-fn is_designated_holder(context: &Context, checkpoint: &Checkpoint) -> bool {
+/// Counts the operators of the available replicas that hold `checkpoint` or satisfy `is_expected_holder`.
+fn count_available_holders(
+    context: &Context,
+    checkpoint: &Checkpoint,
+    is_expected_holder: impl Fn(MemberId) -> bool,
+) -> usize {
     let Context { ledger, stage_index, member_id, .. } = *context;
     let holders = &checkpoint.saved.stages[stage_index].holders;
     let others = ledger.replicas[stage_index]
         .iter()
-        .filter(|id| ledger.is_available(**id) && (holders.contains(id) || **id > member_id));
+        .filter(|id| ledger.is_available(**id) && (holders.contains(id) || is_expected_holder(**id)));
     // Provisional members stop counting once vetted replicas have joined, so they do not spare those a download.
     let others = others.filter(|id| ledger.admission.is_vetted(**id) || !ledger.admission.is_vetted(member_id));
-    ledger.is_available(member_id) && ledger.count_quorum_members(others) < TARGET_HOLDER_COUNT
+    ledger.count_quorum_members(others)
+}
+
+/// Whether this node is among the newest replicas that bring `checkpoint` to `TARGET_HOLDER_COUNT`. Those may be unable to
+/// write it, so 1, 3, 7, ... older ones are added with each timeout since `shortage_time`.
+fn is_designated_holder(context: &Context, checkpoint: &Checkpoint, shortage_time: Instant) -> bool {
+    let Context { ledger, stage_index, member_id, now, .. } = *context;
+    let snapshot_bytes = SNAPSHOT_BYTES_PER_PARAMETER * ledger.get_config().count_stage_parameters(stage_index);
+    let timeout_seconds = SHORTAGE_TIMEOUT.as_secs() + snapshot_bytes / DOWNLOAD_BYTES_PER_SECOND;
+    let added_count = (1 << ((now - shortage_time).as_secs() / timeout_seconds).min(30)) - 1;
+    ledger.is_available(member_id)
+        && count_available_holders(context, checkpoint, |id| id > member_id) < TARGET_HOLDER_COUNT + added_count
 }
 
 impl Replica {
@@ -116,10 +140,16 @@ impl Replica {
                 checkpoint.kind != CheckpointKind::Pinned,
             )
         };
-        let missing = required.clone().find(is_missing).or_else(|| {
-            let missing = checkpoints.retained.iter().rev().filter(is_missing);
-            missing.filter(|checkpoint| is_designated_holder(context, checkpoint)).min_by_key(get_rank)
-        });
+        let previous_times = std::mem::take(&mut self.checkpoint_shortage_times);
+        let mut designated = Vec::new();
+        for checkpoint in checkpoints.retained.iter().rev().filter(is_missing) {
+            if count_available_holders(context, checkpoint, |_| false) < TARGET_HOLDER_COUNT {
+                let shortage_time = previous_times.get(&checkpoint.saved.position).copied().unwrap_or(context.now);
+                self.checkpoint_shortage_times.insert(checkpoint.saved.position, shortage_time);
+                designated.extend(is_designated_holder(context, checkpoint, shortage_time).then_some(checkpoint));
+            }
+        }
+        let missing = required.clone().find(is_missing).or_else(|| designated.into_iter().min_by_key(get_rank));
         self.checkpoint_transfer.advance_transfers(context, &mut self.archive, missing);
 
         let is_prepared = target.map(|target| get_key(context, target)).is_some_and(|key| {

@@ -73,6 +73,7 @@ pub(crate) struct Replica {
     archive: Archive,
     checkpoint_transfer: CheckpointTransfer,
     last_checkpoint_report: checkpoints::LastReport,
+    checkpoint_shortage_times: checkpoints::ShortageTimes,
     /// The version that a recovery has last asked this replica to keep.
     recovery_key: Option<(ArchiveKey, Instant)>,
     dataset_reporter: DatasetReporter,
@@ -100,6 +101,7 @@ impl Replica {
             recovery_key: None,
             checkpoint_transfer: CheckpointTransfer::default(),
             last_checkpoint_report: None,
+            checkpoint_shortage_times: Default::default(),
             dataset_reporter: DatasetReporter::default(),
             trainer: Trainer::default(),
             seeds: SeedExchange::default(),

@@ -378,6 +378,37 @@ fn release_cancels_a_pending_pin() {
 }
 
 #[test]
+fn older_replica_downloads_a_pin_that_newer_ones_cannot_write() {
+    let mut config = create_config(2, 8);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    let mut replicas = cluster.list_replicas(1);
+    replicas.sort_by_key(|index| cluster.get_member_id(*index));
+    let older_index = replicas[2];
+    replicas[2..].iter().for_each(|index| cluster.get_file_system(*index).set_unwritable_prefix(Some("checkpoint")));
+    cluster.wait_for_steps(1);
+    cluster.execute_action(0, FounderAction::PinCheckpoint);
+    let position = cluster.ledger.checkpoints.retained.last().unwrap().saved.position;
+    let count_pin_holders = |cluster: &TestCluster| {
+        cluster.ledger.checkpoints.find_checkpoint(position).unwrap().saved.stages[1].holders.len()
+    };
+    cluster.wait_for_steps(20);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.stop_node(older_index);
+    cluster.get_file_system(older_index).set_unwritable_prefix(None);
+    cluster.restart_node(older_index);
+    cluster.wait_until(|cluster| cluster.is_serving(older_index));
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(count_pin_holders(&cluster), 2, "the newer replicas have priority at first");
+
+    let is_downloaded = (0..90).any(|_| {
+        cluster.run_for(Duration::from_secs(1));
+        count_pin_holders(&cluster) == 3
+    });
+    assert!(is_downloaded, "the only other replica with disk space has not downloaded the pin");
+}
+
+#[test]
 fn log_of_a_large_stage_stays_within_its_disk_budget_at_any_reduction_bits() {
     let mut config = create_config(2, 3);
     (config.model.width, config.model.ffn_width) = (32, 16_384);
