@@ -14,6 +14,7 @@ f1fa0bb changed no existing test. `ack_frequency.rs` was deleted together with i
 | 53c00a6 | The HTTP dataset test accepted an absent loss. [The product was wrong](bugs/rounded-loss-taken-for-no-loss.md) | The loss is required |
 | d7d4c1f | The simulator draws the codec of 10, 100, 1,000 or 10,000 steps, so the new default took the step of 1.0 out of all seeds | 300 replaces 100, which gives those seeds their former codec |
 | c00f316 | The resumption with a copy of the model gained `--config` | Both forms run |
+| 6c6d261, 9992852 | The test of pins on full disks bounded a disk's files by 6, then the ledger's list by 5, then a disk's listed files by 5. The last is right, since a stage may list more than one disk holds, and the sixth listed file was [the product's bug](bugs/pin-keeps-replaced-checkpoint.md). But nothing bounded unlisted files any more | Both limits apply to each disk. 12 of 12 runs pass under load, and the peak in three observed runs was 5 files |
 
 ## Weaker, and kept
 
@@ -27,6 +28,7 @@ f1fa0bb changed no existing test. `ack_frequency.rs` was deleted together with i
 | 7deb8cf | The history checker accepts another parent of a saved digest | The checker was wrong. It exempts only an attempt before a valid one, and a test shows that limit |
 | 53c00a6 | The simulator's new lane for data reads takes no time | No seed has a slow read. Only scripted and cluster tests delay one |
 | d5a9bff, 5e04037 | The test of provisional members became an expected failure, and was split | An undone fix, which is listed as open |
+| 8cded94 | Two new tests wait for 16 or 20 steps, instead of 4 steps and 2 rotations. The dataset test's `--max-disk` fell from 1GB to 69MB | The disk test was wrong, since it rotates once an hour. The dataset test no longer shows that rotation continues while the leaver waits. The lower limit ensures its premise, that no reader can copy the dataset; its assertions are the same |
 
 ## As strict
 
@@ -45,6 +47,9 @@ f1fa0bb changed no existing test. `ack_frequency.rs` was deleted together with i
 | 3d53f13 | The slow source's test delivers its chunks directly | It had intercepted them again. The byte limit catches a second copy |
 | a6c97cc | `--recovery-crashes` has no lasting cuts | As for lost majorities, whose recovery needs reachable voters. Other seeds are unchanged |
 | 236dab2, 458db7c, efe9ae9, bed9b09, a115441, 891d96f, a25f1b9, 3cae5e6 | Setups that now reach the state that their test names | The same or further assertions |
+| 9992852 | The test of pins on full disks measures a checkpoint after step 0, and chooses its rollback target again after one kind of refusal | The test was wrong: step 0 has no momentum, so the disk was below the intended 10.5 snapshots, and a target may rightly expire. Any other refusal fails, and the retries have a timeout |
+| 7c1f56a | The random proposals moved into a function | The same seed, cases and assertions. The new run at protocol 33 must fail in a case with a collision |
+| c34f000 | The test of a freed segment has a larger stage | The product is still wrong for the former workload, which is again the expected failure that it was before 9eed3d7, with the same assertion. The larger stage is an additional case |
 
 ## Earlier failures and looser limits
 

@@ -225,6 +225,9 @@ fn training_continues_after_a_rollback_on_disks_that_pins_have_filled() {
             };
             // A sixth checkpoint would take the space of the segments, which a larger stage needs to continue.
             assert!(checkpoints.iter().filter(is_held).count() <= 5, "{}: {checkpoints:?}", node.data_dir);
+            // Unlisted files count too. A sixth file replaces another, but a seventh would keep that space.
+            let archives = list_archives(node, "checkpoint");
+            assert!(archives.len() <= 6, "{archives:?}");
         }
         get_saved_step(status) >= step + 40
     });
