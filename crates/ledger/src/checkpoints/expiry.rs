@@ -53,6 +53,7 @@ impl Ledger {
             self.checkpoints.retained.remove(index);
         }
         self.settle_pins();
+        self.add_missing_replaced_checkpoint();
     }
 
     /// Returns the indices of the complete periodic checkpoints that count toward the expiry of the one at `index`.

@@ -176,7 +176,8 @@ pub enum CheckpointCommand {
     CompleteRollback {
         attempt: u64,
     },
-    /// The member has the version of a pending pin neither in memory nor on disk. Needs [`Feature::LongRunRules`].
+    /// The member has the version of a pending pin, or of the checkpoint that undoes the pending rollback, neither in memory
+    /// nor on disk. Needs [`Feature::LongRunRules`].
     ReportLostPin {
         member_id: MemberId,
         position: Position,
@@ -251,10 +252,18 @@ impl Ledger {
         }
     }
 
+    /// Whether a report of `member_id` that it lacks the checkpoint at `position` would change the ledger.
+    pub fn awaits_loss_report(&self, position: Position, member_id: MemberId) -> bool {
+        self.awaits_pin_loss_report(position, member_id) || self.awaits_replaced_loss_report(position, member_id)
+    }
+
     pub(crate) fn apply_checkpoint_command(&mut self, command: &CheckpointCommand) -> Result<(), Refusal> {
         match *command {
             CheckpointCommand::CompleteRollback { attempt } => self.complete_rollback(attempt)?,
-            CheckpointCommand::ReportLostPin { member_id, position } => self.record_lost_pin(position, member_id),
+            CheckpointCommand::ReportLostPin { member_id, position } => {
+                self.record_lost_pin(position, member_id);
+                self.record_lost_replaced_checkpoint(position, member_id);
+            }
             CheckpointCommand::ReportFiles { member_id, incarnation, ref positions, prepared_attempt } => {
                 if self.members.get(&member_id).is_none_or(|member| member.incarnation != incarnation) {
                     return Err(Refusal::UnknownMember(member_id));

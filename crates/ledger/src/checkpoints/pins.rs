@@ -42,7 +42,7 @@ impl Ledger {
     }
 
     /// Whether a report of `member_id` that it lacks the pending pin at `position` would change the ledger.
-    pub fn awaits_loss_report(&self, position: Position, member_id: MemberId) -> bool {
+    pub(super) fn awaits_pin_loss_report(&self, position: Position, member_id: MemberId) -> bool {
         let is_reported = |pin: &PendingPin| pin.lacking_members.contains(&member_id);
         self.is_active(Feature::LongRunRules)
             && self.is_quorum_replica(member_id)
@@ -71,7 +71,7 @@ impl Ledger {
     }
 
     pub(super) fn record_lost_pin(&mut self, position: Position, member_id: MemberId) {
-        if self.awaits_loss_report(position, member_id) {
+        if self.awaits_pin_loss_report(position, member_id) {
             self.checkpoints.pending_pins.entry(position).or_default().lacking_members.insert(member_id);
         }
     }

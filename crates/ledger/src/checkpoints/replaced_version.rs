@@ -1,9 +1,9 @@
 //! The checkpoint of the saved version, without which a pending rollback could not be undone.
 
 use super::{Checkpoint, CheckpointKind};
-use crate::Ledger;
 use crate::feature::Feature;
 use crate::version::Position;
+use crate::{Ledger, MemberId};
 
 impl Ledger {
     fn find_replaced_checkpoint(&self) -> Option<&Checkpoint> {
@@ -35,18 +35,56 @@ impl Ledger {
         rollback.is_some_and(|rollback| rollback.position == position || position.step == self.get_saved_step())
     }
 
+    /// Whether the pending rollback has yet to record that `member_id` lacks the replaced checkpoint at `position`.
+    pub(super) fn awaits_replaced_loss_report(&self, position: Position, member_id: MemberId) -> bool {
+        let Some(rollback) = &self.checkpoints.rollback else { return false };
+        let stage_index = self.get_member_stage(member_id).filter(|_| self.is_replica(member_id));
+        let unwritten = stage_index.and_then(|stage_index| self.find_unwritten_replaced_checkpoint(stage_index));
+        self.is_active(Feature::LongRunRules)
+            && self.get_saved_position() != Some(position)
+            && unwritten.is_some_and(|checkpoint| checkpoint.saved.position == position)
+            && !rollback.loss_reports.contains(&(position, member_id))
+    }
+
+    pub(super) fn record_lost_replaced_checkpoint(&mut self, position: Position, member_id: MemberId) {
+        if self.awaits_replaced_loss_report(position, member_id)
+            && let Some(rollback) = &mut self.checkpoints.rollback
+        {
+            rollback.loss_reports.retain(|(reported_position, _)| *reported_position == position);
+            rollback.loss_reports.insert((position, member_id));
+        }
+    }
+
+    /// A pending rollback may have relied on a pinned or periodic checkpoint that was dropped since. This runs directly after
+    /// each drop, because a later command of the same entry can complete the rollback.
+    pub(super) fn add_missing_replaced_checkpoint(&mut self) {
+        if self.is_active(Feature::LongRunRules)
+            && self.checkpoints.rollback.is_some()
+            && self.find_replaced_checkpoint().is_none()
+        {
+            self.add_checkpoint(CheckpointKind::Superseded);
+        }
+    }
+
     /// Takes the checkpoint again once a fold has replaced its version, and some stage can no longer write or fetch it.
     pub(super) fn renew_replaced_checkpoint(&mut self) {
         let Some((rollback, checkpoint)) = self.checkpoints.rollback.as_ref().zip(self.find_replaced_checkpoint())
         else {
             return;
         };
+        let has_lost_version = |member_id: MemberId| {
+            self.members[&member_id].incarnation_index > self.checkpoints.last_checkpoint_index
+                || rollback.loss_reports.contains(&(checkpoint.saved.position, member_id))
+        };
+        // An unavailable holder is worth waiting for only if some stage could not write a new checkpoint.
+        let ignores_unavailable_holders = self.is_active(Feature::LongRunRules)
+            && (0..self.get_stage_count()).all(|stage_index| self.holds_saved_version(stage_index));
+        let is_source = |member_id: &MemberId| self.is_available(*member_id) || !ignores_unavailable_holders;
         let is_lost = |stage_index| {
             let mut writers = self.get_available_replicas(stage_index).filter(|id| self.is_quorum_member(*id));
-            self.holds_saved_version(stage_index)
-                && self.get_checkpoint_holders(checkpoint, stage_index).next().is_none()
-                && (checkpoint.is_complete
-                    || writers.all(|id| self.members[&id].incarnation_index > self.checkpoints.last_checkpoint_index))
+            self.lacks_replaced_checkpoint(stage_index)
+                && !self.get_checkpoint_holders(checkpoint, stage_index).any(is_source)
+                && (checkpoint.is_complete || writers.all(has_lost_version))
         };
         if Some(checkpoint.saved.position) != self.get_saved_position() && (0..self.get_stage_count()).any(is_lost) {
             self.drop_unused_superseded_checkpoint(Some(rollback.position));

@@ -29,6 +29,9 @@ pub struct Rollback {
     /// `None` if the rollback began before [`Feature::SafetyRules`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) proposal_id: Option<[u8; 16]>,
+    /// The replicas that lack the checkpoint of the replaced version, with its position. Needs [`Feature::LongRunRules`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) loss_reports: BTreeSet<(Position, MemberId)>,
 }
 
 /// A rollback that ended without changing the saved version, or a pin that ended without a complete checkpoint.
@@ -164,10 +167,10 @@ impl Ledger {
         }
         self.abort_attempt();
         self.checkpoints.cancellation = None;
-        let (attempt, prepared_members) = (self.attempt, BTreeSet::new());
+        let (attempt, prepared_members, loss_reports) = (self.attempt, BTreeSet::new(), BTreeSet::new());
         let proposal_id = has_safety_rules.then_some(proposal.terms.id);
         self.checkpoints.rollback =
-            Some(Rollback { attempt, position, skipped_step_count, prepared_members, proposal_id });
+            Some(Rollback { attempt, position, skipped_step_count, prepared_members, proposal_id, loss_reports });
         Ok(())
     }
 

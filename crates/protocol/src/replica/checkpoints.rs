@@ -176,8 +176,8 @@ impl Replica {
         })
     }
 
-    /// Whether the ledger has yet to record that this replica has passed the pinned `checkpoint` without keeping it.
-    fn has_lost_pin(&self, context: &Context, checkpoint: &Checkpoint) -> bool {
+    /// Whether the ledger has yet to record that this replica has passed `checkpoint` without keeping it.
+    fn has_lost_checkpoint(&self, context: &Context, checkpoint: &Checkpoint) -> bool {
         context.ledger.awaits_loss_report(checkpoint.saved.position, context.member_id)
             && self.chain.is_anchored(context)
             && !self.archive.is_loading()
@@ -200,7 +200,7 @@ impl Replica {
             let prepared_attempt = rollback.filter(|_| is_prepared).map(|rollback| rollback.attempt);
             return Some(CheckpointCommand::ReportFiles { member_id, incarnation, positions, prepared_attempt });
         }
-        if let Some(checkpoint) = ledger.list_pending_pins().find(|checkpoint| self.has_lost_pin(context, checkpoint)) {
+        if let Some(checkpoint) = retained.clone().find(|checkpoint| self.has_lost_checkpoint(context, checkpoint)) {
             return Some(CheckpointCommand::ReportLostPin { member_id, position: checkpoint.saved.position });
         }
         let rollback =

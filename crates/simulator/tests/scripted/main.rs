@@ -42,6 +42,7 @@ mod step_order;
 mod stragglers;
 mod striping;
 mod surge;
+mod undos;
 mod upgrades;
 mod verdicts;
 mod withholding;

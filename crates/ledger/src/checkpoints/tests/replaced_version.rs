@@ -30,3 +30,54 @@ fn validation_of_an_abandoned_version_is_not_recorded() {
     run.update_lease(MemberId(0), LeaseUpdate { validation, ..LeaseUpdate::default() });
     assert_eq!(run.ledger.serving.validation, None);
 }
+
+/// Returns a run with a pending rollback from step 6, and the replaced checkpoint's position, which a fold has passed.
+fn begin_rollback_and_rotate(is_pinned: bool) -> (TestRun, Position) {
+    let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), 3);
+    run.train_until(6);
+    if is_pinned {
+        run.execute_action(FounderAction::PinCheckpoint).unwrap();
+    }
+    run.execute_action(FounderAction::RollBack { step: 4, skipped_step_count: 0 }).unwrap();
+    let position = run.ledger.get_saved_position().unwrap();
+    run.rotate_epoch();
+    (run, position)
+}
+
+fn create_loss_reports(member_indices: std::ops::Range<u32>, position: Position) -> Vec<Command> {
+    let create_report = |member_id| Command::Checkpoint(CheckpointCommand::ReportLostPin { member_id, position });
+    member_indices.map(MemberId).map(create_report).collect()
+}
+
+#[test]
+fn entry_that_cancels_the_pin_of_the_replaced_version_cannot_complete_the_rollback() {
+    let (mut run, position) = begin_rollback_and_rotate(true);
+    let Rollback { attempt, position: target_position, .. } = run.ledger.checkpoints.rollback.clone().unwrap();
+    let mut commands = create_loss_reports(3..6, position);
+    commands.extend((0..6).map(MemberId).map(|member_id| {
+        let (positions, prepared_attempt) = (vec![target_position], Some(attempt));
+        Command::Checkpoint(CheckpointCommand::ReportFiles { member_id, incarnation: 0, positions, prepared_attempt })
+    }));
+    commands.push(Command::Checkpoint(CheckpointCommand::CompleteRollback { attempt }));
+    run.ledger.apply_entry(run.ledger.index + 1, &encode_versioned(&commands)).unwrap();
+    assert_eq!((run.ledger.get_saved_step(), run.ledger.list_pending_pins().count()), (6, 0));
+
+    run.complete_rollback();
+    run.roll_back(6, 0);
+}
+
+#[test]
+fn pending_rollback_renews_a_superseded_checkpoint_whose_only_holder_is_unavailable() {
+    let (mut run, position) = begin_rollback_and_rotate(false);
+    let (member_id, positions) = (MemberId(5), vec![position]);
+    let report = CheckpointCommand::ReportFiles { member_id, incarnation: 0, positions, prepared_attempt: None };
+    let get_position = |run: &TestRun| run.ledger.checkpoints.retained.last().unwrap().saved.position;
+    for command in [Command::Checkpoint(report)].into_iter().chain(create_loss_reports(3..5, position)) {
+        run.apply_command(command).unwrap();
+        assert_eq!(get_position(&run), position, "{member_id:?} can upload it");
+    }
+    run.ledger.set_availability(member_id, false);
+    run.ledger.apply_entry(run.ledger.index + 1, &run.ledger.encode_entry(&[])).unwrap();
+    assert_eq!(Some(get_position(&run)), run.ledger.get_saved_position());
+    assert_eq!(run.list_steps(|checkpoint| checkpoint.kind == CheckpointKind::Superseded), [6]);
+}
