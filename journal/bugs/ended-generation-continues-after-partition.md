@@ -25,7 +25,9 @@ last recovery's proposal and up to 256 changes of the voters. The proof is a new
 signed but unused recovery names can end the generation, as it [could with a forged ledger](voter-forges-ledger.md).
 
 The sides stay unaware of each other if no running member of stage 0 is in both ledgers, or if all those follow the recovered side, none of
-them has been its voter, and the other side has replaced them.
+them has been its voter, and the other side has replaced them. The expected failure
+`forks::known_issue_generation_ends_without_a_shared_member_of_stage_zero` shows the first case. It differs from the passing
+`generation_ends_through_the_only_shared_member_of_stage_zero` only in the loss of that member. The second case is by argument.
 
 **Test.** In the scripted `forks`: `second_recovery_still_tells_the_voters_that_the_first_has_dropped`,
 `members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledger`,

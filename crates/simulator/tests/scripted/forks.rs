@@ -228,6 +228,54 @@ fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledge
     }
 }
 
+/// Stops `voters`, and waits until the ledger has evicted each.
+fn evict_voters(cluster: &mut TestCluster, voters: &[usize]) {
+    for index in voters {
+        cluster.stop_node(*index);
+        cluster.wait_until(|cluster| !cluster.list_replicas(0).contains(index));
+    }
+}
+
+/// Returns a partitioned run and the newcomers of generation 0, which have replaced all first voters. Voter 2 has
+/// recovered on the other side, and is the only running member of stage 0 that both ledgers name.
+fn create_partition_with_one_shared_voter() -> (TestCluster, Vec<usize>) {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
+    cluster.partition = minority.clone();
+    let newcomers = admit_newcomers(&mut cluster, 3);
+    evict_voters(&mut cluster, &[0, 1]);
+    cluster.partition = (0..cluster.nodes.len()).filter(|index| !minority.contains(index)).collect();
+    recover_with_voter(&mut cluster, 2, 1);
+    admit_newcomers(&mut cluster, 3);
+    (cluster, newcomers)
+}
+
+/// Heals the partition, and returns whether one of `newcomers` learns within 90 s that generation 0 has ended.
+fn detect_recovery_after_partition(cluster: &mut TestCluster, newcomers: &[usize]) -> bool {
+    cluster.partition.clear();
+    (0..90).any(|_| {
+        cluster.run_for(Duration::from_secs(1));
+        newcomers.iter().any(|index| cluster.nodes[*index].exit_reason == Some(ExitReason::AdmissionLost))
+    })
+}
+
+#[test]
+fn generation_ends_through_the_only_shared_member_of_stage_zero() {
+    let (mut cluster, newcomers) = create_partition_with_one_shared_voter();
+    assert!(detect_recovery_after_partition(&mut cluster, &newcomers));
+}
+
+#[test]
+#[should_panic(expected = "known issue: only a member of stage 0 in both ledgers reveals a recovery")]
+fn known_issue_generation_ends_without_a_shared_member_of_stage_zero() {
+    let (mut cluster, newcomers) = create_partition_with_one_shared_voter();
+    evict_voters(&mut cluster, &[2]);
+    assert!(
+        detect_recovery_after_partition(&mut cluster, &newcomers),
+        "known issue: only a member of stage 0 in both ledgers reveals a recovery"
+    );
+}
+
 /// Replaces voter 0, which has recovered without voters 1 and 2, with newcomers. Outside a fork survey, those two
 /// then reach only the newcomers.
 fn heal_partition_after_voter_replacement(cluster: &mut TestCluster) {
