@@ -30,9 +30,9 @@ impl World {
             }
             survivors.push(replicas);
         }
-        let ledgers = survivors.iter().flatten().filter_map(|index| self.get_node_ledger(*index));
-        let witnessed_position = ledgers.filter_map(Ledger::get_saved_position).max();
-        self.faults.recovery = Some(Recovery::after_loss(witnessed_position));
+        let get_position = |index| (index, self.get_node_ledger(index).and_then(Ledger::get_saved_position));
+        let witnessed_positions = survivors.into_iter().flatten().map(get_position).collect();
+        self.faults.recovery = Some(Recovery::after_loss(witnessed_positions));
         Some(lost_machines)
     }
 

@@ -2,14 +2,15 @@
 //!
 //! The first proposal names any members of stage 0 in any order. Later ones name those that run, in any order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::version::Position;
-use shapeshift_protocol::{Input, Ledger};
+use shapeshift_protocol::{Input, Ledger, read_stored_ledger};
+use shapeshift_storage::read_contents;
 
 use crate::machine::MachineIndex;
 use crate::recovery_crashes::VoterCrash;
@@ -23,8 +24,8 @@ const SUBMISSION_COUNT: u32 = 6;
 /// A recovery on which the founders have decided.
 #[derive(Default)]
 pub(crate) struct Recovery {
-    /// The newest save that a surviving replica has seen. `None` if no machine is lost.
-    witnessed_position: Option<Position>,
+    /// The newest save that each surviving replica has seen. Empty if no machine is lost.
+    witnessed_positions: BTreeMap<MachineIndex, Option<Position>>,
     /// The newest committed index when the founders first submitted a proposal.
     start_index: u64,
     proposal: Option<Proposal>,
@@ -33,8 +34,8 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn after_loss(witnessed_position: Option<Position>) -> Self {
-        Self { witnessed_position, ..Self::default() }
+    pub fn after_loss(witnessed_positions: BTreeMap<MachineIndex, Option<Position>>) -> Self {
+        Self { witnessed_positions, ..Self::default() }
     }
 }
 
@@ -98,6 +99,18 @@ impl World {
         BTreeSet::from_iter(members.map(|(index, _)| self.get_operator(index))).len() < required_count
     }
 
+    /// After a power loss, the survivor at `index` remains a witness of the saves that are on its disk, and of those up
+    /// to the `confirmed_index` of its last process.
+    pub(crate) fn drop_unsynced_saves(&mut self, index: MachineIndex, confirmed_index: u64) {
+        let Some(recovery) = &mut self.faults.recovery else { return };
+        let Some(witnessed_position) = recovery.witnessed_positions.get_mut(&index) else { return };
+        let contents = read_contents(&self.machines[index].disk.duplicate_disk()).ok();
+        if let Some(ledger) = contents.and_then(|contents| read_stored_ledger(&contents.into()).ok().flatten()) {
+            let required_position = ledger.get_saved_position().max(self.checkers.find_saved_position(confirmed_index));
+            *witnessed_position = required_position.min(*witnessed_position);
+        }
+    }
+
     /// Starts the next generation of consensus if the node at `index` has just finished a recovery, and that node's
     /// consensus member once the recovery has reached it.
     pub(crate) fn follow_recovery(&mut self, index: MachineIndex) {
@@ -107,7 +120,8 @@ impl World {
             if self.faults.voter_crash == VoterCrash::AtGenerationStart {
                 return self.crash_voter(index, true);
             }
-            let witnessed_position = recovery.witnessed_position.or(self.checkers.reported_position);
+            let witnessed_position = recovery.witnessed_positions.values().copied().max().flatten();
+            let witnessed_position = witnessed_position.or(self.checkers.reported_position);
             let (recovered, start_index) = (ledger.clone(), recovery.start_index);
             self.check_reported_entries(&recovered, start_index);
             self.begin_generation(recovered);

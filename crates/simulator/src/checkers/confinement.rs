@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shapeshift_protocol::feature::PROTOCOL_VERSION;
 use shapeshift_protocol::io::StorageRequest;
-use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TransferMessage};
+use shapeshift_protocol::message::{AdmissionMessage, SeedMessage, StepBody, StepMessage, TransferMessage};
 use shapeshift_protocol::{Ledger, Message};
 
 use super::{Checkers, Promise};
@@ -49,9 +49,7 @@ impl World {
         let ended_ledger = self.get_node_ledger(sender).filter(|it| it.get_generation_number() < generation_number);
         let (present_stage, ended_stage) = (find_stage(&self.consensus.ledger), ended_ledger.and_then(find_stage));
         let exposure = &mut self.checkers.exposure;
-        // That stage must then remain the recipient's only one.
-        let recipient_stage = present_stage
-            .or_else(|| ended_stage.filter(|stage| *exposure.stages.entry(recipient).or_insert(*stage) == *stage));
+        let recipient_stage = present_stage.or(ended_stage);
         let is_allowed = match message {
             Message::Transfer(TransferMessage::Checkpoint(_))
                 if self.scenario.open_identities.contains(&self.machines[recipient].public_key)
@@ -73,8 +71,15 @@ impl World {
                 }
                 // The seeds of the first epoch determine initial weights, so they stay within one stage.
                 let is_rotation = self.checkers.saved_models.keys().next().is_some_and(|first| first.epoch < *epoch);
-                recipient_stage
-                    .is_some_and(|stage| stage == *boundary_index || (is_rotation && stage + 1 == *boundary_index))
+                recipient_stage.is_some_and(|stage| {
+                    // A stage from an ended generation must remain the recipient's only one.
+                    (present_stage.is_some() || *exposure.stages.entry(recipient).or_insert(stage) == stage)
+                        && (stage == *boundary_index || (is_rotation && stage + 1 == *boundary_index))
+                })
+            }
+            // A certificate from an ended generation gives access to that stage.
+            Message::Admission(AdmissionMessage::Attestation(_)) if present_stage.is_none() => {
+                ended_stage.is_none_or(|stage| *exposure.stages.entry(recipient).or_insert(stage) == stage)
             }
             _ => true,
         };

@@ -82,6 +82,11 @@ impl Checkers {
     pub fn find_saved_state(&self, position: Position, stage_index: usize) -> Option<&StageState> {
         Some(&self.saved_models.get(&position)?[stage_index])
     }
+
+    /// Returns the saved position after the entry at `ledger_index`.
+    pub fn find_saved_position(&self, ledger_index: u64) -> Option<Position> {
+        self.save_indices.range(..=ledger_index).next_back().map(|(_, position)| *position)
+    }
 }
 
 impl World {
