@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 
 use super::role::take_timeout;
+use super::suspension::get_recovery_rank;
 use crate::context::Context;
 use crate::feature::Feature;
 use crate::ledger::admission::{Proposal, get_majority_size};
@@ -142,6 +143,11 @@ impl Survey {
         } else if terms.id == present_terms.id {
             self.submission_time = context.now;
         }
+    }
+
+    /// A new survey holds no lease until its first request arrives, so the lease cannot protect it from `other`.
+    pub fn outranks_proposal(&self, other: &Proposal) -> bool {
+        get_recovery_rank(&self.proposal) > get_recovery_rank(other)
     }
 
     /// After another recovery, this one's requests would keep the members from fetching the new generation.

@@ -224,10 +224,12 @@ impl AdmissionRole {
                 report_certificate_error(context, sender, result);
             }
             (AdmissionMessage::Voter(message), Some(sender)) => {
+                // The next generation may lack the pledged assignments, and give their identities another stage.
+                let is_suspended = self.suspension.is_active(context.ledger, context.now);
                 match (&mut self.voter, &mut self.witness_records, message) {
                     (Some(voter), _, message) => voter.handle_message(context, peer, sender, message),
                     (_, Some(records), VoterMessage::Pledge { round, assignments })
-                        if context.ledger.admission.voter_set.contains(&peer) =>
+                        if context.ledger.admission.voter_set.contains(&peer) && !is_suspended =>
                     {
                         records.handle_pledge(context, sender, round, &assignments)
                     }
@@ -260,6 +262,7 @@ impl AdmissionRole {
                 AdmissionMessage::RetentionRequest { proposal, version, requires_promise, may_lose_entries },
                 Some(sender),
             ) if is_responsible_for_recovery(context, sender, &proposal)
+                && !self.survey.as_ref().is_some_and(|survey| survey.outranks_proposal(&proposal))
                 && self.suspension.renew_lease(context, &proposal, may_lose_entries) =>
             {
                 self.survey.take_if(|_| sender != context.member_id);

@@ -38,9 +38,13 @@ pub(crate) fn read_stored_promise(contents: &StoredContents) -> Result<Option<Pr
     Ok(contents.decode_records(PROMISE_LOG_NAME, decode_versioned::<Promise>)?.pop())
 }
 
+/// Of two concurrent recoveries, only the one with the later expiry continues.
+pub(super) fn get_recovery_rank(proposal: &Proposal) -> (u64, [u8; 16]) {
+    (proposal.terms.expires_at, proposal.terms.id)
+}
+
 struct Lease {
     generation_number: u64,
-    /// Of two concurrent recoveries, only the one with the later expiry continues.
     rank: (u64, [u8; 16]),
     deadline: Instant,
     may_lose_entries: bool,
@@ -76,7 +80,7 @@ impl Suspension {
 
     /// Suspends this member for the valid recovery `proposal`. Returns false if another recovery outranks that.
     pub fn renew_lease(&mut self, context: &Context, proposal: &Proposal, may_lose_entries: bool) -> bool {
-        let (ledger, now, rank) = (context.ledger, context.now, (proposal.terms.expires_at, proposal.terms.id));
+        let (ledger, now, rank) = (context.ledger, context.now, get_recovery_rank(proposal));
         if self.get_lease(ledger, now).is_some_and(|lease| lease.rank > rank) {
             return false;
         }

@@ -1,12 +1,13 @@
 //! The survivors of a lost majority continue even if their ledgers or their loaded versions are outdated.
 
 use std::collections::BTreeSet;
+use std::iter::repeat_with;
 use std::time::Duration;
 
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
-use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::admission::{FounderAction, ProposalTerms};
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
-use shapeshift_protocol::{Feature, Input, Ledger, Message, StoredContents};
+use shapeshift_protocol::{Feature, Input, Ledger, Message, PublicKey, StoredContents};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
@@ -236,6 +237,36 @@ fn only_one_of_two_concurrent_recoveries_starts_a_generation() {
 }
 
 #[test]
+fn request_of_an_outranked_recovery_does_not_cancel_a_survey_before_its_first_tick() {
+    let mut cluster = create_paused_cluster(2, 3);
+    cluster.stop_node(2);
+    let identities = [0, 1, 2].map(|index| cluster.nodes[index].identity);
+    let mut create_recovery = |voters: &[PublicKey]| {
+        Box::new(cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters: voters.into() }, 2))
+    };
+    // The outranked recovery cannot finish, because it names a stopped voter.
+    let outranked = create_recovery(&[identities[0], identities[2]]);
+    let outranks =
+        |terms: &ProposalTerms| (terms.expires_at, terms.id) > (outranked.terms.expires_at, outranked.terms.id);
+    let proposal =
+        repeat_with(|| create_recovery(&[identities[1]])).find(|proposal| outranks(&proposal.terms)).unwrap();
+    cluster.handle_input(0, Input::SubmitProposal(outranked.clone()));
+    cluster.run_for(Duration::from_secs(2));
+
+    let request = AdmissionMessage::RetentionRequest {
+        proposal: outranked,
+        version: cluster.ledger.get_saved_version(0),
+        requires_promise: false,
+        may_lose_entries: false,
+    };
+    for message in [AdmissionMessage::Recover(proposal), request] {
+        cluster.handle_input(1, Input::Message { peer: identities[0], message: message.into() });
+    }
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    assert_eq!(cluster.ledger.get_generation().voters, [identities[1]]);
+}
+
+#[test]
 fn recovery_that_another_has_overtaken_releases_the_members() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     cluster.is_consensus_stopped = true;
@@ -297,6 +328,21 @@ fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
         assert!(has_superseded_ledger(&cluster, 1) && !has_superseded_ledger(&cluster, 0));
         assert!(confirm_ledger(&mut cluster, 1));
     }
+}
+
+/// The next generation has no record of such a joiner's stage, and could assign it another.
+#[test]
+fn previous_generation_gives_no_stage_to_a_joiner_once_a_recovery_has_finished() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let silent_nodes = [1, 2, cluster.list_replicas(1)[2]];
+    silent_nodes.into_iter().for_each(|index| cluster.stop_node(index));
+    crash_after_recovery(&mut cluster, &[0]);
+    silent_nodes.into_iter().for_each(|index| cluster.restart_node(index));
+    let joiner = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.nodes[joiner].stage_index.is_some());
+    cluster.run_for(Duration::from_secs(60));
+    assert!(!holds_saved_version(&cluster, joiner));
+    assert!(!cluster.read_disk(joiner).logs.contains_key("certificate.log"));
 }
 
 #[test]
