@@ -330,9 +330,8 @@ fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
     }
 }
 
-/// The next generation has no record of such a joiner's stage, and could assign it another.
-#[test]
-fn previous_generation_gives_no_stage_to_a_joiner_once_a_recovery_has_finished() {
+/// Returns the index of a joiner that generation 0 has admitted while voter 0 is down with the ledger of generation 1.
+fn admit_joiner_in_ended_generation() -> (TestCluster, usize) {
     let mut cluster = create_paused_cluster(2, 3);
     let silent_nodes = [1, 2, cluster.list_replicas(1)[2]];
     silent_nodes.into_iter().for_each(|index| cluster.stop_node(index));
@@ -341,8 +340,23 @@ fn previous_generation_gives_no_stage_to_a_joiner_once_a_recovery_has_finished()
     let joiner = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.nodes[joiner].stage_index.is_some());
     cluster.run_for(Duration::from_secs(60));
+    (cluster, joiner)
+}
+
+/// The next generation has no record of such a joiner's stage, and could assign it another.
+#[test]
+fn previous_generation_gives_no_stage_to_a_joiner_once_a_recovery_has_finished() {
+    let (cluster, joiner) = admit_joiner_in_ended_generation();
     assert!(!holds_saved_version(&cluster, joiner));
     assert!(!cluster.read_disk(joiner).logs.contains_key("certificate.log"));
+}
+
+#[test]
+fn joiner_of_an_ended_generation_exits_once_the_next_has_started() {
+    let (mut cluster, joiner) = admit_joiner_in_ended_generation();
+    cluster.restart_node(0);
+    cluster.wait_until(|cluster| (0..joiner).all(|index| cluster.is_serving(index)));
+    cluster.wait_for_exit(joiner);
 }
 
 #[test]
