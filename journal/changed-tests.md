@@ -51,6 +51,17 @@ f1fa0bb changed no existing test. `ack_frequency.rs` was deleted together with i
 | 7c1f56a | The random proposals moved into a function | The same seed, cases and assertions. The new run at protocol 33 must fail in a case with a collision |
 | c34f000 | The test of a freed segment has a larger stage | The product is still wrong for the former workload, which is again the expected failure that it was before 9eed3d7, with the same assertion. The larger stage is an additional case |
 
+## Changes around recoveries and departures
+
+Other reviewers read these; none wrote the change.
+
+| Commit | Judgment |
+| --- | --- |
+| 17a57dc | The fault was wrong. The exemption is slightly looser than its case, because any corrupt file exempts a non-holder |
+| e2c75f6 | The product was wrong, but `leaving_gateway_exits_only_after_its_charges` is less strict: it no longer covers an evicted leaver. Not restored yet |
+| 9e216a9, c625012 | The checker was wrong, and its exception is narrow, but no seed exercises it. A cluster test that restarted all nodes of a fork became a scripted one, and no test covers f00af2a |
+| 78598b5 | Not reviewed yet |
+
 ## Earlier failures and looser limits
 
 | Case | Result |
