@@ -18,6 +18,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SURVEY_DURATION: Duration = Duration::from_secs(3);
 /// A node that is still running ends its survey this long after it has last received the other ledger.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(30);
+/// If no longer ledger of an unconfirmed recovery arrives for this long, its holders' later entries count as confirmed.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -38,17 +40,34 @@ pub(super) struct ForkSurvey {
     start_time: Instant,
     receipt_time: Instant,
     request_time: Option<Instant>,
+    /// The indices of the own and the other ledger, each if a holder is ahead of it, and when they last changed.
+    outdated_indices: ([Option<u64>; 2], Instant),
+    /// `BothConfirmed` is deferred until a holder's ledger arrives or `FETCH_TIMEOUT` elapses.
+    awaits_ledger: bool,
     verdict: Verdict,
 }
 
 impl ForkSurvey {
     pub fn new(other: EndorsedLedger, now: Instant) -> Self {
-        let verdict = Verdict::Undecided;
-        Self { other, lineages: BTreeMap::new(), start_time: now, receipt_time: now, request_time: None, verdict }
+        Self {
+            other,
+            lineages: BTreeMap::new(),
+            start_time: now,
+            receipt_time: now,
+            request_time: None,
+            outdated_indices: ([None; 2], now),
+            awaits_ledger: false,
+            verdict: Verdict::Undecided,
+        }
     }
 
     pub fn replace_ledger(&mut self, other: EndorsedLedger, now: Instant) {
-        (self.other, self.receipt_time) = (other, now);
+        self.receipt_time = now;
+        // A lagging holder must not undo a fetch.
+        let is_ancestor = self.other.ledger.get_lineage().contains_history(other.ledger.get_lineage()) == Some(true);
+        if !(is_ancestor && other.ledger.has_unconfirmed_recovery()) {
+            self.other = other;
+        }
     }
 
     pub fn record_lineage(&mut self, member_id: MemberId, lineage: Lineage) {
@@ -58,7 +77,7 @@ impl ForkSurvey {
     }
 
     pub fn awaits_first_answers(&self, now: Instant) -> bool {
-        now - self.start_time < MIN_SURVEY_DURATION
+        now - self.start_time < MIN_SURVEY_DURATION || self.awaits_ledger
     }
 
     /// Says why a recovery must not continue this node's history, if it could discard confirmed entries.
@@ -74,7 +93,7 @@ impl ForkSurvey {
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
-        now - self.receipt_time > SURVEY_TIMEOUT
+        now - self.receipt_time > SURVEY_TIMEOUT && !self.awaits_ledger
     }
 
     /// Once per `REQUEST_INTERVAL`, evaluates the answers and asks the replicas that are on neither side.
@@ -120,14 +139,48 @@ impl ForkSurvey {
         } else {
             Verdict::OnlyOtherConfirmed
         };
-        Some(self.verdict)
+        let is_fetching = self.request_longer_ledgers(context, [&own_holders, &other_holders]);
+        self.awaits_ledger = is_fetching && self.verdict == Verdict::BothConfirmed;
+        (!self.awaits_ledger).then_some(self.verdict)
+    }
+
+    /// Requests the ledgers of the `holders` of the own and the other history that are ahead of an unconfirmed
+    /// recovery, because a lineage does not show a confirmation. Returns whether an answer is still expected.
+    fn request_longer_ledgers(&mut self, context: &mut Context, holders: [&BTreeSet<MemberId>; 2]) -> bool {
+        let ledgers = [context.ledger, &self.other.ledger];
+        let sources = [0, 1].map(|side| self.list_holders_ahead(ledgers[side], holders[side]));
+        let indices = [0, 1].map(|side| {
+            (ledgers[side].has_unconfirmed_recovery() && !sources[side].is_empty()).then_some(ledgers[side].index)
+        });
+        if self.outdated_indices.0 != indices {
+            self.outdated_indices = (indices, context.now);
+        }
+        if indices == [None; 2] || context.now - self.outdated_indices.1 >= FETCH_TIMEOUT {
+            return false;
+        }
+        for member_id in (0..2).filter(|side| indices[*side].is_some()).flat_map(|side| &sources[side]) {
+            let member = ledgers.iter().rev().find_map(|ledger| ledger.members.get(member_id));
+            // Outside stage 0, a node accepts snapshots only from stage 0 and its own stage.
+            if let Some(member) = member
+                && (context.stage_index == 0 || [0, context.stage_index].contains(&member.stage_index))
+            {
+                context.environment.send_public_message(member.public_key, FeedMessage::SnapshotRequest);
+            }
+        }
+        true
+    }
+
+    /// Returns the `holders` whose last entry `ledger` is not known to have.
+    fn list_holders_ahead(&self, ledger: &Ledger, holders: &BTreeSet<MemberId>) -> Vec<MemberId> {
+        let is_ahead = |id: &MemberId| ledger.get_lineage().contains_history(&self.lineages[id]) != Some(true);
+        holders.iter().copied().filter(is_ahead).collect()
     }
 
     /// Returns how many disks of each stage may have lost a confirmed entry of `ledger`. None has if the history of its
     /// `holders` ends before its recovery was confirmed. Otherwise old disks alone would be a quorum of sole survivors.
     fn count_old_disks(&self, ledger: &Ledger, holders: &BTreeSet<MemberId>) -> usize {
-        let is_contained = |id| ledger.get_lineage().contains_history(&self.lineages[id]) == Some(true);
-        if ledger.has_unconfirmed_recovery() && holders.iter().all(is_contained) { 0 } else { TOLERATED_OLD_DISK_COUNT }
+        let is_unconfirmed = ledger.has_unconfirmed_recovery() && self.list_holders_ahead(ledger, holders).is_empty();
+        if is_unconfirmed { 0 } else { TOLERATED_OLD_DISK_COUNT }
     }
 
     /// Returns the members that hold an entry of `ledger` which `rival` lacks.
