@@ -10,3 +10,6 @@
 - **Cost:** Such a node exits with 1 after 30 s if it cannot reach the run.
 - **Test:** In `rejoining.rs`, `member_with_a_stage_and_a_corrupt_ledger_does_not_leave_before_it_has_rejoined`. The tests beside it cover a new
   invitation and an empty disk, and pass without the fix.
+- **A remainder**, from independent testing of 17a57dc (departures): a first voter with checkpoint files, but no segment and no ledger, still exited with 0,
+  because the genesis lists no checkpoint. Any archive that it started with now counts, as it does for an applicant. The test is
+  `holders::member_with_only_checkpoints_and_no_ledger_does_not_leave_before_it_has_rejoined`.

@@ -137,6 +137,7 @@ impl Participant {
             former_voter_request_time: environment.now,
             superseded_history: None,
             serving: Serving::new(&contents),
+            departure: Departure::new(&contents),
             history_id: incarnation as u32,
             replica: Replica::new(contents),
             process,
@@ -164,7 +165,6 @@ impl Participant {
             metrics_poller: MetricsPoller::default(),
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
-            departure: Departure::default(),
             departure_barrier: DepartureBarrier::default(),
             has_exited: false,
         };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use super::{LEAVE_TIMEOUT, Participant};
 use crate::context::{Context, Environment};
 use crate::control::{VoterSurvey, describe_handover_wait, describe_removal_wait, list_removal_targets};
-use crate::io::SettledVoters;
+use crate::io::{SettledVoters, StoredContents};
 use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
 
@@ -20,6 +20,8 @@ pub(crate) const REJOIN_WAIT_REASON: &str =
 
 #[derive(Default)]
 pub(super) struct Departure {
+    /// Whether this process started with a checkpoint or another archived version on disk.
+    had_archives: bool,
     /// Whether a ledger of this process has named it as a voter, so that consensus may still count on it.
     was_voter: bool,
     voter_survey: VoterSurvey,
@@ -28,6 +30,10 @@ pub(super) struct Departure {
 }
 
 impl Departure {
+    pub fn new(contents: &StoredContents) -> Self {
+        Self { had_archives: !contents.archives.is_empty(), ..Self::default() }
+    }
+
     pub fn record_proposal(&mut self, context: &Context, proposal: &Proposal) {
         let targets = list_removal_targets(context.ledger, proposal);
         if !targets.is_empty() {
@@ -69,8 +75,9 @@ impl Participant {
     pub(super) fn describe_handover_wait(&self, now: Instant) -> Option<String> {
         let is_ledger_current = self.departure_barrier.is_passed;
         let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
-        // A first voter without a ledger starts from the genesis.
-        if !self.is_registered && self.get_ledger().saved.is_none() && copies.may_hold_saved_version {
+        // A first voter without a ledger starts from the genesis, which lists no checkpoint.
+        let has_stored_version = copies.may_hold_saved_version || self.departure.had_archives;
+        if !self.is_registered && self.get_ledger().saved.is_none() && has_stored_version {
             return Some(REJOIN_WAIT_REASON.to_owned());
         }
         self.describe_charge_wait()

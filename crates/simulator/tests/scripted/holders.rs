@@ -172,6 +172,24 @@ fn stage_continues_from_checkpoint_of_departed_member() {
 }
 
 #[test]
+fn member_with_only_checkpoints_and_no_ledger_does_not_leave_before_it_has_rejoined() {
+    // A first voter starts from the genesis, and any other member as an applicant.
+    for stage_index in [0, 1] {
+        let (mut cluster, _) = form_cluster_with_pin();
+        let index = cluster.list_replicas(stage_index)[2];
+        cluster.partition = [index].into();
+        cluster.stop_node(index);
+        cluster.get_file_system(index).remove_file("ledger.log").unwrap();
+        restart_with_only_checkpoints(&mut cluster, index);
+        assert!(!cluster.read_disk(index).archives.is_empty());
+        cluster.handle_input(index, Input::Leave);
+        assert_handover_wait(&mut cluster, index, "has not rejoined");
+        cluster.partition.clear();
+        assert_eq!(cluster.wait_for_exit(index), ExitReason::Left);
+    }
+}
+
+#[test]
 fn leavers_wait_for_copies_of_pinned_checkpoint() {
     let (mut cluster, step) = form_cluster_with_pin();
     let [first, last @ ..]: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
