@@ -18,3 +18,14 @@ showed that the HTTP server's runtime could drop a task before it had passed on 
 **A second remainder**, from independent testing of 62b3678: after a ledger outage of more than 2 s, the departure raced with the lease update, and in 7 of 27 rounds
 the gateway exited with 0 and its charges were lost. Uncommitted charges now delay the exit like any other handover, and after 30 s the node exits with 1 and that
 reason. The test is `serving::settlements::leaving_gateway_exits_only_after_its_charges`.
+
+**A third remainder**, from independent testing of 17a57dc: a second signal ended the process before the next write of `charges.log`. In a partition, the restart
+charged 1 to 8 of 16 complete choices in 4 of 5 rounds. An exit without a handover now waits for that write. Reading also showed that this exit did
+not wait for the HTTP thread's last charges if the first signal was already joining that thread; every caller now does. **Cost:** a second signal takes up to 1 s for the
+HTTP server and usually 300 ms for the write, or 2 s and a warning on a full disk. The tests are `billing::gateway_stores_its_charges_before_a_second_signal_ends_it`
+and `serving::settlements::report_unstored_charges_until_their_write_has_succeeded`.
+
+**A weakened test**, from an independent check of e2c75f6: [that fix](eviction-drops-charges-of-leaver.md) keeps a gateway with a pending charge a replica, and
+`leaving_gateway_exits_only_after_its_charges` stopped waiting for the eviction. It then no longer showed that a charge delays the exit of an evicted gateway.
+It now asserts that the gateway remains a replica. The evicted state is still reachable if an answer ends after the
+gateway has reported its departure. `serving::settlements::evicted_leaver_exits_only_after_its_charges` covers that with the original assertions, for 10 s instead of 3 s.

@@ -9,4 +9,4 @@
 - **Rejected:** Keeping the expired reservations of evicted gateways. Those of every gateway that never returns would stay in the ledger.
 - **Cost:** The handover starts after the last charge has committed.
 - **Test:** `serving::settlements::leaving_gateway_charges_after_expiry_of_its_lease`. `leaving_gateway_exits_only_after_its_charges` waited for the
-  eviction that this fix prevents. It now holds the charges back for 10 s, and keeps its assertions.
+  eviction that this fix prevents. Its first replacement was [less strict](departure-drops-charges.md), which two tests now correct.

@@ -282,6 +282,9 @@ pub struct ServingStatus {
     pub validation: Option<Validation>,
     /// Requests in progress at this gateway.
     pub request_count: usize,
+    /// Whether an uncommitted charge awaits its write to disk. Only the node's own process reads it, before it exits.
+    #[serde(skip)]
+    pub has_unstored_charges: bool,
     /// How often this gateway has rebuilt a sequence's caches on a new route.
     pub failover_count: u64,
     /// The replicas that this gateway avoids because two other operators have contradicted their results.

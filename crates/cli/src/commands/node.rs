@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::{NodeDirectory, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
+use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, Input, SecretKey};
 use shapeshift_testbed::cluster::exit_with_supervisor;
@@ -26,6 +27,8 @@ use crate::status_line::show_status_line;
 /// How long a graceful leave may take before the process exits anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an exit without a handover waits for the write of a gateway's uncommitted charges.
+const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Every option is stored in the data directory, so a restart needs only --data-dir.
 #[derive(clap::Args)]
@@ -266,6 +269,13 @@ async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
     }
 }
 
+/// Waits until a gateway's uncommitted charges are on disk, or its event loop has ended.
+async fn wait_for_stored_charges(handle: &NodeHandle) {
+    while handle.get_status().await.is_ok_and(|reply| reply.status.serving.has_unstored_charges) {
+        tokio::time::sleep(TICK_INTERVAL).await;
+    }
+}
+
 async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     tokio::spawn(crate::process_tuning::purge_heap_under_pressure());
     let mut signals = StopSignals::register()?;
@@ -290,6 +300,9 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     };
     http_shutdown.await;
     if is_driver_running && let Some(reason) = find_handover_failure(&handle).await {
+        if tokio::time::timeout(CHARGE_WRITE_TIMEOUT, wait_for_stored_charges(&handle)).await.is_err() {
+            eprintln!("warning: no write of uncommitted charges was confirmed within {CHARGE_WRITE_TIMEOUT:?}");
+        }
         tracing::error!(reason, "stopped without a handover");
         eprintln!(
             "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \

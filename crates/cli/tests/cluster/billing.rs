@@ -9,7 +9,9 @@ use serde_json::{Value, json};
 use shapeshift_network::LinkConditions;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 
-use crate::harness::{Process, Workspace, is_running, send_signal, snapshot_directory, wait_for, wait_until};
+use crate::harness::{
+    NodeEntry, Process, Workspace, is_running, send_signal, snapshot_directory, wait_for, wait_until,
+};
 use crate::released_data::{extract_fixture, request_completion, send_http_request};
 
 fn spawn_serving_cluster(workspace: &Workspace, options: &str) -> (Process, SocketAddr) {
@@ -311,13 +313,12 @@ fn upgrade_keeps_earnings_and_removes_names_from_ledger() {
     local.wait_for_exit();
 }
 
-#[test]
-fn gateway_that_leaves_charges_every_complete_answer() {
-    let workspace = Workspace::new();
-    let (_local, address) =
-        spawn_serving_cluster(&workspace, "--config config.toml --steps 100000 --link 100mbit,80ms");
+/// Calls `stop_gateway` with the first node while 40 clients use it. Once that has exited, returns the `local` process
+/// and the number of complete answers.
+fn stop_gateway_under_load(workspace: &Workspace, stop_gateway: impl FnOnce(&NodeEntry)) -> (Process, u64) {
+    let (local, address) = spawn_serving_cluster(workspace, "--config config.toml --steps 100000 --link 100mbit,80ms");
     workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100000 --data-dir cluster");
-    let (api_key, gateway, answer_count) = (read_api_key(&workspace), &workspace.read_nodes()[0], AtomicU64::new(0));
+    let (api_key, gateway, answer_count) = (read_api_key(workspace), &workspace.read_nodes()[0], AtomicU64::new(0));
     // Answers of different lengths end at different times, so some charge is always uncommitted.
     let request_answers = |max_token_count: usize| {
         let body = format!(r#"{{"prompt": "The ", "max_tokens": {max_token_count}}}"#);
@@ -332,9 +333,34 @@ fn gateway_that_leaves_charges_every_complete_answer() {
     std::thread::scope(|scope| {
         (0..40).for_each(|index| drop(scope.spawn(move || request_answers(1 + index % 8))));
         wait_until("100 answers", || answer_count.load(Ordering::Relaxed) >= 100);
-        send_signal(gateway.pid, Signal::TERM);
+        stop_gateway(gateway);
     });
     wait_until("the gateway to exit", || !is_running(gateway.pid));
+    (local, answer_count.into_inner())
+}
+
+#[test]
+fn gateway_that_leaves_charges_every_complete_answer() {
+    let workspace = Workspace::new();
+    let (_local, answer_count) = stop_gateway_under_load(&workspace, |gateway| send_signal(gateway.pid, Signal::TERM));
     let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice").unwrap();
-    assert_eq!(account["request_count"], answer_count.into_inner());
+    assert_eq!(account["request_count"], answer_count);
+}
+
+#[test]
+fn gateway_stores_its_charges_before_a_second_signal_ends_it() {
+    let workspace = Workspace::new();
+    let (_local, answer_count) = stop_gateway_under_load(&workspace, |gateway| {
+        let request = ControlRequest::SetLinkConditions(LinkConditions { partition: 1, ..LinkConditions::default() });
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(ControlClient::query_node::<()>(gateway.data_dir.as_ref(), &request)).unwrap();
+        // Two signals of one kind could be merged.
+        [Signal::INT, Signal::TERM].into_iter().for_each(|signal| send_signal(gateway.pid, signal));
+    });
+    let _gateway = workspace.restart_node(&workspace.read_nodes()[0]);
+    let account = wait_for("the release of all reservations", || {
+        let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice");
+        account.filter(|account| account["reserved_tokens"] == 0)
+    });
+    assert_eq!(account["request_count"], answer_count);
 }

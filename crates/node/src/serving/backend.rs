@@ -74,6 +74,7 @@ impl Inference {
     /// Ends the answers in progress with an error, and waits until the HTTP server has stopped.
     pub async fn stop_http(&self) {
         let _ = self.http_shutdown.set(());
+        let _guard = self.http_join_lock.lock().await;
         let Some(thread) = self.http_thread.lock().take() else { return };
         crate::dataset::run_blocking(move || drop(thread.join())).await;
     }

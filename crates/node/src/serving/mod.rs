@@ -44,6 +44,8 @@ pub(crate) struct Inference {
     settlement_lock: RwLock<()>,
     http_shutdown: SetOnce<()>,
     http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
+    /// Held while a caller joins `http_thread`, so that concurrent callers also wait for its last charges.
+    http_join_lock: tokio::sync::Mutex<()>,
     /// The ledger's API keys. The event loop updates them, so that a new key is valid as soon as it is committed.
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
 }
@@ -76,6 +78,7 @@ impl Inference {
             settlement_lock: RwLock::default(),
             http_shutdown: SetOnce::new(),
             http_thread: Mutex::default(),
+            http_join_lock: tokio::sync::Mutex::default(),
             keys: Mutex::default(),
         })
     }

@@ -25,6 +25,11 @@ impl Environment {
         self.start_record_write(name.to_owned(), encode_versioned(value).into())
     }
 
+    /// Whether the last record of the log `name` is not yet known to be on disk.
+    pub fn is_record_pending(&self, name: &str) -> bool {
+        self.record_writes.contains_key(name)
+    }
+
     fn start_record_write(&mut self, name: String, record: Bytes) -> u64 {
         let request_id = self.store(StorageRequest::ReplaceLog { name: name.clone(), records: vec![record.clone()] });
         self.record_writes.insert(name, RecordWrite { record, request_id, retry_time: None });

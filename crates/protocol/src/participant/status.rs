@@ -26,7 +26,7 @@ impl Participant {
                 .map(|position| position.step),
             is_coordinator: self.coordinator.is_some(),
             coordinator: coordinator.map(|member| member.public_key),
-            serving: self.serving.get_status(ledger),
+            serving: self.serving.get_status(ledger, environment),
             ..Status::from_ledger(ledger)
         };
         if !self.group.has_coordinator_contact(environment.now) {

@@ -24,7 +24,7 @@ use super::unpaid_work::UnpaidWork;
 use super::verification::Verifier;
 use super::worker::Worker;
 use super::{send_message, send_response};
-use crate::context::Context;
+use crate::context::{Context, Environment};
 use crate::feature::Feature;
 use crate::inference::{
     AnswerOptions, Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse,
@@ -74,6 +74,10 @@ impl Gateway {
     pub fn count_pending_charges(&self, lease: &Lease) -> usize {
         let settling_requests = self.requests.values().filter(|request| matches!(request.phase, Phase::Settling(_)));
         settling_requests.count() + self.lease.stored_charges.list_previous_charges(lease).count()
+    }
+
+    pub fn has_unstored_charges(&self, environment: &Environment) -> bool {
+        self.lease.stored_charges.has_unstored_charges(environment, &self.requests)
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {

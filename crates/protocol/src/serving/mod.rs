@@ -36,7 +36,8 @@ use self::probe::RemoteProbes;
 pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
 use self::worker::Worker;
-use crate::context::Context;
+use crate::context::{Context, Environment};
+use crate::feature::Feature;
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::io::StoredContents;
 use crate::ledger::serving::Lease;
@@ -155,12 +156,14 @@ impl Serving {
         self.gateway.count_pending_charges(lease)
     }
 
-    pub fn get_status(&self, ledger: &Ledger) -> ServingStatus {
+    pub fn get_status(&self, ledger: &Ledger, environment: &Environment) -> ServingStatus {
         let (stream_count, cache_bytes) = self.worker.get_cache_usage();
         ServingStatus {
             pinned_versions: ledger.serving.get_pinned_versions(0).map(|version| version.position).collect(),
             validation: ledger.serving.validation,
             request_count: self.gateway.get_request_count(),
+            has_unstored_charges: ledger.is_active(Feature::LongRunRules)
+                && self.gateway.has_unstored_charges(environment),
             failover_count: self.gateway.failover_count,
             wrong_replicas: self.gateway.suspects.list_wrong_replicas(ledger),
             stream_count,

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::request::Request;
-use crate::context::Context;
+use super::request::{Phase, Request};
+use crate::context::{Context, Environment};
 use crate::feature::Feature;
 use crate::io::StoredContents;
 use crate::ledger::serving::{Lease, Settlement};
@@ -55,6 +55,13 @@ impl StoredCharges {
         let entries = self.previous_charges.range((lease.incarnation, 0)..=(lease.incarnation, u64::MAX));
         let settlements = entries.map(|(_, settlement)| settlement);
         settlements.filter(|settlement| lease.find_reservation(settlement.request_id).is_some())
+    }
+
+    /// Whether `requests` have a charge that is not yet known to be on disk.
+    pub fn has_unstored_charges(&self, environment: &Environment, requests: &BTreeMap<u64, Request>) -> bool {
+        let is_write_pending = environment.is_record_pending(CHARGE_LOG_NAME);
+        let mut charged_requests = requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Settling(_)));
+        charged_requests.any(|(request_id, _)| is_write_pending || !self.stored_request_ids.contains(request_id))
     }
 
     /// Replaces the record if `requests` have a charge that it lacks, and the copy if that lacks a charge of the previous

@@ -44,6 +44,17 @@ impl Cluster {
         self.stopped_nodes.insert(1);
     }
 
+    /// Asserts that the leaving gateway 1 waits for one charge of 60 tokens, and exits once that has committed.
+    #[track_caller]
+    fn assert_exit_after_charge(&mut self, machine_index: usize) {
+        assert_eq!(self.nodes[machine_index].exit_reason, None);
+        let reason = self.get_status(1).handover_wait_reason.unwrap();
+        assert!(reason.contains("the charges of 1 answers"), "{reason}");
+        self.stopped_nodes.clear();
+        self.run_until(|cluster| cluster.nodes[machine_index].exit_reason.is_some());
+        assert_eq!(self.get_token_counts(), (60, 0));
+    }
+
     /// Restarts gateway 1, and resumes its settlements once the proposals of its previous process are lost.
     fn restart_and_resume_settlements(&mut self) {
         self.restart_node(1);
@@ -204,12 +215,24 @@ fn leaving_gateway_exits_only_after_its_charges() {
     cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
     let machine_index = cluster.request_departure(1);
     cluster.run_for(Duration::from_secs(10));
-    assert_eq!(cluster.nodes[machine_index].exit_reason, None);
-    let reason = cluster.get_status(1).handover_wait_reason.unwrap();
-    assert!(reason.contains("the charges of 1 answers"), "{reason}");
-    cluster.stopped_nodes.clear();
-    cluster.run_until(|cluster| cluster.nodes[machine_index].exit_reason.is_some());
-    assert_eq!(cluster.get_token_counts(), (60, 0));
+    assert!(cluster.list_replicas(0).contains(&machine_index), "a gateway with a pending charge must remain a replica");
+    cluster.assert_exit_after_charge(machine_index);
+}
+
+#[test]
+fn evicted_leaver_exits_only_after_its_charges() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    cluster.add_spare_voter();
+    // Before `Finish`, the gateway has no charge and therefore reports its departure.
+    let machine_index = cluster.request_departure(1);
+    cluster.run_until(|cluster| !cluster.list_replicas(0).contains(&machine_index));
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    // This exceeds the 5 s for which a leaver waits as a voter or witness.
+    cluster.run_for(Duration::from_secs(10));
+    assert!(!cluster.list_replicas(0).contains(&machine_index));
+    cluster.assert_exit_after_charge(machine_index);
 }
 
 #[test]
@@ -314,4 +337,38 @@ fn known_issue_delivered_answer_is_charged_after_removal_of_gateway() {
     cluster.stopped_nodes.clear();
     cluster.run_until(|cluster| cluster.nodes[gateway].exit_reason.is_some() && cluster.get_token_counts().1 == 0);
     assert_eq!(cluster.get_token_counts().0, 60, "known issue: the last answers of a removed gateway are free");
+}
+
+#[test]
+fn report_unstored_charges_until_their_write_has_succeeded() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    let machine_index = cluster.list_replicas(0)[1];
+    let has_unstored_charges = |cluster: &Cluster| cluster.get_status(1).serving.has_unstored_charges;
+    assert!(!has_unstored_charges(&cluster));
+    cluster.get_file_system(machine_index).set_unwritable_prefix(Some("charges"));
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    assert!(has_unstored_charges(&cluster));
+    cluster.run_for(Duration::from_secs(3));
+    assert!(has_unstored_charges(&cluster));
+    cluster.get_file_system(machine_index).set_unwritable_prefix(None);
+    cluster.run_until(|cluster| !has_unstored_charges(cluster));
+    cluster.restart_and_resume_settlements();
+    assert_eq!(cluster.get_token_counts(), (60, 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the last answers of a replaced process are free")]
+fn known_issue_delivered_answer_is_charged_after_a_copy_replaces_the_gateway() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    let disk_copy = cluster.read_disk(cluster.list_replicas(0)[1]);
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_until(|cluster| !cluster.get_status(1).serving.has_unstored_charges);
+    // The cluster runs one process per identity, so the old process ends before the copy registers.
+    cluster.edit_disk(1, |disk| *disk = disk_copy);
+    cluster.restart_and_resume_settlements();
+    assert_eq!(cluster.get_token_counts(), (60, 0), "known issue: the last answers of a replaced process are free");
 }
