@@ -82,6 +82,8 @@ pub enum Feature {
     /// Rules for long runs: a large ledger is hashed in segments and copied in chunks, and restarts, rollbacks and
     /// admissions survive lost members.
     LongRunRules,
+    /// Rules for members that return after a recovery, a removal or a replacement.
+    ReturnRules,
 }
 
 impl Feature {
