@@ -62,6 +62,13 @@ Other reviewers read these; none wrote the change.
 | 9e216a9, c625012 | The checker was wrong, and its exception is narrow, but no seed exercises it. A cluster test that restarted all nodes of a fork became a scripted one, and no test covers f00af2a |
 | 78598b5 | Not reviewed yet |
 
+## The mixed-device test
+
+`devices::mixed_cluster_trains_rotates_survives_a_kill_and_serves` required [a confirmation that can contradict another](bugs/two-restarts-and-a-crash-confirm-nothing.md).
+It still restarts a replica of stage 1 on the CPU and at once kills another, but restarts the voter only after that replica has confirmed an entry.
+Its workload, seed, limits and assertions are the same, and the CPU voter must now also be available before step 30. The former order is a scripted expected failure.
+The model that wrote this section made the change, which is not independently checked yet.
+
 ## Earlier failures and looser limits
 
 | Case | Result |

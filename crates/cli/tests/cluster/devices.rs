@@ -32,15 +32,19 @@ fn mixed_cluster_trains_rotates_survives_a_kill_and_serves() {
     ));
     local.wait_for_step(3);
     let stages = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
-    let _cpu_processes = stages.each_ref().map(|nodes| {
-        let mut node = nodes[0].clone();
+    let restart_on_cpu = |node: &NodeEntry| {
+        let mut node = node.clone();
         node.kill_process();
         node.command.extend(["--device", "cpu"].map(String::from));
         workspace.restart_node(&node)
-    });
+    };
+    let _cpu_replica = restart_on_cpu(&stages[1][0]);
     // From here on, every save needs equal digests from the last stage's CPU replica and its one GPU replica.
     stages[1][2].kill_process();
-    let status = workspace.wait_for_available_replica(&stages[1][0].data_dir);
+    // Until that replica has confirmed an entry, only three voters that never restarted can rule out a recovery.
+    workspace.wait_for_status(&stages[1][0].data_dir, |status| status["confirmed_step"].is_u64());
+    let _cpu_voter = restart_on_cpu(&stages[0][0]);
+    let [_, status] = stages.each_ref().map(|nodes| workspace.wait_for_available_replica(&nodes[0].data_dir));
     assert!(stages[1].len() == 3 && status["saved_step"].as_u64() < Some(30), "{status}");
     local.wait_for_output("until SIGINT");
     workspace

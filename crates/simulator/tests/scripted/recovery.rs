@@ -475,6 +475,52 @@ fn ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage() 
     assert!(!confirm_ledger(&mut cluster, 0));
 }
 
+/// Restarts voter 0 and the first replica of stage 1, and stops the last one. Returns whether the run confirms an entry.
+fn confirm_after_two_restarts_and_a_crash(cluster: &mut TestCluster) -> bool {
+    let [restarted, _, absent] = cluster.list_replicas(1).try_into().unwrap();
+    [0, restarted].into_iter().for_each(|index| cluster.restart_node(index));
+    cluster.stop_node(absent);
+    cluster.execute_action(1, FounderAction::Resume);
+    cluster.wait_for_steps(3);
+    let is_confirmed = confirm_ledger(cluster, 1);
+    assert!(is_confirmed || cluster.get_status(1).wait_reasons.join("; ").contains("has forgotten a recovery"));
+    is_confirmed
+}
+
+/// The running nodes see the same as in `ended_generation_confirms_nothing_after_two_restarts_and_a_crash`.
+#[test]
+#[should_panic(expected = "known issue: two restarts and a crash leave no evidence against a recovery")]
+fn known_issue_run_confirms_after_two_restarts_and_a_crash() {
+    assert!(
+        confirm_after_two_restarts_and_a_crash(&mut create_paused_cluster(2, 3)),
+        "known issue: two restarts and a crash leave no evidence against a recovery"
+    );
+}
+
+#[test]
+fn ended_generation_confirms_nothing_after_two_restarts_and_a_crash() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let [restored, running, _] = cluster.list_replicas(1).try_into().unwrap();
+    // These three processes never stop.
+    cluster.partition = [1, 2, running].into();
+    let (old_ledger, old_disks) = (cluster.ledger.clone(), [0, restored].map(|it| (it, cluster.read_disk(it))));
+    submit_recovery(&mut cluster, &[0]);
+    cluster.wait_until(|cluster| has_warning(cluster, 0) || cluster.ledger.get_generation_number() == 1);
+    assert!(!has_warning(&cluster, 0));
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
+    assert!(confirm_ledger(&mut cluster, 0));
+
+    for (index, old_disk) in old_disks {
+        cluster.stop_node(index);
+        cluster.edit_disk(index, |contents| *contents = old_disk);
+    }
+    cluster.partition.clear();
+    (cluster.ledger, cluster.leader) = (old_ledger, None);
+    let is_confirmed = confirm_after_two_restarts_and_a_crash(&mut cluster);
+    assert_ne!(cluster.get_status(1).total_steps, 20_000);
+    assert!(!is_confirmed, "generation 0 has confirmed a ledger without the confirmed total_steps=20000");
+}
+
 #[test]
 fn each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm() {
     for remedy in ["start", "propose remove", "propose recover"] {
