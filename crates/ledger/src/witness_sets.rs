@@ -251,6 +251,25 @@ impl Ledger {
             && successor_sets.any(|set| set.first_index == self.get_generation().first_index)
     }
 
+    /// Returns each stage's oldest unretired set.
+    fn list_oldest_sets(&self) -> impl Iterator<Item = &WitnessSet> {
+        self.get_recorded_witness_sets().into_iter().flat_map(|sets| &sets.0).filter_map(|sets| sets.first())
+    }
+
+    /// Returns an index up to which the retirement of sets shows that this ledger is confirmed.
+    pub fn get_retired_index(&self) -> u64 {
+        let indices = self.list_oldest_sets().map(|set| set.first_index);
+        indices.max().filter(|_| !self.has_unconfirmed_recovery()).unwrap_or(0)
+    }
+
+    /// Whether the first witnesses of this unconfirmed recovery are no majority of some stage of `previous`, so that
+    /// their promises need not have kept `previous` from confirming.
+    pub fn lacks_majority_of(&self, previous: &Self) -> bool {
+        self.list_oldest_sets().zip(previous.list_oldest_sets()).skip(1).any(|(set, WitnessSet { members, .. })| {
+            !members.is_empty() && members.intersection(&set.members).count() < get_majority_size(members.len())
+        })
+    }
+
     pub(super) fn retire_witness_sets(&mut self, confirmed_index: u64) -> Result<(), Refusal> {
         if !self.is_active(Feature::SafetyRules) {
             return Err(Refusal::InactiveProtocolVersion(Feature::SafetyRules.get_protocol_version()));

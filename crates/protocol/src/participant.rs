@@ -3,6 +3,7 @@
 
 mod address_book;
 mod control_messages;
+mod deferred_recovery;
 mod departure;
 mod departure_barrier;
 mod fork;
@@ -19,6 +20,7 @@ use rand::Rng;
 use shapeshift_model::compute::StateId;
 
 use self::address_book::AddressBook;
+use self::deferred_recovery::DeferredRecovery;
 use self::departure::Departure;
 pub(crate) use self::departure::REJOIN_WAIT_REASON;
 use self::departure_barrier::DepartureBarrier;
@@ -95,6 +97,7 @@ pub(crate) struct Participant {
     /// A vetted member has found that both histories of a fork may be confirmed.
     has_fork_notice: bool,
     former_voter_request_time: Instant,
+    deferred_recovery: Option<DeferredRecovery>,
     /// What this process has set aside when it last replaced its history.
     superseded_history: Option<SupersededHistory>,
     /// See `Status::history_id`.
@@ -135,6 +138,7 @@ impl Participant {
             fork_survey: None,
             has_fork_notice: false,
             former_voter_request_time: environment.now,
+            deferred_recovery: None,
             superseded_history: None,
             serving: Serving::new(&contents),
             departure: Departure::new(&contents),
@@ -237,6 +241,7 @@ impl Participant {
                 self.advance_voter_search(environment);
                 self.poll_former_voters(environment);
                 self.advance_fork_survey(environment);
+                self.deferred_recovery.take_if(|deferred| deferred.is_expired(environment.now));
                 let context = &mut self.process.get_context(environment);
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
                 self.handle_admission_outcome(environment, outcome);
@@ -296,11 +301,15 @@ impl Participant {
             return;
         }
         let Some(message) = self.handle_search_message(environment, peer, message) else { return };
-        let context = &mut self.process.get_context(environment);
         if let Message::Admission(message) = message {
-            let outcome = self.admission.handle_message(context, peer, message);
+            self.install_deferred_recovery(environment, peer, &message);
+            if self.has_exited {
+                return;
+            }
+            let outcome = self.admission.handle_message(&mut self.process.get_context(environment), peer, message);
             return self.handle_admission_outcome(environment, outcome);
         }
+        let context = &mut self.process.get_context(environment);
         // The sender may have joined after this node's newest entry. It will retry.
         let Some(sender) = context.ledger.find_member_id(&peer) else {
             if let Message::Feed(FeedMessage::Lineage(lineage)) = message {

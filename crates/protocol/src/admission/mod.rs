@@ -28,6 +28,7 @@ pub(crate) use self::expiry::send_expiry_notice;
 pub(crate) use self::introduction::send_introduction;
 pub(crate) use self::pledge_records::read_stored_pledges;
 pub(crate) use self::recent_peers::RecentPeers;
+pub(crate) use self::recovery::is_responsible_for_recovery;
 pub(crate) use self::role::{AdmissionOutcome, AdmissionRole, read_stored_certificate};
 pub(crate) use self::suspension::read_stored_promise;
 pub use crate::introduction::{AddressRecord, IntroductionDetails};

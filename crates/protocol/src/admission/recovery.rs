@@ -48,7 +48,7 @@ const NOTIFIED_MEMBER_COUNT: usize = 3;
 const TOLERATED_OLD_DISK_COUNT: usize = 1;
 
 /// Whether `proposal` is a valid recovery that `member_id` has to carry out.
-pub(super) fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {
+pub(crate) fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {
     let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
     first_voter.and_then(|voter| context.ledger.find_member_id(voter)) == Some(member_id)
         && proposal.verify_signatures(&context.ledger.genesis).is_ok()
@@ -99,6 +99,8 @@ pub(super) struct Survey {
     lineages: BTreeMap<MemberId, Lineage>,
     /// The members on the other side of a fork.
     conflicting_members: BTreeSet<MemberId>,
+    /// The members with an unconfirmed recovery that this node defers. They count as silent.
+    excluded_members: BTreeSet<MemberId>,
     /// This node has examined the fork, and its history may continue.
     is_fork_accepted: bool,
     /// The members that answer from a process that is not registered or not verified, so that their disks may be old.
@@ -124,6 +126,7 @@ impl Survey {
             retained_versions: BTreeMap::new(),
             lineages: BTreeMap::new(),
             conflicting_members: BTreeSet::new(),
+            excluded_members: BTreeSet::new(),
             is_fork_accepted: false,
             restarted_members: BTreeSet::new(),
             warning_time: None,
@@ -157,7 +160,14 @@ impl Survey {
     }
 
     pub fn record_index(&mut self, now: Instant, member_id: MemberId, ledger_index: u64) {
-        self.answers.insert(member_id, Answer { ledger_index, time: now });
+        if !self.excluded_members.contains(&member_id) {
+            self.answers.insert(member_id, Answer { ledger_index, time: now });
+        }
+    }
+
+    pub fn exclude_member(&mut self, member_id: MemberId) {
+        self.excluded_members.insert(member_id);
+        self.answers.remove(&member_id);
     }
 
     pub fn record_retention(

@@ -250,6 +250,8 @@ impl AdmissionRole {
                 match context.ledger.compare_generation(index) {
                     Ordering::Less if is_source => return Some(AdmissionOutcome::RequestLedger(peer, index)),
                     Ordering::Equal if is_source && self.suspension.needs_newer_ledger(context.ledger, context.now) => {
+                        // If the other members confirm the later entries, this one defers the recovery too.
+                        context.environment.confirmation.is_requested = true;
                         return Some(AdmissionOutcome::RequestLedger(peer, index));
                     }
                     Ordering::Greater => {
@@ -299,6 +301,13 @@ impl AdmissionRole {
     pub fn disregard_ledger(&mut self, ledger: &Ledger, peer: &PublicKey) {
         if let Some((survey, member_id)) = self.survey.as_mut().zip(ledger.find_member_id(peer)) {
             survey.record_conflict(member_id);
+        }
+    }
+
+    /// Keeps a recovery from waiting for the ledger of `peer`, which this node defers.
+    pub fn exclude_from_survey(&mut self, ledger: &Ledger, peer: &PublicKey) {
+        if let Some((survey, member_id)) = self.survey.as_mut().zip(ledger.find_member_id(peer)) {
+            survey.exclude_member(member_id);
         }
     }
 

@@ -117,10 +117,12 @@ impl Suspension {
     }
 
     /// After its promise a member receives no entries, so its ledger may lack a voter that a later recovery names.
+    /// After a recovery that has warned, it may also lack confirmed entries. A restarted process assumes a warning.
     pub fn needs_newer_ledger(&self, ledger: &Ledger, now: Instant) -> bool {
         self.get_promise_state(ledger).is_some()
             && self.get_lease(ledger, now).is_none()
-            && self.refusal_time.is_some_and(|time| now - time < LEASE_DURATION)
+            && (self.lease.as_ref().is_none_or(|lease| lease.may_lose_entries)
+                || self.refusal_time.is_some_and(|time| now - time < LEASE_DURATION))
     }
 
     pub fn is_active(&self, ledger: &Ledger, now: Instant) -> bool {

@@ -134,7 +134,8 @@ impl AnnouncementTracker {
         let (ledger, current) = (context.ledger, self.get_version(context));
         let CoordinatorAnnouncement { version, member_id, ledger_index, signer, signature } = announcement;
         // The signer may be a voter in a newer ledger. The sender repeats the announcement.
-        if version <= current || !ledger.is_voter(signer) {
+        // The term of a later generation would outrank every coordinator of this one.
+        if version <= current || !ledger.is_voter(signer) || ledger.compare_generation(ledger_index).is_lt() {
             return;
         }
         let content = (ledger.get_run_id(), version, member_id, ledger_index);

@@ -38,6 +38,7 @@ struct Round {
     holders: BTreeSet<MemberId>,
     verified_holders: BTreeSet<MemberId>,
     is_background: bool,
+    is_registered: bool,
     has_unconfirmed_recovery: bool,
     attempt_count: u32,
     next_attempt_time: Instant,
@@ -50,6 +51,8 @@ pub(crate) struct LedgerConfirmer {
     is_verified: bool,
     /// This process has promised to end `generation_number`, so it is verified in later generations.
     has_promised: bool,
+    /// The last index that a quorum has confirmed to this process, even if that is unregistered and may not report it.
+    pub quorum_index: u64,
     /// Since when quorums have answered that cannot rule out a recovery.
     unverified_quorum_time: Option<Instant>,
     /// Without `Feature::SafetyRules`, the sets that this process has seen since its registration.
@@ -168,6 +171,12 @@ impl LedgerConfirmer {
         if !sets.get_quorum(SetSelection::All).is_reached(is_holder) {
             self.round = Some(round);
         } else if sets.rules_out_recovery(context.ledger, is_holder, |id| round.verified_holders.contains(&id)) {
+            if !round.has_unconfirmed_recovery {
+                self.quorum_index = state.index;
+            }
+            if !round.is_registered {
+                return;
+            }
             (self.is_verified, self.unverified_quorum_time) = (true, None);
             let confirmation = &mut context.environment.confirmation;
             if round.has_unconfirmed_recovery {
@@ -207,12 +216,13 @@ impl LedgerConfirmer {
     }
 
     /// Starts a round if one is requested, and sends the requests that are due. An unregistered process confirms
-    /// nothing, because its ledger may be arbitrarily old.
+    /// nothing, because its ledger may be arbitrarily old. After a promise it still needs `quorum_index`.
     pub fn send_requests(&mut self, context: &mut Context) {
         let Context { ledger, now, .. } = *context;
         // Only a successful round clears the wait reason, so a verified process repeats its round too.
         let needs_verification = self.unverified_quorum_time.is_some()
             || (self.needs_verification(ledger) && ledger.is_quorum_replica(context.member_id));
+        let has_promised = context.environment.promised_generation >= Some(self.generation_number);
         let (is_registered, confirmation) = (context.is_registered(), &mut context.environment.confirmation);
         self.round.take_if(|round| {
             (round.attempt_count == MAX_ATTEMPT_COUNT && now >= round.next_attempt_time)
@@ -223,12 +233,14 @@ impl LedgerConfirmer {
             let is_background = !std::mem::take(&mut confirmation.is_requested);
             let deletion_index = std::mem::take(&mut confirmation.deletion_index);
             let required_index = if is_background && !needs_verification { deletion_index } else { ledger.index };
-            self.round = (confirmation.ledger_index < required_index && is_registered).then(|| Round {
+            let is_permitted = is_registered || (has_promised && !is_background && self.quorum_index < required_index);
+            self.round = (confirmation.ledger_index < required_index && is_permitted).then(|| Round {
                 state: LedgerStateId::from_ledger(ledger),
                 saved_position: ledger.get_saved_position(),
                 holders: BTreeSet::new(),
                 verified_holders: BTreeSet::new(),
                 is_background,
+                is_registered,
                 has_unconfirmed_recovery: ledger.has_unconfirmed_recovery(),
                 attempt_count: 0,
                 next_attempt_time: now,

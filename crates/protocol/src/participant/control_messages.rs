@@ -7,6 +7,16 @@ use crate::identity::PublicKey;
 use crate::ledger::{Command, MemberId};
 use crate::message::{ControlMessage, Message, StageReport};
 
+/// Returns the ledger index of the author of `message`, if it has one.
+fn get_sender_index(message: &ControlMessage) -> Option<u64> {
+    match message {
+        ControlMessage::Heartbeat(heartbeat) => Some(heartbeat.ledger_index),
+        ControlMessage::Report(report) | ControlMessage::RelayedReport { report, .. } => Some(report.ledger_index),
+        ControlMessage::ReportReply { ledger_index, .. } => Some(*ledger_index),
+        _ => None,
+    }
+}
+
 impl Participant {
     pub(super) fn handle_control_message(
         &mut self,
@@ -15,6 +25,10 @@ impl Participant {
         sender: MemberId,
         message: ControlMessage,
     ) {
+        // This node may defer the later generation, whose members must then neither lead nor count as available here.
+        if let Some(index) = get_sender_index(&message).filter(|it| self.get_ledger().compare_generation(*it).is_lt()) {
+            return self.process.feed.observe_peer_index(environment, peer, index);
+        }
         let context = &mut self.process.get_context(environment);
         let (ledger, sender_stage) = (context.ledger, context.ledger.members[&sender].stage_index);
         // A relay is trusted no further than a coordinator, which any voter can become.

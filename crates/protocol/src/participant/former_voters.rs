@@ -24,10 +24,13 @@ const MAX_MEMBER_REQUEST_COUNT: usize = 2;
 /// Sends this node's proof to `peer`, if it has one.
 pub(super) fn send_recovery_proof(context: &mut Context, peer: PublicKey) {
     let ledger = context.ledger;
+    let is_member = ledger.find_member_id(&peer).is_some();
+    // Any other peer ends its generation without seeing the ledger, so it could not defer an unconfirmed recovery.
     if ledger.is_active(Feature::LongRunRules)
+        && (is_member || !ledger.has_unconfirmed_recovery())
         && let Some(proof) = RecoveryProof::new(ledger, &context.environment.public_key)
     {
-        let (proof, is_member) = (Box::new(proof), ledger.find_member_id(&peer).is_some());
+        let proof = Box::new(proof);
         context.environment.send_public_message(peer, AdmissionMessage::RecoveryProof { proof, is_member });
     }
 }

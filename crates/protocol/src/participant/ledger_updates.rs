@@ -134,6 +134,9 @@ impl Participant {
                 self.admission.disregard_ledger(self.process.feed.get_ledger(), &peer);
                 self.handle_conflicting_ledger(environment, peer, other);
             }
+            Ok(Some(other)) if self.must_defer_recovery(environment, &other.ledger) => {
+                self.defer_recovery(environment.now, peer, other)
+            }
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}
             Err(error) => environment.reject_message(peer, error),

@@ -37,6 +37,7 @@ impl Participant {
         status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));
         status.wait_reasons.extend(self.fork_survey.as_ref().and_then(|survey| survey.describe_refusal()));
         status.warnings.extend(self.superseded_history.as_ref().map(ToString::to_string));
+        status.warnings.extend(self.deferred_recovery.as_ref().map(|deferred| deferred.describe_conflict(ledger)));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
         if self.is_registered && self.replica.is_current() {

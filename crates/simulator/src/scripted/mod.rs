@@ -101,6 +101,8 @@ pub struct TestCluster {
     pub paused_nodes: BTreeSet<usize>,
     /// Nothing commits, and no voter receives a ledger from consensus.
     pub is_consensus_stopped: bool,
+    /// Consensus stays in its generation although a node has the ledger of a later one.
+    pub is_generation_pinned: bool,
     /// The voters that a survey finds, if a test keeps consensus from following the ledger's.
     pub surveyed_voters: Option<Vec<usize>>,
     /// Otherwise a dispute about a training result fails the test.
@@ -150,6 +152,7 @@ impl TestCluster {
             partition: BTreeSet::new(),
             paused_nodes: BTreeSet::new(),
             is_consensus_stopped: false,
+            is_generation_pinned: false,
             surveyed_voters: None,
             has_arithmetic_faults: false,
             interceptor: Box::new(|_, _, _| true),
@@ -376,7 +379,9 @@ impl TestCluster {
     fn advance_consensus(&mut self) {
         let generation = self.ledger.get_generation_number();
         let ledgers = (0..self.nodes.len()).filter_map(|index| self.get_process(index)?.get_ledger());
-        if let Some(recovered) = ledgers.into_iter().find(|ledger| ledger.get_generation_number() > generation) {
+        if let Some(recovered) = ledgers.into_iter().find(|ledger| ledger.get_generation_number() > generation)
+            && !self.is_generation_pinned
+        {
             (self.term, self.ledger, self.leader) = (recovered.index, recovered.clone(), None);
         }
         let mut voters = self.list_voters();

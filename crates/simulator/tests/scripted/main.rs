@@ -10,6 +10,7 @@ mod containment;
 mod control_bytes;
 mod control_timing;
 mod credit;
+mod deferred_recovery;
 mod deletions;
 mod departures;
 mod durability;

@@ -1,0 +1,130 @@
+//! An unconfirmed recovery replaces no entry that may be confirmed.
+
+use std::time::Duration;
+
+use shapeshift_protocol::Input;
+use shapeshift_protocol::io::ConsensusEvent;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use super::confirmation::confirm_ledger;
+use super::recovery::has_warning;
+
+const RECOVERY_VOTER: usize = 2;
+const EXTENDED_STEP_COUNT: u64 = 20_000;
+
+#[derive(Clone, Copy, Debug)]
+enum WitnessFault {
+    None,
+    Restart,
+    Crash,
+    EmptyDisk,
+}
+
+fn get_generation_number(cluster: &TestCluster, index: usize) -> Option<u64> {
+    Some(cluster.get_process(index)?.get_ledger()?.get_generation_number())
+}
+
+/// Returns a paused run that has confirmed an extension in generation 0, and the only witness that has promised to end
+/// that generation. `RECOVERY_VOTER` is stopped, and has the only copy of generation 1.
+fn continue_after_unconfirmed_recovery(eviction_timeout: Duration) -> (TestCluster, usize) {
+    let mut config = create_config(2, 3);
+    config.membership.eviction_timeout = eviction_timeout;
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let witness = cluster.list_replicas(1)[2];
+    (cluster.partition, cluster.is_generation_pinned) = ([RECOVERY_VOTER, witness].into(), true);
+    let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
+    let proposal = Box::new(cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2));
+    cluster.handle_input(RECOVERY_VOTER, Input::SubmitProposal(proposal.clone()));
+    cluster.wait_until(|cluster| has_warning(cluster, RECOVERY_VOTER));
+    cluster.run_for(Duration::from_secs(8));
+    cluster.handle_input(RECOVERY_VOTER, Input::SubmitProposal(proposal));
+    cluster.wait_until(|cluster| get_generation_number(cluster, RECOVERY_VOTER) == Some(1));
+    cluster.stop_node(RECOVERY_VOTER);
+    cluster.partition.clear();
+    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
+    assert!(confirm_ledger(&mut cluster, 0));
+    (cluster, witness)
+}
+
+/// Runs `RECOVERY_VOTER` as the leader of its generation for 40 s, and returns the nodes that then have that generation.
+fn restart_recovery_voter(cluster: &mut TestCluster) -> Vec<usize> {
+    cluster.restart_node(RECOVERY_VOTER);
+    let (peer, term) =
+        (Some(cluster.nodes[RECOVERY_VOTER].identity), cluster.get_status(RECOVERY_VOTER).ledger_index + 1);
+    cluster.handle_input(RECOVERY_VOTER, Input::Consensus(ConsensusEvent::Leader { peer, term }));
+    cluster.run_for(Duration::from_secs(40));
+    (0..cluster.nodes.len()).filter(|index| get_generation_number(cluster, *index) == Some(1)).collect()
+}
+
+#[test]
+fn unconfirmed_recovery_does_not_replace_a_generation_that_has_confirmed_later_entries() {
+    for eviction_seconds in [4, 3600] {
+        for fault in [WitnessFault::None, WitnessFault::Restart, WitnessFault::Crash, WitnessFault::EmptyDisk] {
+            let case = format!("eviction_seconds={eviction_seconds} fault={fault:?}");
+            let (mut cluster, witness) = continue_after_unconfirmed_recovery(Duration::from_secs(eviction_seconds));
+            match fault {
+                WitnessFault::None => {}
+                WitnessFault::Restart => cluster.restart_node(witness),
+                WitnessFault::Crash => cluster.stop_node(witness),
+                WitnessFault::EmptyDisk => {
+                    cluster.stop_node(witness);
+                    cluster.wipe_disk(witness);
+                    cluster.restart_node(witness);
+                }
+            }
+            cluster.run_for(Duration::from_secs(15));
+            assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER], "{case}");
+            cluster.execute_action(0, FounderAction::Resume);
+            cluster.wait_for_steps(5);
+            assert!(confirm_ledger(&mut cluster, 0), "{case}");
+        }
+    }
+}
+
+#[test]
+fn unconfirmed_recovery_does_not_stop_the_members_that_it_lacks() {
+    let (mut cluster, _) = continue_after_unconfirmed_recovery(Duration::from_secs(4));
+    cluster.execute_action(0, FounderAction::Resume);
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
+    cluster.partition = [RECOVERY_VOTER, newcomer].into();
+    restart_recovery_voter(&mut cluster);
+    assert!(!cluster.read_disk(newcomer).logs.contains_key("promise.log"));
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
+}
+
+#[test]
+fn recovery_that_the_warning_names_returns_the_voter_of_an_unconfirmed_one() {
+    let (mut cluster, _) = continue_after_unconfirmed_recovery(Duration::from_secs(4));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.run_for(Duration::from_secs(15));
+    restart_recovery_voter(&mut cluster);
+    let warnings = cluster.get_status(0).warnings.join("; ");
+    assert!(warnings.contains("propose recover --generation 1"), "{warnings}");
+
+    let voters = cluster.nodes[..2].iter().map(|node| node.identity).collect();
+    let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
+    cluster.wait_until(|cluster| get_generation_number(cluster, 0) == Some(1));
+    cluster.is_generation_pinned = false;
+    cluster.wait_until(|cluster| (0..6).all(|index| cluster.is_serving(index)));
+    assert_eq!(cluster.ledger.total_steps, EXTENDED_STEP_COUNT);
+    assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
+}
+
+#[test]
+fn last_holders_of_a_stage_follow_a_recovery_from_the_generation_that_they_defer() {
+    for eviction_seconds in [4, 3600] {
+        let (mut cluster, witness) = continue_after_unconfirmed_recovery(Duration::from_secs(eviction_seconds));
+        [0, 1, witness].into_iter().for_each(|index| cluster.stop_node(index));
+        assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
+        cluster.is_generation_pinned = false;
+        let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
+        cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 2, voters });
+        cluster.wait_until(|cluster| (3..6).all(|index| index == witness || cluster.is_serving(index)));
+    }
+}
