@@ -27,6 +27,7 @@ use self::departure_barrier::DepartureBarrier;
 pub(crate) use self::fork::read_stored_fork;
 use self::fork::{Fork, SupersededHistory};
 use self::fork_survey::ForkSurvey;
+use self::former_voters::AdmissionLoss;
 use self::voter_search::VoterSearch;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
@@ -98,6 +99,7 @@ pub(crate) struct Participant {
     has_fork_notice: bool,
     former_voter_request_time: Instant,
     deferred_recovery: Option<DeferredRecovery>,
+    admission_loss: Option<AdmissionLoss>,
     /// What this process has set aside when it last replaced its history.
     superseded_history: Option<SupersededHistory>,
     /// See `Status::history_id`.
@@ -139,6 +141,7 @@ impl Participant {
             has_fork_notice: false,
             former_voter_request_time: environment.now,
             deferred_recovery: None,
+            admission_loss: None,
             superseded_history: None,
             serving: Serving::new(&contents),
             departure: Departure::new(&contents),

@@ -255,7 +255,7 @@ impl Participant {
             }
             (self.coordinator, self.witness_survey) = (None, None);
             (self.fork, self.fork_survey, self.has_fork_notice) = (None, None, false);
-            self.deferred_recovery = None;
+            (self.deferred_recovery, self.admission_loss) = (None, None);
             environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(true));
             // The new history may lack this process's registration, although no other has replaced it.
             self.is_registered &= self.process.get_context(environment).is_registered();

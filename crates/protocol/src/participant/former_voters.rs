@@ -4,6 +4,7 @@
 //! generation are a fork. Each side may have admitted members that the other's ledger does not name. Those exchange a
 //! [`RecoveryProof`], because a ledger goes only to its own members.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -13,13 +14,34 @@ use crate::context::{Context, Environment};
 use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::io::ExitReason;
-use crate::ledger::admission::RecoveryProof;
+use crate::ledger::admission::{RecoveryProof, get_majority_size};
+use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_COORDINATOR_REQUEST_COUNT: usize = 16;
 /// All members of a run can lose their coordinator at once.
 const MAX_MEMBER_REQUEST_COUNT: usize = 2;
+
+/// What follows from the proofs of a later generation that does not name this node.
+#[derive(Default)]
+pub(super) struct AdmissionLoss {
+    /// Otherwise this node's own side may have begun a generation that names it, and the founders may choose that one.
+    is_final: bool,
+    /// The voters that have still reported this node's generation after the first proof.
+    remaining_voters: BTreeSet<MemberId>,
+}
+
+impl AdmissionLoss {
+    pub fn record_index(&mut self, ledger: &Ledger, peer: &PublicKey, index: u64) {
+        let voter = ledger.find_member_id(peer).filter(|id| ledger.is_voter(*id));
+        self.remaining_voters.extend(voter.filter(|_| ledger.compare_generation(index).is_eq()));
+        self.is_final |= self.remaining_voters.len() >= get_majority_size(ledger.get_voter_ids().count());
+    }
+}
+
+pub(super) const ADMISSION_LOSS_WAIT_REASON: &str = "a recovery has continued a history that lacks this admission; \
+    unless the founders have also recovered a history that has it, join with a new key and invitation";
 
 /// Sends this node's proof to `peer`, if it has one.
 pub(super) fn send_recovery_proof(context: &mut Context, peer: PublicKey) {
@@ -85,8 +107,13 @@ impl Participant {
                 self.request_ledger(environment, peer);
             }
         } else if is_superseded && proof.verify_sender(ledger, &peer) {
+            let has_coordinator = self.group.has_coordinator_contact(context.now)
+                && !self.admission.is_generation_suspended(ledger, context.now);
+            let is_sender_live = ledger.find_member_id(&peer).is_some_and(|id| ledger.is_live(id));
+            let loss = self.admission_loss.get_or_insert_default();
+            loss.is_final |= has_coordinator || is_sender_live || self.fork.is_some();
             // The promise keeps a restart from resuming the generation. The first proof after its sync ends the process.
-            if self.admission.end_generation(context) {
+            if self.admission.end_generation(context) && loss.is_final {
                 self.request_exit(environment, ExitReason::AdmissionLost);
             }
         }

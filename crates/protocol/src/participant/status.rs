@@ -1,6 +1,7 @@
 //! Collects the status of an admitted node from its ledger and its roles.
 
 use super::Participant;
+use super::former_voters::ADMISSION_LOSS_WAIT_REASON;
 use crate::context::Environment;
 use crate::control::{describe_broken_links, describe_outage, describe_promotion_wait, describe_quarantine};
 use crate::status::Status;
@@ -38,6 +39,7 @@ impl Participant {
         status.wait_reasons.extend(self.fork_survey.as_ref().and_then(|survey| survey.describe_refusal()));
         status.warnings.extend(self.superseded_history.as_ref().map(ToString::to_string));
         status.warnings.extend(self.deferred_recovery.as_ref().map(|deferred| deferred.describe_conflict(ledger)));
+        status.wait_reasons.splice(..0, self.admission_loss.as_ref().map(|_| ADMISSION_LOSS_WAIT_REASON.to_owned()));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
         if self.is_registered && self.replica.is_current() {

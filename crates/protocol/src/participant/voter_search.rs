@@ -126,6 +126,11 @@ impl Participant {
         if search.round_time.is_some() && peer != context.environment.public_key {
             search.recent_peers.record_peer(peer);
         }
+        if let (Some(loss), Message::Admission(AdmissionMessage::LedgerIndex(index))) =
+            (&mut self.admission_loss, &message)
+        {
+            loss.record_index(ledger, &peer, *index);
+        }
         match message {
             Message::Admission(AdmissionMessage::IntroductionRequest) if ledger.find_member_id(&peer).is_some() => {
                 let records = self.address_book.list_records(context);

@@ -228,6 +228,34 @@ fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledge
     }
 }
 
+#[test]
+fn member_that_has_missed_a_recovery_waits_for_it_after_the_proof_of_another() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
+    cluster.partition = minority.clone();
+    cluster.wait_until(|cluster| !cluster.is_serving(2));
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
+    cluster.stop_node(newcomer);
+    let majority_ledger = cluster.ledger.clone();
+    cluster.partition = (0..6).filter(|index| !minority.contains(index)).collect();
+    recover_with_voter(&mut cluster, 2, 1);
+    assert!(confirm_ledger(&mut cluster, 2));
+
+    cluster.restart_node(newcomer);
+    cluster.wait_until(|cluster| cluster.read_disk(newcomer).logs.contains_key("promise.log"));
+    cluster.run_for(Duration::from_secs(60));
+    assert_eq!(cluster.nodes[newcomer].exit_reason, None);
+    assert!(cluster.get_status(newcomer).wait_reasons[0].contains("lacks this admission"));
+
+    minority.into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.partition.clear();
+    (cluster.ledger, cluster.leader) = (majority_ledger, None);
+    recover_with_voter(&mut cluster, 0, 1);
+    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
+    assert!(!cluster.get_status(newcomer).wait_reasons.join("; ").contains("lacks this admission"));
+}
+
 /// Stops `voters`, and waits until the ledger has evicted each.
 fn evict_voters(cluster: &mut TestCluster, voters: &[usize]) {
     for index in voters {
