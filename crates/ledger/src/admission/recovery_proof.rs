@@ -67,7 +67,9 @@ impl RecoveryProof {
     }
 
     fn derive_last_set(&self, ledger: &Ledger) -> Option<VoterSet> {
-        let later_changes = self.founder_changes.strip_prefix(&ledger.amendments.founder_changes[..])?;
+        // A recovery that has given up a replacement needs the present founders of `ledger`.
+        let later_changes =
+            self.founder_changes.strip_prefix(&ledger.amendments.founder_changes[..]).unwrap_or_default();
         let genesis = (later_changes.iter())
             .try_fold((*ledger.genesis).clone(), |genesis, change| genesis.apply_founder_change(change).ok())?;
         let mut founder_sets = genesis.list_founder_sets().take(later_changes.len() + 1);

@@ -88,19 +88,24 @@ impl AdmissionState {
 }
 
 impl Ledger {
-    /// Whether this ledger undoes a replacement of a founder that `current` has, or adds a recovery that needs the
-    /// signature of a key which `current` has replaced.
+    /// Whether this ledger adds a recovery that needs the signature of a key which `current` has replaced, or undoes
+    /// such a replacement without a recovery.
     pub fn relies_on_replaced_founders(&self, current: &Self) -> bool {
-        let Some(later_changes) = self.amendments.founder_changes.strip_prefix(&current.amendments.founder_changes[..])
-        else {
-            return true;
+        let changes = self.admission.voter_set_changes.iter();
+        let recoveries = Vec::from_iter(changes.filter_map(|change| match &change.authority {
+            ChangeAuthority::Founders(proposal) if !current.admission.voter_set_changes.contains(change) => {
+                Some(proposal)
+            }
+            _ => None,
+        }));
+        let founder_sets = match self.amendments.founder_changes.strip_prefix(&current.amendments.founder_changes[..]) {
+            Some(later_changes) => self.genesis.list_founder_sets().take(later_changes.len() + 1).collect(),
+            None if recoveries.is_empty() => return true,
+            None => vec![&*current.genesis],
         };
-        self.admission.voter_set_changes.iter().any(|change| {
-            let ChangeAuthority::Founders(proposal) = &change.authority else { return false };
-            let mut founder_sets = self.genesis.list_founder_sets().take(later_changes.len() + 1);
-            !current.admission.voter_set_changes.contains(change)
-                && founder_sets.all(|genesis| proposal.verify_signatures(genesis).is_err())
-        })
+        recoveries
+            .iter()
+            .any(|proposal| founder_sets.iter().all(|genesis| proposal.verify_signatures(genesis).is_err()))
     }
 }
 

@@ -256,6 +256,40 @@ fn member_that_has_missed_a_recovery_waits_for_it_after_the_proof_of_another() {
     assert!(!cluster.get_status(newcomer).wait_reasons.join("; ").contains("lacks this admission"));
 }
 
+/// Replaces a founder on one side of a partition, and recovers on the other with the signatures of founders 0 and 1.
+/// Returns whether the first side follows the recovery after the partition has healed.
+fn follow_recovery_after_founder_replacement(founder_index: usize) -> bool {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
+    cluster.partition = minority.clone();
+    let newcomers = admit_newcomers(&mut cluster, 3);
+    cluster.wait_until(|cluster| !cluster.list_replicas(0).contains(&2));
+    let old_key = cluster.run.founders[founder_index].get_public_key();
+    let new_key = cluster.run.create_key().get_public_key();
+    cluster.execute_action(0, FounderAction::ReplaceFounder { old_key, new_key });
+    cluster.run_for(Duration::from_secs(2));
+    cluster.partition = (0..cluster.nodes.len()).filter(|index| !minority.contains(index)).collect();
+    recover_with_voter(&mut cluster, 2, 1);
+    let is_detected = detect_recovery_after_partition(&mut cluster, &newcomers);
+    cluster.wait_until(|cluster| !is_detected || (0..6).all(|index| cluster.is_serving(index)));
+    is_detected
+}
+
+#[test]
+fn generation_that_has_replaced_a_founder_follows_a_recovery_of_the_other_founders() {
+    assert!(follow_recovery_after_founder_replacement(2));
+}
+
+/// The nodes see the same as if a former voter had the replaced key and the signature of one other founder.
+#[test]
+#[should_panic(expected = "known issue: a recovery that needs a replaced key ends no generation")]
+fn known_issue_generation_that_has_replaced_a_founder_follows_a_recovery_of_that_founder() {
+    assert!(
+        follow_recovery_after_founder_replacement(0),
+        "known issue: a recovery that needs a replaced key ends no generation"
+    );
+}
+
 /// Stops `voters`, and waits until the ledger has evicted each.
 fn evict_voters(cluster: &mut TestCluster, voters: &[usize]) {
     for index in voters {

@@ -1,0 +1,17 @@
+# A founder's replacement hid a recovery
+
+**Found by** independent testing of c625012 (recovery), as a lead from the code.
+
+**Symptom.** One side of a partition replaced a founder, and the founders recovered on the other. Both sides continued after the partition had healed.
+
+**Cause.** Nodes refused every proof, and every snapshot from a non-voter, that lacked one of their replacements. The rule keeps replaced keys from
+starting a generation, but it also refused recoveries that needed no such key.
+
+**Fix.** Such a recovery is accepted if a majority of the receiver's present founders has signed it.
+
+**Cost.** The recovery gives up the replacement like any other entry of that side, so the founders must repeat it.
+
+**Open.** If the recovery needs the replaced key, both sides still continue. Accepting it would return a stolen key's authority over the run.
+
+**Test.** The scripted `forks::generation_that_has_replaced_a_founder_follows_a_recovery_of_the_other_founders`, and the expected failure
+`known_issue_generation_that_has_replaced_a_founder_follows_a_recovery_of_that_founder`.
