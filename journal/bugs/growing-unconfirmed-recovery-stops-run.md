@@ -18,6 +18,7 @@ assumed and the fork is recorded.
 
 **Limit.** The run still stops if that ledger does not arrive in time: its holder fails right after sending its lineage, the transfer takes
 over 10 s, or the only such holder is in a stage from which the node accepts no snapshots. The later entries may then be confirmed for all the node knows.
+The expected failure `known_issue_unconfirmed_recovery_whose_ledger_does_not_arrive_records_no_fork` shows the first case.
 
 **Cost.** A real fork whose surveyed ledger precedes its confirmation is recorded one poll later, or 10 s later if the holder does not answer.
 

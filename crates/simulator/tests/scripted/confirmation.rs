@@ -202,6 +202,24 @@ fn unconfirmed_recovery_that_is_longer_than_its_surveyed_ledger_does_not_stop_th
     cluster.wait_for_steps(2);
 }
 
+/// The running nodes see the same as in `confirmed_recovery_forks_although_its_surveyed_ledger_precedes_the_confirmation`.
+#[test]
+#[should_panic(expected = "known issue: an unconfirmed recovery whose ledger does not arrive stops the run")]
+fn known_issue_unconfirmed_recovery_whose_ledger_does_not_arrive_records_no_fork() {
+    let (mut cluster, holder) = create_rival_recoveries(false);
+    restart_voter_after_holder(&mut cluster, holder, false);
+    let (mut interceptor, mut senders) =
+        (std::mem::replace(&mut cluster.interceptor, Box::new(|_, _, _| true)), BTreeSet::new());
+    // The voter answers each peer's first request for its lineage, and receives nothing else.
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        let is_request = matches!(message, Message::Feed(FeedMessage::LineageRequest));
+        (recipient != 0 || (is_request && senders.insert(sender))) && interceptor(sender, recipient, message)
+    });
+    // Every survey has expired after 30 s.
+    cluster.run_for(Duration::from_secs(35));
+    assert!(!has_fork(&cluster), "known issue: an unconfirmed recovery whose ledger does not arrive stops the run");
+}
+
 #[test]
 fn lagging_holder_of_an_unconfirmed_recovery_fetches_its_own_history_and_records_no_fork() {
     let (mut cluster, holder) = create_rival_recoveries(false);

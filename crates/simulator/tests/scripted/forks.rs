@@ -409,6 +409,33 @@ fn restarted_voter_of_a_fork_follows_the_recovery_of_the_other_history() {
 }
 
 #[test]
+fn follower_that_a_fork_has_stopped_polls_for_the_next_generation() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let follower = cluster.list_replicas(1).into_iter().find(|index| !cluster.get_status(*index).is_lead).unwrap();
+    let mut other = cluster.ledger.clone();
+    other.apply_entry(other.index + 2, &other.encode_entry(&[])).unwrap();
+    cluster.wait_for_steps(3);
+    let endorsement = Endorsement::new(&other, cluster.get_member_id(0).unwrap(), &cluster.nodes[0].key);
+    let snapshot = Box::new(Snapshot { bytes: other.to_bytes().into(), endorsement });
+    cluster.partition = [follower].into();
+    for message in [FeedMessage::ForkNotice { generation_number: 0 }, FeedMessage::Snapshot(snapshot)] {
+        let input = Input::Message { peer: cluster.nodes[0].identity, message: Message::Feed(message) };
+        cluster.handle_input(follower, input);
+    }
+    assert!(cluster.get_status(follower).activity.contains("forked"));
+    recover_with_voter(&mut cluster, 0, 1);
+
+    // The notices go only to the voters of the follower's ledger, which need not have the next generation.
+    let mut has_polled = false;
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        has_polled |= sender == follower && matches!(message, Message::Admission(AdmissionMessage::LedgerIndexRequest));
+        has_polled || ![sender, recipient].contains(&follower)
+    });
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.get_status(follower).ledger_index >> 40 == 1 && cluster.is_serving(follower));
+}
+
+#[test]
 fn unused_recovery_ends_a_generation_only_through_a_voter_that_it_names() {
     let mut cluster = TestCluster::form(create_config(2, 4));
     let (witnesses, outsider_key) = (cluster.list_replicas(1), cluster.run.create_key());
