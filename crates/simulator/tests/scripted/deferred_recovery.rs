@@ -128,3 +128,29 @@ fn last_holders_of_a_stage_follow_a_recovery_from_the_generation_that_they_defer
         cluster.wait_until(|cluster| (3..6).all(|index| index == witness || cluster.is_serving(index)));
     }
 }
+
+/// A confirmed generation may have entries that users were told of, and its absent holder may return.
+#[test]
+#[should_panic(expected = "known issue: a confirmed recovery without holders has replaced a healthy run")]
+fn known_issue_confirmed_recovery_without_holders_does_not_replace_a_healthy_run() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let (minority, old_ledger) = ([RECOVERY_VOTER, cluster.list_replicas(1)[2]], cluster.ledger.clone());
+    cluster.partition = (0..6).filter(|index| !minority.contains(index)).collect();
+    let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
+    cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 1, voters });
+    assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
+
+    minority.into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.partition.clear();
+    (cluster.ledger, cluster.leader, cluster.is_generation_pinned) = (old_ledger, None, true);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(20);
+    assert!(confirm_ledger(&mut cluster, 0));
+    assert_eq!(
+        restart_recovery_voter(&mut cluster),
+        [RECOVERY_VOTER],
+        "known issue: a confirmed recovery without holders has replaced a healthy run"
+    );
+}
