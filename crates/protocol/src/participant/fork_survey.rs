@@ -159,11 +159,11 @@ impl ForkSurvey {
             return false;
         }
         for member_id in (0..2).filter(|side| indices[*side].is_some()).flat_map(|side| &sources[side]) {
-            let member = ledgers.iter().rev().find_map(|ledger| ledger.members.get(member_id));
+            let Some(member) = ledgers.iter().rev().find_map(|ledger| ledger.members.get(member_id)) else { continue };
+            // The holder may have set its history aside since its last answer.
+            context.environment.send_public_message(member.public_key, FeedMessage::LineageRequest);
             // Outside stage 0, a node accepts snapshots only from stage 0 and its own stage.
-            if let Some(member) = member
-                && (context.stage_index == 0 || [0, context.stage_index].contains(&member.stage_index))
-            {
+            if context.stage_index == 0 || [0, context.stage_index].contains(&member.stage_index) {
                 context.environment.send_public_message(member.public_key, FeedMessage::SnapshotRequest);
             }
         }

@@ -202,6 +202,17 @@ fn unconfirmed_recovery_that_is_longer_than_its_surveyed_ledger_does_not_stop_th
     cluster.wait_for_steps(2);
 }
 
+#[test]
+fn unconfirmed_recovery_that_is_set_aside_before_its_ledger_is_fetched_does_not_stop_the_run() {
+    let (mut cluster, holder) = create_rival_recoveries(false);
+    restart_voter_after_holder(&mut cluster, holder, false);
+    cluster.wait_until(|cluster| has_log(cluster, 0, "superseded-ledger.log") || has_fork(cluster));
+    // Every survey has expired after 30 s.
+    cluster.run_for(Duration::from_secs(35));
+    assert!(!has_fork(&cluster), "an outdated lineage has stopped the run");
+    cluster.wait_for_steps(2);
+}
+
 /// The running nodes see the same as in `confirmed_recovery_forks_although_its_surveyed_ledger_precedes_the_confirmation`.
 #[test]
 #[should_panic(expected = "known issue: an unconfirmed recovery whose ledger does not arrive stops the run")]
