@@ -6,7 +6,7 @@ use serde_json::Value;
 use shapeshift_node::{NodeDirectory, StoppedNode};
 use shapeshift_protocol::Event;
 
-use crate::harness::{NodeEntry, Workspace, wait_until};
+use crate::harness::{NodeEntry, Process, Workspace, wait_until};
 use crate::outages::{ENDLESS_RUN, set_partition};
 use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
 
@@ -97,9 +97,8 @@ fn recover_side(workspace: &Workspace, side: &[NodeEntry], generation: u64) {
         .run_successfully(&format!("propose recover{voters} --generation {generation} --data-dir {directory} {keys}"));
 }
 
-#[test]
-fn two_recoveries_report_their_fork_once_a_partition_has_healed() {
-    let workspace = Workspace::new();
+/// Recovers on both sides of a partition, heals it, and returns the sides once every node reports the fork.
+fn create_fork_of_two_recoveries(workspace: &Workspace) -> (Process, [Vec<NodeEntry>; 2]) {
     workspace.append_config("[membership]\neviction_timeout = \"3s\"");
     let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --replicas 6"));
     local.wait_for_step(1);
@@ -115,7 +114,7 @@ fn two_recoveries_report_their_fork_once_a_partition_has_healed() {
     let [voters, witnesses] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
     let sides = [0..3, 3..6].map(|range| [&voters[range.clone()], &witnesses[range]].concat());
     sides[0].iter().for_each(|node| set_partition(node, 1));
-    sides.iter().for_each(|side| recover_side(&workspace, side, 1));
+    sides.iter().for_each(|side| recover_side(workspace, side, 1));
     // Once the sides have evicted each other, no heartbeat crosses the partition.
     for node in &nodes {
         workspace.wait_for_status(&node.data_dir, |status| {
@@ -127,7 +126,38 @@ fn two_recoveries_report_their_fork_once_a_partition_has_healed() {
     for node in &nodes {
         workspace.wait_for_status(&node.data_dir, |status| status["wait_reasons"].to_string().contains("has forked"));
     }
+    (local, sides)
+}
+
+#[test]
+fn two_recoveries_report_their_fork_once_a_partition_has_healed() {
+    let workspace = Workspace::new();
+    let (_local, sides) = create_fork_of_two_recoveries(&workspace);
     recover_side(&workspace, &sides[1], 2);
-    nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    sides.iter().flatten().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     assert!(Path::new(&sides[0][0].data_dir).join("state/superseded-ledger.log").exists());
+}
+
+#[test]
+fn restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side() {
+    let workspace = Workspace::new();
+    let (_local, sides) = create_fork_of_two_recoveries(&workspace);
+    let nodes = sides.concat();
+    // `status` can report the fork before the write has finished.
+    wait_until("every node's fork.log", || {
+        nodes.iter().all(|node| Path::new(&node.data_dir).join("state/fork.log").exists())
+    });
+    kill_nodes(&nodes);
+    let _chosen_nodes = Vec::from_iter(sides[1].iter().map(|node| workspace.restart_node(node)));
+    for node in &sides[1] {
+        workspace.wait_for_status(&node.data_dir, |status| status["wait_reasons"].to_string().contains("has forked"));
+    }
+    recover_side(&workspace, &sides[1], 2);
+    sides[1].iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    // This discards the recovery's messages that are still queued for the other side.
+    kill_nodes(&sides[1]);
+    let _recovered_nodes = Vec::from_iter(sides[1].iter().map(|node| workspace.restart_node(node)));
+    sides[1].iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    let _other_nodes = Vec::from_iter(sides[0].iter().map(|node| workspace.restart_node(node)));
+    nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
 }

@@ -5,6 +5,7 @@ use std::iter::repeat_with;
 use std::time::Duration;
 
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
+use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, ProposalTerms};
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
 use shapeshift_protocol::{Feature, Input, Ledger, Message, PublicKey, StoredContents};
@@ -356,7 +357,7 @@ fn joiner_of_an_ended_generation_exits_once_the_next_has_started() {
     let (mut cluster, joiner) = admit_joiner_in_ended_generation();
     cluster.restart_node(0);
     cluster.wait_until(|cluster| (0..joiner).all(|index| cluster.is_serving(index)));
-    cluster.wait_for_exit(joiner);
+    assert_eq!(cluster.wait_for_exit(joiner), ExitReason::AdmissionLost);
 }
 
 #[test]
