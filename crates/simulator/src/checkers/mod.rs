@@ -61,6 +61,8 @@ pub(crate) struct Checkers {
     pub reported_position: Option<Position>,
     /// The saved position after each entry that has changed it.
     save_indices: BTreeMap<u64, Position>,
+    /// The highest ledger index that each process has reported as synced, by machine and `Machine::generation`.
+    pub attested_indices: BTreeMap<(MachineIndex, u64), u64>,
     /// A restart has lost entries in a way that the consensus model cannot continue from.
     pub has_unmodeled_loss: bool,
     /// When each machine's ledger moved to a later generation. A `HistorySetAside` at that time consumes the entry.
