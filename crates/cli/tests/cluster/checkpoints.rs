@@ -107,6 +107,10 @@ fn diverged_run_serves_a_good_checkpoint_and_finishes_with_a_lower_rate() {
     assert!(*step < get_saved_step(&status) && loss < status["training_loss"].as_f64().unwrap(), "{loss}: {status}");
     assert!(status["wait_reasons"].to_string().contains(&format!("rollback --step {step}`")), "{status}");
 
+    // A restarted replica that removals leave alone in an unretired set rules out a recovery only if it is verified.
+    for node in workspace.read_stage_nodes(1) {
+        workspace.wait_for_status(&node.data_dir, |status| status["confirmed_step"].is_u64());
+    }
     // Newcomers replace every member of the last stage that has written the checkpoint.
     let replace_node = |node: NodeEntry| {
         propose_action(&workspace, &format!("remove {}", node.identity));
