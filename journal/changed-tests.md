@@ -58,9 +58,16 @@ Other reviewers read these; none wrote the change.
 | Commit | Judgment |
 | --- | --- |
 | 17a57dc | The fault was wrong. The exemption is slightly looser than its case, because any corrupt file exempts a non-holder |
-| e2c75f6 | The product was wrong, but `leaving_gateway_exits_only_after_its_charges` is less strict: it no longer covers an evicted leaver. Not restored yet |
-| 9e216a9, c625012 | The checker was wrong, and its exception is narrow, but no seed exercises it. A cluster test that restarted all nodes of a fork became a scripted one, and no test covers f00af2a |
-| 78598b5 | Not reviewed yet |
+| e2c75f6 | The product was wrong, but `leaving_gateway_exits_only_after_its_charges` is less strict: it no longer covers an evicted leaver. 8d22deb restores that as `evicted_leaver_exits_only_after_its_charges` |
+| 9e216a9, c625012 | The checker was wrong. Its exception needs both a later generation and an identity that this generation lacks. A partial sweep of `--recovery-crashes` below seed 2100 reached it three times, and the scripted test of such a joiner now checks the exit reason. The removed cluster test is restored. Its scripted replacement also passes without f00af2a |
+| be771be, 78598b5: confinement | As strict. Every message with state still records and checks the stage, and so do an ended generation's seeds and certificates. Only public messages stopped counting, as in 0.3.0 |
+| 78598b5: recovery | The checker was wrong, but the change was too wide: it took the required saves from the disk, and so accepted a survivor that had reported a sync without making it. Those saves are required again |
+| c12e004 | The same assertions, and the same workload unless the server reports overload after 10 s. Only a message that its sender has counted as dropped is repeated |
+| 67d9ccc, 7c9052e, 8d22deb, 713092c, b10d4b9 | As strict: extracted setups, a signature and a comment |
+| df531a6, 8d1c36b, adc1e83 | Stricter: two expected failures became plain tests, and a loss is compared by its bits |
+
+Up to 967a107, the commits that this file does not name changed only imports, signatures, shared setups, expected failures, the release that
+the upgrade test starts from, and a sole voter's restart, which needs witnesses since 46675f2.
 
 ## The mixed-device test
 
@@ -68,6 +75,16 @@ Other reviewers read these; none wrote the change.
 It still restarts a replica of stage 1 on the CPU and at once kills another, but restarts the voter only after that replica has confirmed an entry.
 Its workload, seed, limits and assertions are the same, and the CPU voter must now also be available before step 30. The former order is a scripted expected failure.
 The model that wrote this section made the change, which is not independently checked yet.
+
+To find other tests that can reach that wait, 118 cluster tests ran with a build in which a confirmation never verifies a process. Only
+`checkpoints::diverged_run_serves_a_good_checkpoint_and_finishes_with_a_lower_rate` waited, in 12 of 13 runs, and in none of 12 without that change.
+It restarts every node and then removes the replicas of stage 1, and now first waits for their confirmations. The Python tests were only read: those
+that restart a witness bring back its whole stage.
+
+`devices::gpu_and_cpu_nodes_serve_the_same_bits` once timed out at a load of 300 on 32 cores, and is unchanged. Its `local` command, with an empty
+shader cache and nine busy loops a core, finished in 258 s against the limit of 240 s. It took 89 s to open the GPU and 128 s more to save step 1,
+but 1 s for the next two steps: the software driver compiles each shader at its first use. Without the loops it takes 29 s, and 20 s with a filled
+cache. Disabling LLVM's optimizations or the driver's threads did not reliably shorten it.
 
 ## Earlier failures and looser limits
 

@@ -13,5 +13,6 @@ having no coordinator. The first version went by the last contact, which a fork 
 
 **Cost.** None beyond that of the polls.
 
-**Test.** The scripted `forks::restarted_voter_of_a_fork_follows_the_recovery_of_the_other_history`. A test on real processes with six replicas a
-stage and no newcomers also passed without the fix, and was dropped.
+**Test.** The scripted `forks::restarted_voter_of_a_fork_follows_the_recovery_of_the_other_history`, and for the frozen contact, which a restart hides,
+`forks::follower_that_a_fork_has_stopped_polls_for_the_next_generation`. `forks::restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side` runs the
+sequence on real processes, but has no newcomers and also passes without the fix.
