@@ -74,7 +74,9 @@ the upgrade test starts from, and a sole voter's restart, which needs witnesses 
 `devices::mixed_cluster_trains_rotates_survives_a_kill_and_serves` required [a confirmation that can contradict another](bugs/two-restarts-and-a-crash-confirm-nothing.md).
 It still restarts a replica of stage 1 on the CPU and at once kills another, but restarts the voter only after that replica has confirmed an entry.
 Its workload, seed, limits and assertions are the same, and the CPU voter must now also be available before step 30. The former order is a scripted expected failure.
-The model that wrote this section made the change, which is not independently checked yet.
+Another model checked the change and accepted it. The checks of devices are as strict, but the two restarts no longer overlap on real processes.
+The limit of step 30 still depends on time, with a wide margin: both nodes were available at steps 4 to 6 in 12 passing runs on four busy cores, nine of them three at a time.
+With a release build on CPUs only, as a stand-in for a fast machine, they were at steps 7 to 8 in three runs. No idle machine was tried.
 
 To find other tests that can reach that wait, 118 cluster tests ran with a build in which a confirmation never verifies a process. Only
 `checkpoints::diverged_run_serves_a_good_checkpoint_and_finishes_with_a_lower_rate` waited, in 12 of 13 runs, and in none of 12 without that change.
