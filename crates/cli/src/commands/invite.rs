@@ -2,15 +2,17 @@
 
 use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use shapeshift_network::is_relay_url;
+use shapeshift_protocol::Ledger;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 
 use crate::founder::{DEFAULT_VALIDITY, FounderOptions, InvitationSigner, fetch_ledger, parse_contact, read_key};
+use crate::target::read_newest_stopped_node;
 
 /// Enough that one is likely to be up, and few enough that a token stays short.
 const CONTACT_COUNT: usize = 4;
@@ -73,6 +75,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns the ledger of a running node in `directory`. Otherwise warns, and returns the stored ledger if there is one.
+fn load_contact_ledger(directory: &Path) -> Option<Ledger> {
+    let error = match fetch_ledger(directory) {
+        Ok(ledger) => return Some(ledger),
+        Err(error) => error,
+    };
+    let ledger = read_newest_stopped_node(directory).ok().flatten().map(|(_, node)| node.ledger);
+    let contacts = if ledger.is_some() { "the voters of the stored ledger" } else { "the first voters" };
+    eprintln!("Warning: {error:#}. The invitations name {contacts}, which may have left; --contact replaces them.");
+    ledger
+}
+
 fn choose_contacts(arguments: &Arguments, genesis: &Genesis) -> Vec<Contact> {
     let genesis_addresses = genesis.voters.iter().flat_map(|voter| &voter.addresses);
     let genesis_relays: Vec<_> = genesis_addresses.filter(|address| is_relay_url(address)).collect();
@@ -83,7 +97,7 @@ fn choose_contacts(arguments: &Arguments, genesis: &Genesis) -> Vec<Contact> {
         }
         return contacts;
     }
-    let ledger = arguments.founder.data_dir.as_deref().and_then(|directory| fetch_ledger(directory).ok());
+    let ledger = arguments.founder.data_dir.as_deref().and_then(load_contact_ledger);
     let mut voters = ledger.map_or_else(|| genesis.voters.clone(), |ledger| ledger.get_voter_contacts());
     voters.truncate(CONTACT_COUNT);
     // The volunteer trusts the relays in its invitation, so a voter must not be able to add its own.

@@ -52,6 +52,29 @@ fn voters_that_all_change_their_ports_find_each_other_through_another_stage() {
 }
 
 #[test]
+fn invitation_from_a_stopped_node_names_the_voters_of_its_stored_ledger() {
+    let workspace = Workspace::new();
+    let (_, [later_voters, _replicas]) = replace_first_voters(&workspace);
+    let read_identity = |(name, _): &(String, Process)| workspace.wait_for_status(name, |_| true)["identity"].clone();
+    let identities = Vec::from_iter(later_voters.iter().map(read_identity));
+    let name = later_voters[0].0.clone();
+    drop(later_voters);
+    let invitee = workspace.run_successfully("keygen --output invitee.key");
+    let output = workspace.run_command(&format!(
+        "invite --genesis genesis.json --key founder-0.key --data-dir {name} --vetted {invitee}"
+    ));
+    let [token, messages] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    let token: InvitationToken = token.trim().parse().expect(&messages);
+    for identity in identities {
+        assert!(
+            token.contacts.iter().any(|contact| identity == contact.public_key.to_string()),
+            "{identity} is missing"
+        );
+    }
+    assert!(messages.contains("the voters of the stored ledger"), "{messages}");
+}
+
+#[test]
 fn members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left() {
     let workspace = Workspace::new();
     let (commands, [later_voters, mut replicas]) = replace_first_voters(&workspace);
