@@ -8,5 +8,5 @@
   while the dataset has none. This is part of protocol 35.
 - **Rejected:** Keeping the report of a damaged source. The holder of the only whole copy could then leave.
 - **Cost:** A former source also waits if it has lost every file.
-- **Limit:** A member whose copy was never whole does not wait.
+- **Remainders:** [A copy that was never whole](partial-dataset-holder-leaves.md), and [leavers that kept their votes](former-sources-keep-their-votes.md).
 - **Test:** `holders::last_source_with_a_corrupt_shard_leaves_once_a_peer_has_a_whole_copy`.

@@ -6,5 +6,5 @@
 - **Cause:** A gateway takes its tokenizer from a dataset, and fell back only to the genesis's, which later joiners never fetched.
 - **Fix:** Once the present dataset has failed to open, it takes any other that is open or that it has stored.
 - **Cost:** None while the present dataset opens.
-- **Limit:** A new member that has never received a dataset has no tokenizer until it gets one.
+- **Remainder:** [A joiner without any dataset](joiner-without-tokenizer.md).
 - **Test:** `scheduled_changes::restarted_gateway_without_the_first_dataset_serves_while_training_data_is_missing`.

@@ -9,6 +9,6 @@
   A timeout or a server error starts no copy.
 - **Cost:** Up to four requests a minute for each dataset, and one every 10 s while the check fails. During an outage of the only store,
   its nodes wait to leave. A copy that has started continues if the store gets the dataset later.
-- **Limit:** The check samples shards, so it accepts a store that lacks only others. A manifest can list millions.
+- **Remainder:** The check sampled shards. It now [covers all](url-with-missing-shard-counts-as-source.md).
 - **Tests:** `large_datasets::url_counts_as_a_source_only_once_it_serves_the_dataset` and
   `large_datasets::node_copies_a_large_dataset_that_its_url_lacks`.

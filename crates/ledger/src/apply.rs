@@ -78,7 +78,9 @@ impl Ledger {
             Command::Checkpoint(command) => self.apply_checkpoint_command(command),
             Command::PenalizeLead(member_id) => self.penalize_lead(*member_id),
             Command::RetireWitnessSets { confirmed_index } => self.retire_witness_sets(*confirmed_index),
-            Command::ReportDatasets { member_id, digests } => self.record_dataset_source(*member_id, digests),
+            Command::ReportDatasets { member_id, digests, partial_digests } => {
+                self.record_dataset_source(*member_id, digests, partial_digests)
+            }
             Command::Verdict(verdict) => self.record_verdict(verdict),
             Command::Save(save) => self.save_version(save, earlier_plans).map(|()| self.execute_verdicts()),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),

@@ -81,6 +81,9 @@ pub enum Command {
     ReportDatasets {
         member_id: MemberId,
         digests: BTreeSet<Digest>,
+        /// The datasets of which it has only some shards. Needs `Feature::ReturnRules`.
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        partial_digests: BTreeSet<Digest>,
     },
 }
 
@@ -90,10 +93,11 @@ impl Command {
         match self {
             Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
             Self::Checkpoint(command) => command.accepts_proposer(ledger, proposer),
-            Self::ReportDatasets { member_id, digests } => {
+            Self::ReportDatasets { member_id, digests, partial_digests } => {
                 *member_id == proposer
                     && ledger.can_report_datasets(proposer)
-                    && digests.is_subset(&ledger.list_required_datasets())
+                    && (digests | partial_digests).is_subset(&ledger.list_required_datasets())
+                    && (partial_digests.is_empty() || ledger.is_active(crate::feature::Feature::ReturnRules))
             }
             Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
             Self::Lease(command) => command.accepts_proposer(ledger, proposer),

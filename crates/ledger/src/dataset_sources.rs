@@ -18,16 +18,17 @@ impl Ledger {
         digests.filter(|digest| listed_digests.insert(*digest)).collect()
     }
 
-    /// Returns [`Self::list_usable_datasets`], unless the run has finished.
+    /// Returns [`Self::list_usable_datasets`]. Before `Feature::ReturnRules`, a finished run requires none.
     pub fn list_required_datasets(&self) -> BTreeSet<Digest> {
-        self.list_usable_datasets().into_iter().filter(|_| self.get_saved_step() < self.total_steps).collect()
+        let is_required = self.get_saved_step() < self.total_steps || self.is_active(Feature::ReturnRules);
+        self.list_usable_datasets().into_iter().filter(|_| is_required).collect()
     }
 
     pub fn is_dataset_source(&self, member_id: MemberId, digest: Digest) -> bool {
         self.dataset_sources.get(&member_id).is_some_and(|digests| digests.contains(&digest))
     }
 
-    /// Whether `member_id` is or was a source of `digest`. A former source may still have the only copy of most shards.
+    /// Whether `member_id` has reported all or some shards of `digest`. It may have the only copy of those.
     pub fn may_hold_dataset(&self, member_id: MemberId, digest: Digest) -> bool {
         self.is_dataset_source(member_id, digest)
             || self.former_dataset_sources.get(&member_id).is_some_and(|digests| digests.contains(&digest))
@@ -52,12 +53,19 @@ impl Ledger {
         &mut self,
         member_id: MemberId,
         digests: &BTreeSet<Digest>,
+        partial_digests: &BTreeSet<Digest>,
     ) -> Result<(), Refusal> {
         if !self.can_report_datasets(member_id) {
             return Err(Refusal::UnknownMember(member_id));
         }
         let required_digests = self.list_required_datasets();
-        let former_digests = required_digests.difference(digests).filter(|it| self.may_hold_dataset(member_id, **it));
+        let former_digests = required_digests.difference(digests).filter(|digest| {
+            if self.is_active(Feature::ReturnRules) {
+                partial_digests.contains(digest)
+            } else {
+                self.may_hold_dataset(member_id, **digest)
+            }
+        });
         self.former_dataset_sources.insert(member_id, former_digests.copied().collect());
         self.dataset_sources.insert(member_id, digests & &required_digests);
         for sources in [&mut self.dataset_sources, &mut self.former_dataset_sources] {

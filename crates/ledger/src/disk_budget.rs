@@ -7,6 +7,8 @@ use crate::config::RunConfig;
 
 /// An f32 weight and a bf16 momentum.
 pub const SNAPSHOT_BYTES_PER_PARAMETER: u64 = 6;
+/// An f64 master copy and a bf16 momentum.
+pub const MAX_SNAPSHOT_BYTES_PER_PARAMETER: u64 = 10;
 /// The largest stage whose snapshots are too small to matter.
 const MAX_SMALL_STAGE_PARAMETER_COUNT: u64 = 1_400_000;
 /// Bounds the log of a run that only rotates. At the default interval it lasts for 17 hours.

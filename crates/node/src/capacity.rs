@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use shapeshift_protocol::RunConfig;
-use shapeshift_protocol::ledger::disk_budget::{LOG_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER};
+use shapeshift_protocol::ledger::disk_budget::{
+    LOG_BYTES_PER_PARAMETER, MAX_SNAPSHOT_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER,
+};
 
 use crate::error::NodeError;
 use crate::memory::{MemoryModel, Processor};
@@ -11,7 +13,7 @@ use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get
 use crate::settings::{Limits, NodeSettings};
 
 /// A snapshot, its full log, and the next snapshot with an f64 master copy.
-pub(crate) const DISK_BYTES_PER_PARAMETER: u64 = 6 + LOG_BYTES_PER_PARAMETER + 10;
+pub(crate) const DISK_BYTES_PER_PARAMETER: u64 = 6 + LOG_BYTES_PER_PARAMETER + MAX_SNAPSHOT_BYTES_PER_PARAMETER;
 /// The ledger, the history and the log on disk.
 const BASE_BYTES: u64 = 64 << 20;
 
@@ -57,7 +59,12 @@ pub fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
     // the middle one, half as many successors are complete before any checkpoint expires.
     let periodic_count = config.checkpoints.periodic_count as u64;
     let archive_bytes = (periodic_count + (periodic_count / 2).max(1) + 1) * SNAPSHOT_BYTES_PER_PARAMETER;
-    BASE_BYTES + config.count_stage_parameters(stage_index) * (DISK_BYTES_PER_PARAMETER + archive_bytes)
+    estimate_working_bytes(config, stage_index) + config.count_stage_parameters(stage_index) * archive_bytes
+}
+
+/// Returns the disk space that a replica of the stage needs without any checkpoint.
+pub(crate) fn estimate_working_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+    BASE_BYTES + config.count_stage_parameters(stage_index) * DISK_BYTES_PER_PARAMETER
 }
 
 fn check_resource(

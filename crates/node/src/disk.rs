@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc;
 
+use shapeshift_protocol::feed::LEDGER_LOG_NAME;
 use shapeshift_protocol::io::{Input, StorageRequest, StoredContents};
 use shapeshift_protocol::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
 use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
@@ -35,7 +36,15 @@ impl StorageThread {
             for request in receiver {
                 handle.send_input(match request {
                     DiskRequest::Store(request_id, request) => {
-                        Input::StorageFinished { request_id, result: store.execute_request(request) }
+                        // Ledger entries are small and frequent.
+                        let is_entry =
+                            matches!(&request, StorageRequest::AppendLog { name, .. } if name == LEDGER_LOG_NAME);
+                        let result = store.execute_request(request);
+                        if !is_entry {
+                            let free_bytes = store.count_free_bytes();
+                            handle.post_call(move |driver| driver.node.set_free_disk_bytes(free_bytes));
+                        }
+                        Input::StorageFinished { request_id, result }
                     }
                     DiskRequest::ReadFile(name) => {
                         Input::FileRead(store.store.read_file(&name).map_err(|error| error.to_string()))
@@ -104,6 +113,11 @@ impl<F: FileSystem> LimitedStore<F> {
         Ok(())
     }
 
+    fn count_free_bytes(&self) -> u64 {
+        (self.byte_limit.saturating_sub(self.byte_counts.values().sum()))
+            .min(get_available_disk_bytes(self.store.get_directory()).unwrap_or(u64::MAX))
+    }
+
     /// A checkpoint is one snapshot, and must leave the space in which the stage's segments are written, and that of
     /// `reserved_snapshot_count` snapshots.
     fn check_working_space(
@@ -116,8 +130,7 @@ impl<F: FileSystem> LimitedStore<F> {
         let reserved_bytes = (checkpoint_bytes / SNAPSHOT_BYTES_PER_PARAMETER * DISK_BYTES_PER_PARAMETER)
             .saturating_sub(working_files.map(|(_, byte_count)| byte_count).sum())
             + reserved_snapshot_count * checkpoint_bytes;
-        let free_bytes = (self.byte_limit.saturating_sub(self.byte_counts.values().sum()))
-            .min(get_available_disk_bytes(self.store.get_directory()).unwrap_or(u64::MAX));
+        let free_bytes = self.count_free_bytes();
         if checkpoint_bytes + reserved_bytes <= free_bytes {
             return Ok(());
         }

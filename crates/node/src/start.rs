@@ -108,6 +108,11 @@ impl StartedNode {
         };
         let mut node = Node::new(node_options, contents, Instant::now())?;
         node.add_fallback_contacts(&contact_files.read_contacts());
+        let has_lost_ledger = contact_files.has_run_begun() && node.get_ledger().is_none_or(|ledger| ledger.index == 0);
+        let mut dataset_paths = [directory.get_dataset_path()].into_iter().chain(settings.dataset_directory.clone());
+        if has_lost_ledger && dataset_paths.any(|path| crate::dataset::contains_shard(&path, 2)) {
+            node.record_shards_without_ledger();
+        }
         tokio::spawn(transport.clone().route_messages(incoming, message_sender));
         let inference = Inference::new(handle.clone());
         settings.http.map(|address| inference.start_http(address, directory.get_curves_path())).transpose()?;

@@ -2,14 +2,33 @@
 
 use std::collections::BTreeSet;
 
+use crate::feature::Feature;
 use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
 use crate::ledger::{Ledger, MemberId};
+use crate::version::Digest;
 
 /// The copies that a leaving node takes with it.
 pub(crate) struct HeldCopies<'a> {
     /// Also true while the node has not read its disk.
     pub may_hold_saved_version: bool,
     pub checkpoints: Vec<&'a Checkpoint>,
+}
+
+/// What the driver has found in this node's dataset directories and object store.
+#[derive(Clone, Default)]
+pub(crate) struct HeldDatasets {
+    /// See `Node::record_shards_without_ledger`.
+    pub had_shards_without_ledger: bool,
+    /// See `Node::set_held_datasets`. `None` until its first call.
+    pub digests: Option<BTreeSet<Digest>>,
+}
+
+impl HeldDatasets {
+    /// Returns the held datasets that `ledger` requires and can record as partial copies.
+    pub fn list_required_digests(&self, ledger: &Ledger) -> BTreeSet<Digest> {
+        let digests = self.digests.as_ref().filter(|_| ledger.is_active(Feature::ReturnRules));
+        digests.map(|digests| digests & &ledger.list_required_datasets()).unwrap_or_default()
+    }
 }
 
 /// Returns the number of operators that must hold `checkpoint` before another holder may exit.
@@ -27,4 +46,11 @@ pub(crate) fn count_checkpoint_holders(
     let holders = ledger.get_checkpoint_holders(checkpoint, stage_index).copied();
     let holders = holders.filter(|id| ledger.is_live(*id) && ledger.is_quorum_member(*id) && is_counted(*id));
     BTreeSet::from_iter(holders.map(|member_id| ledger.get_operator(member_id))).len()
+}
+
+pub(crate) fn describe_sourceless_dataset(digest: Digest) -> String {
+    format!(
+        "no reachable member of stage 0 has a whole copy of the dataset {} or its --dataset-url",
+        hex::encode(digest.0)
+    )
 }

@@ -1,5 +1,6 @@
 //! The top of the state machine: one node, from its start to its exit.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
@@ -27,7 +28,7 @@ use crate::replica::{check_download_records, check_update_records, has_stored_ve
 use crate::serving::read_stored_charges;
 use crate::status::Status;
 use crate::stored_records::RecordError;
-use crate::version::Version;
+use crate::version::{Digest, Version};
 
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -67,7 +68,7 @@ pub struct Node {
     participant: Option<Participant>,
     downloads: SnapshotDownloads,
     uploads: SnapshotUploads,
-    /// The applicant has deferred `Input::Leave`, because the run may need the stage in its directory.
+    /// The applicant has deferred `Input::Leave`, because the run may need its stage or its dataset.
     is_leave_deferred: bool,
 }
 
@@ -137,6 +138,21 @@ impl Node {
     pub fn add_fallback_contacts(&mut self, contacts: &[Contact]) {
         self.participant.iter_mut().for_each(|participant| participant.add_fallback_contacts(contacts));
         self.applicant.iter_mut().for_each(|(applicant, _)| applicant.fallback_contacts.extend_from_slice(contacts));
+    }
+
+    /// Keeps a former member that has shards of a dataset, but has lost its ledger, from leaving before it has rejoined.
+    pub fn record_shards_without_ledger(&mut self) {
+        self.environment.held_datasets.had_shards_without_ledger = true;
+    }
+
+    /// Replaces the datasets of which this node can supply at least one shard without its peers.
+    pub fn set_held_datasets(&mut self, digests: BTreeSet<Digest>) {
+        self.environment.held_datasets.digests = Some(digests);
+    }
+
+    /// Records how many more bytes the store can take. The driver calls it before `Input::StorageFinished`.
+    pub fn set_free_disk_bytes(&mut self, byte_count: u64) {
+        self.environment.free_disk_bytes = byte_count;
     }
 
     /// Returns what a member has told this applicant about the draw, along with `Output::GenesisReceived`.
@@ -226,7 +242,11 @@ impl Node {
         match (&mut self.participant, &mut self.applicant, input) {
             (Some(participant), _, input) => participant.handle(environment, input),
             (None, Some((applicant, _)), Input::Tick) => applicant.handle_tick(environment),
-            (None, Some((_, contents)), Input::Leave) if has_stored_version(contents) => self.is_leave_deferred = true,
+            (None, Some((_, contents)), Input::Leave)
+                if has_stored_version(contents) || environment.held_datasets.had_shards_without_ledger =>
+            {
+                self.is_leave_deferred = true
+            }
             (None, Some((applicant, _)), Input::Leave) => applicant.request_exit(environment, ExitReason::Left),
             (None, Some((applicant, _)), Input::Message { peer, message: Message::Admission(message) }) => {
                 if let Some(ledger) = applicant.handle_message(environment, peer, message)

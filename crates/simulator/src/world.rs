@@ -338,6 +338,9 @@ impl World {
                 }
                 self.check_deletion(index, &request);
                 self.delete_bases_early(index, &request);
+                let Machine { disk, process, .. } = &mut self.machines[index];
+                let free_bytes = disk.count_free_bytes().map_or(u64::MAX, |count| count as u64);
+                process.iter_mut().for_each(|process| process.node.set_free_disk_bytes(free_bytes));
                 self.handle_input(index, Input::StorageFinished { request_id, result });
             }
         }

@@ -145,6 +145,12 @@ impl MemoryFileSystem {
         self.lock_disk().get_byte_count()
     }
 
+    /// Returns how many more bytes fit, if the capacity is limited.
+    pub fn count_free_bytes(&self) -> Option<usize> {
+        let disk = self.lock_disk();
+        disk.capacity.map(|capacity| capacity.saturating_sub(disk.get_byte_count()))
+    }
+
     fn lock_disk(&self) -> MutexGuard<'_, Disk> {
         self.disk.lock().unwrap_or_else(PoisonError::into_inner)
     }

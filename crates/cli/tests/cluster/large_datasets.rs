@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 
 use shapeshift_data::DatasetManifest;
+use shapeshift_protocol::feed::LEDGER_LOG_NAME;
+use shapeshift_protocol::{StoredContents, read_stored_ledger};
 
 use crate::disks::wait_for_steps;
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
-use crate::harness::{Process, Workspace, send_signal, wait_until};
+use crate::harness::{Process, Workspace, copy_directory, send_signal, wait_until};
 
 /// Answers one range request, and returns the file's name and the range's length. With `is_corrupt`, tokens are altered.
 fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Option<(String, usize)> {
@@ -192,11 +194,15 @@ fn only_source_of_a_dataset_does_not_leave() {
 
 /// Starts a run whose first voter has `--dataset dataset`, and whose other voters have `peer_options`.
 fn start_run_with_one_source(workspace: &Workspace, peer_options: &str) -> Vec<Process> {
+    start_run_with_options(workspace, "--dataset dataset", peer_options)
+}
+
+fn start_run_with_options(workspace: &Workspace, first_options: &str, peer_options: &str) -> Vec<Process> {
     let (options, voters) = generate_genesis_keys(workspace);
     workspace.run_successfully(&format!(
         "init --config config.toml --dataset dataset --stages 2 --replicas 2 --steps 1000000 {options}"
     ));
-    let voters = [(0, "--dataset dataset"), (1, peer_options), (2, peer_options)].map(|(index, source)| {
+    let voters = [(0, first_options), (1, peer_options), (2, peer_options)].map(|(index, source)| {
         let options = format!("--genesis genesis.json --listen {} {source}", voters[index].1);
         workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
     });
@@ -240,4 +246,89 @@ fn node_copies_a_large_dataset_that_its_url_lacks() {
     manifest.write(&directory).unwrap();
     let _nodes = start_run_with_one_source(&workspace, &start_empty_store(&workspace));
     wait_until("a copy", || manifest.find_missing_files(&workspace.get_path("voter-1/dataset")).is_empty());
+}
+
+/// Like `prepare_large_dataset`, with 40 distinct shards in the middle of the training split. Returns the name of the last.
+fn prepare_dataset_with_distinct_shards(workspace: &Workspace) -> String {
+    let (directory, mut manifest) = prepare_large_dataset(workspace);
+    for index in 1..=40 {
+        workspace.write_file("corpus.txt", &format!("{index}\n").repeat(1000));
+        workspace.run_successfully(&format!("prepare --corpus corpus.txt --output part-{index}"));
+        let part_directory = workspace.get_path(&format!("part-{index}"));
+        manifest.training[index] = DatasetManifest::read(&part_directory).unwrap().training.remove(0);
+        let name = manifest.get_shard_file(&manifest.training[index]).name;
+        std::fs::rename(part_directory.join(&name), directory.join(&name)).unwrap();
+    }
+    manifest.write(&directory).unwrap();
+    manifest.get_shard_file(&manifest.training[40]).name
+}
+
+/// Counts the members for whose dataset copies a departure or a revocation would wait.
+fn count_dataset_holders(workspace: &Workspace) -> usize {
+    let records = shapeshift_storage::read_log(&workspace.get_path("voter-1/state").join(LEDGER_LOG_NAME)).unwrap();
+    let contents = StoredContents { logs: [(LEDGER_LOG_NAME.to_owned(), records)].into(), ..Default::default() };
+    let ledger = read_stored_ledger(&contents).unwrap().unwrap();
+    ledger.members.keys().filter(|id| ledger.may_hold_dataset(**id, ledger.list_usable_datasets()[0])).count()
+}
+
+/// Asks `node` to leave, and asserts that it ends without a handover because of `expected_reason`.
+#[track_caller]
+fn assert_refused_departure(node: &mut Process, expected_reason: &str) {
+    send_signal(node.get_id(), rustix::process::Signal::TERM);
+    assert_eq!(node.wait_for_exit().code(), Some(1), "{}", node.read_output());
+    assert!(node.read_output().contains(expected_reason), "{}", node.read_output());
+}
+
+#[test]
+fn url_that_lacks_one_shard_is_no_source() {
+    let workspace = Workspace::new();
+    let name = prepare_dataset_with_distinct_shards(&workspace);
+    let [directory, store_directory] = ["dataset", "store"].map(|name| workspace.get_path(name));
+    copy_directory(&directory, &store_directory);
+    std::fs::remove_file(store_directory.join(&name)).unwrap();
+    // The limit leaves less space than a copy needs.
+    let mut nodes =
+        start_run_with_one_source(&workspace, &format!("--max-disk 69MB {}", start_empty_store(&workspace)));
+    assert_refused_departure(&mut nodes[0], "a whole copy of the dataset");
+
+    std::fs::copy(directory.join(&name), store_directory.join(&name)).unwrap();
+    let mut source = workspace.spawn_process("node --data-dir voter-0");
+    workspace.wait_for_available_replica("voter-0");
+    send_signal(source.get_id(), rustix::process::Signal::TERM);
+    source.wait_for_success();
+}
+
+#[test]
+fn only_holder_of_a_copy_that_was_never_whole_does_not_leave() {
+    let workspace = Workspace::new();
+    let name = prepare_dataset_with_distinct_shards(&workspace);
+    copy_directory(&workspace.get_path("dataset"), &workspace.get_path("partial"));
+    std::fs::remove_file(workspace.get_path("partial").join(name)).unwrap();
+    let mut nodes = start_run_with_options(&workspace, "--dataset partial", "--max-disk 69MB");
+    wait_until("the record of the partial copy", || count_dataset_holders(&workspace) == 1);
+    assert_refused_departure(&mut nodes[0], "a whole copy of the dataset");
+}
+
+#[test]
+fn only_source_with_an_empty_state_directory_does_not_leave_before_it_has_rejoined() {
+    let workspace = Workspace::new();
+    prepare_large_dataset(&workspace);
+    drop(start_run_with_one_source(&workspace, "--max-disk 69MB"));
+    for name in ["voter-0/state", "voter-0/consensus"] {
+        std::fs::remove_dir_all(workspace.get_path(name)).unwrap();
+    }
+    let mut source = workspace.spawn_process("node --data-dir voter-0");
+    workspace.wait_for_status("voter-0", |status| status["pid"] == source.get_id());
+    assert_refused_departure(&mut source, "has not rejoined");
+}
+
+#[test]
+fn member_without_shards_is_no_holder_while_its_store_fails() {
+    let workspace = Workspace::new();
+    let ((directory, _), option) = (prepare_large_dataset(&workspace), start_empty_store(&workspace));
+    std::os::unix::fs::symlink(directory, workspace.get_path("store")).unwrap();
+    let _nodes = start_run_with_options(&workspace, &option, &option);
+    wait_until("three sources", || count_dataset_holders(&workspace) == 3);
+    std::fs::remove_file(workspace.get_path("store")).unwrap();
+    wait_until("the withdrawal of every report", || count_dataset_holders(&workspace) == 0);
 }

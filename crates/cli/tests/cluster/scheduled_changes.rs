@@ -176,3 +176,22 @@ fn restarted_gateway_without_the_first_dataset_serves_while_training_data_is_mis
     let command = format!("generate --data-dir {} abc --max-tokens 4", voter.data_dir);
     wait_until("an answer", || workspace.run_command(&command).status.success());
 }
+
+#[test]
+fn gateway_without_any_dataset_serves_while_training_data_is_missing() {
+    let workspace = Workspace::new();
+    prepare_named_dataset(&workspace, "second");
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    let voter = workspace.read_stage_nodes(0).remove(0);
+    propose_action(&workspace, "dataset second --uploaded");
+    propose_action(&workspace, "extend --steps 10");
+    wait_for_text(&workspace, &voter.data_dir, "wait_reasons", "/manifest.json");
+
+    kill_nodes(std::slice::from_ref(&voter));
+    std::fs::remove_dir_all(workspace.get_path(&voter.data_dir).join("dataset")).unwrap();
+    std::fs::remove_file(workspace.get_path("cluster/dataset").join(DatasetManifest::FILE_NAME)).unwrap();
+    let _restarted = workspace.restart_node(&voter);
+    let command = format!("generate --data-dir {} abc --max-tokens 4", voter.data_dir);
+    wait_until("an answer", || workspace.run_command(&command).status.success());
+}

@@ -29,10 +29,12 @@ impl Ledger {
         self.holds_saved_version(stage_index) && self.find_unwritten_replaced_checkpoint(stage_index).is_some()
     }
 
-    /// Whether `position` is the target of the pending rollback, or a checkpoint of the step that it replaces.
+    /// Whether `position` is the target of the pending rollback, or the checkpoint that undoes it.
     pub fn is_rollback_checkpoint(&self, position: Position) -> bool {
         let rollback = self.checkpoints.rollback.as_ref();
-        rollback.is_some_and(|rollback| rollback.position == position || position.step == self.get_saved_step())
+        let is_replaced = position.step == self.get_saved_step()
+            && self.find_replaced_checkpoint().is_none_or(|checkpoint| checkpoint.saved.position == position);
+        rollback.is_some_and(|rollback| rollback.position == position || is_replaced)
     }
 
     /// Whether the pending rollback has yet to record that `member_id` lacks the replaced checkpoint at `position`.

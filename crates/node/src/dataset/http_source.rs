@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use reqwest::header::{CONTENT_RANGE, RANGE};
 use reqwest::redirect::Policy;
 use reqwest::{Client, StatusCode, Url};
-use shapeshift_data::{DatasetFile, DatasetManifest};
+use shapeshift_data::{DatasetFile, DatasetManifest, Shard};
 
 use super::remote::FileRange;
 use super::s3::S3Location;
@@ -18,6 +19,9 @@ use crate::file_transfer::CHUNK_TIMEOUT;
 
 /// A slower response fails, so that the read continues with a peer. All prefetching threads together need 2 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 4 << 10;
+
+/// The number of concurrent requests of a [`ShardScan`].
+const SCAN_BATCH_SIZE: usize = 16;
 
 /// The store has answered, but without the file. A reader would report `NotFound` under the path of its local store.
 pub(super) const MISSING_OBJECT_ERROR: io::ErrorKind = io::ErrorKind::InvalidInput;
@@ -75,17 +79,11 @@ impl HttpSource {
         Ok(url)
     }
 
-    /// Checks that the store serves the first and the last shard of each split of `manifest` under `name_prefix`.
-    pub(super) async fn check_shards(&self, name_prefix: &str, manifest: &DatasetManifest) -> io::Result<()> {
-        let splits = [&manifest.training, &manifest.validation];
-        let shards = splits.into_iter().flat_map(|shards| shards.first().into_iter().chain(shards.last()));
-        let files = BTreeSet::from_iter(shards.map(|shard| manifest.get_shard_file(shard)));
-        for DatasetFile { name, byte_count, .. } in files.into_iter().filter(|file| file.byte_count > 0) {
-            let stored_byte_count = self.read_range(&format!("{name_prefix}{name}"), 0..1).await?.file_byte_count;
-            if stored_byte_count != byte_count {
-                let reason = format!("{name} has {stored_byte_count} bytes, expected {byte_count}");
-                return Err(io::Error::new(MISSING_OBJECT_ERROR, reason));
-            }
+    async fn check_file(&self, name_prefix: &str, DatasetFile { name, byte_count, .. }: DatasetFile) -> io::Result<()> {
+        let stored_byte_count = self.read_range(&format!("{name_prefix}{name}"), 0..1).await?.file_byte_count;
+        if stored_byte_count != byte_count {
+            let reason = format!("{name} has {stored_byte_count} bytes, expected {byte_count}");
+            return Err(io::Error::new(MISSING_OBJECT_ERROR, reason));
         }
         Ok(())
     }
@@ -113,5 +111,45 @@ impl HttpSource {
             }
         }
         Ok(FileRange { bytes, file_byte_count })
+    }
+}
+
+/// Checks cyclically that a store serves each shard of one dataset with the expected size.
+#[derive(Default)]
+pub(super) struct ShardScan {
+    /// Into the training shards, followed by the validation shards.
+    next_index: usize,
+    /// The shards that were found since the store last lacked one.
+    found_count: usize,
+}
+
+impl ShardScan {
+    /// Checks the next batch, which is repeated after an error. Returns whether every shard has been found.
+    pub async fn check_next_batch(
+        &mut self,
+        store: &HttpSource,
+        name_prefix: &str,
+        manifest: &DatasetManifest,
+    ) -> io::Result<bool> {
+        let DatasetManifest { training, validation, .. } = manifest;
+        let (shard_count, mut batch_length, mut files) = (training.len() + validation.len(), 0, BTreeSet::new());
+        while files.len() < SCAN_BATCH_SIZE && batch_length < shard_count {
+            let index = (self.next_index + batch_length) % shard_count;
+            let shard = training.get(index).unwrap_or_else(|| &validation[index - training.len()]);
+            files.insert((shard.hash, shard.token_count));
+            batch_length += 1;
+        }
+        let files = files.into_iter().map(|(hash, token_count)| manifest.get_shard_file(&Shard { hash, token_count }));
+        let results = join_all(files.map(|file| store.check_file(name_prefix, file))).await;
+        let is_missing = |error: &io::Error| error.kind() == MISSING_OBJECT_ERROR;
+        if let Some(error) = results.into_iter().filter_map(Result::err).max_by_key(is_missing) {
+            if is_missing(&error) {
+                self.found_count = 0;
+            }
+            return Err(error);
+        }
+        self.next_index = (self.next_index + batch_length) % shard_count.max(1);
+        self.found_count = shard_count.min(self.found_count + batch_length);
+        Ok(self.found_count == shard_count)
     }
 }

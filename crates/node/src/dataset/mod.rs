@@ -11,7 +11,7 @@ mod succession;
 #[cfg(test)]
 mod tests;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use shapeshift_data::{
@@ -22,6 +22,7 @@ pub(crate) use shapeshift_protocol::io::DATASET_WAIT_REASON;
 use shapeshift_protocol::status::DownloadProgress;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
+use walkdir::WalkDir;
 
 pub use self::http_source::HttpSource;
 pub(crate) use self::peer_client::PeerClient;
@@ -95,6 +96,12 @@ pub(crate) async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> 
         // The runtime is shutting down and will drop the caller.
         Err(_) => std::future::pending().await,
     }
+}
+
+/// Whether `directory` has a shard. With a `max_depth` of 2, the later datasets in its subdirectories count too.
+pub(crate) fn contains_shard(directory: &Path, max_depth: usize) -> bool {
+    let mut entries = WalkDir::new(directory).max_depth(max_depth).follow_links(true).into_iter().flatten();
+    entries.any(|entry| entry.file_type().is_file() && entry.path().extension().is_some_and(|it| it == "tokens"))
 }
 
 fn report_error(status: &watch::Sender<DatasetStatus>, error: Option<String>) {

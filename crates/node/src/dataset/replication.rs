@@ -1,7 +1,7 @@
 //! Copies the files that a node lacks to its own directory, and replaces those that turn out to be corrupt.
 
 use std::collections::VecDeque;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use walkdir::WalkDir;
 
-use super::http_source::{HttpSource, MISSING_OBJECT_ERROR};
+use super::http_source::{HttpSource, MISSING_OBJECT_ERROR, ShardScan};
 use super::server::ServedFiles;
 use super::{DatasetLocations, DatasetStatus, MAX_EAGER_BYTES, report_error, run_blocking};
 use crate::file_transfer::RETRY_DELAY;
@@ -20,8 +20,12 @@ use crate::resources::get_available_disk_bytes;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
-/// The object store is checked this long after a success, and `COPY_RETRY_INTERVAL` after a failure.
+/// The time between two batches of a `ShardScan` that has found every shard.
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// The local files are listed periodically, because nothing reads the datasets of later steps and of checkpoints.
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval is at least this multiple of the last listing's duration.
+const LISTING_INTERVAL_FACTOR: u32 = 100;
 
 pub(crate) struct Replication {
     locations: DatasetLocations,
@@ -33,27 +37,51 @@ pub(crate) struct Replication {
     keeps_whole_copy: bool,
     /// Whether this node has every file, or an object store that serves this dataset.
     pub(super) is_source: watch::Sender<bool>,
+    /// Whether the object store has served the last batch of `shard_scan`.
+    pub(super) has_shard_in_store: watch::Sender<bool>,
+    shard_scan: ShardScan,
     /// Peers can read the dataset for as long as its copy is maintained.
     _served_files: Arc<ServedFiles>,
 }
 
 /// The disk space that is left for the background copies of all datasets.
 #[derive(Clone)]
-pub(crate) struct CopyBudget(Arc<Mutex<u64>>);
+pub(crate) struct CopyBudget {
+    spare_bytes: Arc<Mutex<u64>>,
+    directory: PathBuf,
+    min_free_bytes: u64,
+}
+
+fn measure_free_bytes(directory: &Path) -> u64 {
+    directory.ancestors().find_map(get_available_disk_bytes).unwrap_or(0)
+}
 
 impl CopyBudget {
     /// Allows `directory` to take half of the free space, and to grow to `max_byte_count`.
     pub fn new(directory: &Path, max_byte_count: Option<u64>) -> Self {
-        let free_bytes = directory.ancestors().find_map(get_available_disk_bytes).unwrap_or(0);
+        let free_bytes = measure_free_bytes(directory);
         let file_sizes =
             WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
         let spare_bytes = max_byte_count.map_or(u64::MAX, |byte_count| byte_count.saturating_sub(file_sizes.sum()));
-        Self(Arc::new(Mutex::new(spare_bytes.min(free_bytes / 2))))
+        let spare_bytes = Arc::new(Mutex::new(spare_bytes.min(free_bytes / 2)));
+        Self { spare_bytes, directory: directory.to_owned(), min_free_bytes: 0 }
+    }
+
+    /// Makes the copies of all datasets, including small ones, leave `min_free_bytes` of the disk to the stage.
+    pub fn with_min_free_bytes(self, min_free_bytes: u64) -> Self {
+        Self { min_free_bytes, ..self }
+    }
+
+    fn has_disk_space(&self, byte_count: u64) -> bool {
+        measure_free_bytes(&self.directory).saturating_sub(self.min_free_bytes) >= byte_count
     }
 }
 
+/// A file of another size counts as absent, because an interrupted copy leaves one.
 fn is_absent(locations: &DatasetLocations, file: &DatasetFile) -> bool {
-    !locations.list_directories().any(|path| path.join(&file.name).exists())
+    !locations
+        .list_directories()
+        .any(|path| path.join(&file.name).metadata().is_ok_and(|it| it.len() == file.byte_count))
 }
 
 /// Lists the files that are in no directory and reserves their space, or returns `None` if the node should not store
@@ -62,12 +90,14 @@ pub(super) fn list_files_to_copy(
     locations: &DatasetLocations,
     manifest: &DatasetManifest,
 ) -> Option<VecDeque<DatasetFile>> {
-    let mut spare_bytes = locations.copy_budget.0.lock();
+    let budget = &locations.copy_budget;
+    let (mut spare_bytes, free_bytes) = (budget.spare_bytes.lock(), measure_free_bytes(&budget.directory));
     let max_bytes = match manifest.count_token_bytes() {
         ..=MAX_EAGER_BYTES => u64::MAX,
         _ if locations.object_store.is_some() => 0,
-        _ => *spare_bytes,
+        _ => (free_bytes / 2).min(*spare_bytes),
     };
+    let max_bytes = max_bytes.min(free_bytes.saturating_sub(budget.min_free_bytes));
     let mut byte_count = 0_u64;
     let count_file = |file: DatasetFile| {
         byte_count = byte_count.saturating_add(file.byte_count);
@@ -95,9 +125,15 @@ impl Replication {
             pending_files: VecDeque::new(),
             keeps_whole_copy: false,
             is_source: watch::Sender::default(),
+            has_shard_in_store: watch::Sender::default(),
+            shard_scan: ShardScan::default(),
             _served_files: served_files,
         };
         replication.queue_absent_files().await;
+        if !replication.keeps_whole_copy {
+            let byte_count = replication.manifest.count_token_bytes();
+            tracing::info!(byte_count, "reading the dataset on demand, without a copy");
+        }
         replication
     }
 
@@ -109,20 +145,40 @@ impl Replication {
             None => (false, manifest.get_tokenizer_file().into_iter().filter(|it| is_absent(&locations, it)).collect()),
         };
         (self.keeps_whole_copy, self.pending_files) = run_blocking(list_files).await;
-        if !self.keeps_whole_copy {
-            tracing::info!(
-                byte_count = self.manifest.count_token_bytes(),
-                "reading the dataset on demand, without a copy"
-            );
-        }
     }
 
     pub(super) fn is_complete(&self) -> bool {
         self.keeps_whole_copy && self.pending_files.is_empty()
     }
 
+    /// Gives up the absent shards if the next one no longer fits, because other files have taken the free space.
+    async fn cancel_copy_without_space(&mut self) {
+        let (locations, tokenizer_file) = (self.locations.clone(), self.manifest.get_tokenizer_file());
+        let mut files = std::mem::take(&mut self.pending_files);
+        let file_count = files.len();
+        let retain_files = move || {
+            let is_optional = |file: &DatasetFile| Some(file) != tokenizer_file.as_ref() && is_absent(&locations, file);
+            let budget = &locations.copy_budget;
+            if files.front().is_some_and(|file| is_optional(file) && !budget.has_disk_space(file.byte_count)) {
+                let cancelled: VecDeque<_>;
+                (cancelled, files) = files.into_iter().partition(is_optional);
+                *budget.spare_bytes.lock() += cancelled.iter().map(|file| file.byte_count).sum::<u64>();
+            }
+            files
+        };
+        self.pending_files = run_blocking(retain_files).await;
+        if self.pending_files.len() < file_count {
+            self.keeps_whole_copy = false;
+            tracing::warn!(
+                digest = hex::encode(self.locations.digest),
+                "the disk is too full for a copy of the dataset"
+            );
+        }
+    }
+
     /// Copies the first pending file, and returns its size. After a failure, that file is the last.
     async fn copy_next_file(&mut self) -> Result<u64, String> {
+        self.cancel_copy_without_space().await;
         let Some(file) = self.pending_files.pop_front() else { return Ok(0) };
         let (reader, directory, copied_file) =
             (self.reader.clone(), self.locations.own_directory.clone(), file.clone());
@@ -167,44 +223,57 @@ impl Replication {
         }
     }
 
-    /// Returns whether `store` serves this dataset. Once it answers without it, this node copies as if it had no store.
-    async fn check_object_store(&mut self, store: &HttpSource) -> bool {
-        let Err(error) = store.check_shards(&self.locations.name_prefix, &self.manifest).await else { return true };
+    /// Returns whether `store` is known to serve every shard, and the delay of the next check. Once it answers without
+    /// one, this node copies as if it had no store.
+    async fn check_object_store(&mut self, store: &HttpSource) -> (bool, Duration) {
+        let result = self.shard_scan.check_next_batch(store, &self.locations.name_prefix, &self.manifest).await;
+        self.has_shard_in_store.send_replace(result.is_ok());
+        let error = match result {
+            Ok(true) => return (true, STORE_CHECK_INTERVAL),
+            Ok(false) => return (false, Duration::ZERO),
+            Err(error) => error,
+        };
         if error.kind() == MISSING_OBJECT_ERROR && self.locations.object_store.take().is_some() {
             tracing::info!(digest = hex::encode(self.locations.digest), %error, "--dataset-url lacks the dataset");
             if !self.keeps_whole_copy {
                 self.queue_absent_files().await;
             }
         }
-        false
+        (false, COPY_RETRY_INTERVAL)
     }
 
     /// Runs until the node stops. Passes do not wait for it, because they read a missing range remotely.
     pub async fn maintain_copy(mut self, report_corruption: impl Fn(String)) {
-        let mut next_copy_time = Instant::now();
+        let (mut next_copy_time, mut next_listing_time) = (Instant::now(), Instant::now() + MIN_LISTING_INTERVAL);
         let (object_store, mut next_check_time, mut is_in_store) =
             (self.locations.object_store.clone(), Instant::now(), false);
         loop {
+            let mut check_delay = POLL_INTERVAL;
             if let Some(store) =
                 object_store.as_ref().filter(|_| !self.is_complete() && Instant::now() >= next_check_time)
             {
-                is_in_store = self.check_object_store(store).await;
-                next_check_time = Instant::now() + if is_in_store { STORE_CHECK_INTERVAL } else { COPY_RETRY_INTERVAL };
+                (is_in_store, check_delay) = self.check_object_store(store).await;
+                next_check_time = Instant::now() + check_delay;
             }
             let is_source = self.is_complete() || is_in_store;
             self.is_source.send_if_modified(|previous| std::mem::replace(previous, is_source) != is_source);
             let copied_file = self.pending_files.front().filter(|_| Instant::now() >= next_copy_time).cloned();
             if copied_file.is_none() {
-                tokio::time::sleep(POLL_INTERVAL).await;
+                tokio::time::sleep(POLL_INTERVAL.min(check_delay)).await;
             } else if let Err(error) = self.copy_next_file().await {
                 tracing::warn!(error, "cannot copy a file of the dataset");
                 next_copy_time = Instant::now() + COPY_RETRY_INTERVAL;
             }
             let failures = self.reader.take_failures();
-            if failures.has_absent_file && self.is_complete() {
+            let (start_time, was_complete) = (Instant::now(), self.is_complete());
+            if (failures.has_absent_file && was_complete)
+                || (self.pending_files.is_empty() && start_time >= next_listing_time)
+            {
                 self.queue_absent_files().await;
-                if let Some(file) = self.pending_files.front() {
-                    report_corruption(format!("the dataset's file {} has been deleted", file.name));
+                next_listing_time =
+                    start_time + MIN_LISTING_INTERVAL.max(LISTING_INTERVAL_FACTOR * start_time.elapsed());
+                if let Some(file) = self.pending_files.front().filter(|_| was_complete) {
+                    report_corruption(format!("the dataset's file {} has been deleted or resized", file.name));
                 }
             }
             // Reads of `copied_file` may have failed before it was replaced.

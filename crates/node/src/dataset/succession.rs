@@ -1,8 +1,9 @@
 //! Loads the datasets that the ledger names. A later one is in a subdirectory of each location of the first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use hex::FromHex;
 use parking_lot::Mutex;
@@ -12,11 +13,15 @@ use shapeshift_protocol::{Event, Genesis, Input, Ledger, PublicKey};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::{DatasetExchange, DatasetLoader, DatasetLocations, DatasetStatus, PeerClient, run_blocking};
+use super::{
+    DatasetExchange, DatasetLoader, DatasetLocations, DatasetStatus, PeerClient, contains_shard, run_blocking,
+};
 use crate::driver::Driver;
 use crate::file_transfer::{FileMessage, RETRY_DELAY};
 use crate::handle::NodeHandle;
 use crate::serving::Inference;
+
+const SHARD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns where the dataset with `digest` is, if `directory` is for the first one, which has `first_digest`.
 pub fn locate_dataset(directory: &Path, first_digest: [u8; 32], digest: Digest) -> PathBuf {
@@ -55,6 +60,10 @@ struct TrackedDataset {
     dataset: Option<Arc<Dataset>>,
     /// Whether this node can supply it without its peers.
     is_source: bool,
+    /// Whether the local directories have any shard. `None` until they have been listed.
+    has_shard: Option<bool>,
+    /// See `Replication::has_shard_in_store`.
+    has_shard_in_store: bool,
     _task: JoinSet<()>,
 }
 
@@ -77,6 +86,8 @@ struct TrackedState {
     /// An earlier dataset, whose tokenizer serves a restarted node until the present one is open.
     stored_dataset: Option<(Digest, Arc<Dataset>)>,
     stored_dataset_task: Option<JoinSet<()>>,
+    /// By earlier dataset. They run while the present one is missing.
+    tokenizer_tasks: BTreeMap<Digest, JoinSet<()>>,
     /// The settings and the validation dataset with which requests are served, and the task of the validation.
     serving: Option<(Arc<Genesis>, Digest, JoinSet<()>)>,
 }
@@ -105,6 +116,23 @@ impl TrackedState {
         self.serving.is_none() && self.datasets.values().all(|tracked| tracked.opened_dataset.is_none())
     }
 
+    fn record_shard_search(&mut self, handle: &NodeHandle, digest: Digest, is_found: bool) {
+        let Some(tracked) = self.datasets.get_mut(&digest).filter(|it| it.has_shard < Some(is_found)) else { return };
+        tracked.has_shard = Some(is_found);
+        self.send_held_datasets(handle);
+    }
+
+    fn send_held_datasets(&self, handle: &NodeHandle) {
+        if self.datasets.values().all(|tracked| tracked.has_shard.is_some()) {
+            let held = self
+                .datasets
+                .iter()
+                .filter(|(_, tracked)| tracked.has_shard == Some(true) || tracked.has_shard_in_store);
+            let digests = held.map(|(digest, _)| *digest).collect();
+            handle.post_call(|driver| driver.node.set_held_datasets(digests));
+        }
+    }
+
     fn send_datasets(&self, handle: &NodeHandle) {
         let partial = self.datasets.iter().filter(|(_, tracked)| !tracked.is_source);
         handle.send_input(Input::PartialDatasets(partial.map(|(digest, _)| *digest).collect()));
@@ -116,6 +144,21 @@ impl TrackedState {
 async fn wait_for_state(state: &Weak<Mutex<TrackedState>>, condition: impl Fn(&TrackedState) -> bool) {
     while state.upgrade().is_some_and(|state| !condition(&state.lock())) {
         tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Polls the directories of `locations` until one has a shard.
+async fn wait_for_local_shard(locations: DatasetLocations, handle: NodeHandle, state: Weak<Mutex<TrackedState>>) {
+    loop {
+        let directories = Vec::from_iter(locations.list_directories().cloned());
+        let is_found = run_blocking(move || directories.iter().any(|directory| contains_shard(directory, 1))).await;
+        if let Some(state) = state.upgrade() {
+            state.lock().record_shard_search(&handle, Digest(locations.digest), is_found);
+        }
+        if is_found {
+            return;
+        }
+        tokio::time::sleep(SHARD_POLL_INTERVAL).await;
     }
 }
 
@@ -144,17 +187,27 @@ impl DatasetTracker {
         let digests = ledger.list_usable_datasets();
         state.scheduled_digests = ledger.list_datasets_from(ledger.get_saved_step().saturating_add(1));
         state.ordered_digests.clone_from(&digests);
-        if state.datasets.extract_if(.., |digest, _| !digests.contains(digest)).count() > 0 {
-            state.send_datasets(&self.handle);
-        }
+        let removed_count = state.datasets.extract_if(.., |digest, _| !digests.contains(digest)).count();
         for digest in &digests {
             state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
+        }
+        if removed_count > 0 {
+            state.send_datasets(&self.handle);
+            state.send_held_datasets(&self.handle);
         }
         if state.serving.is_none() {
             state.stored_dataset_task.get_or_insert_with(|| self.start_opening_stored_dataset(digests[0]));
         }
         let find_opened = |digest: &Digest| Some((*digest, state.datasets[digest].opened_dataset.clone()?));
         let (opened, other) = (find_opened(&digests[0]), digests.iter().find_map(find_opened));
+        let is_missing = opened.is_none() && state.datasets[&digests[0]].has_finished_attempt();
+        let saved_digest = ledger.list_datasets_from(ledger.get_saved_step()).first().copied();
+        let earlier_digests = saved_digest.into_iter().chain([Digest(self.locations.digest)]);
+        let earlier_digests = BTreeSet::from_iter(earlier_digests.filter(|it| is_missing && !digests.contains(it)));
+        state.tokenizer_tasks.retain(|digest, _| earlier_digests.contains(digest));
+        for digest in earlier_digests {
+            state.tokenizer_tasks.entry(digest).or_insert_with(|| self.start_tokenizer_exchange(digest));
+        }
         let other = other.filter(|_| state.datasets[&digests[0]].has_finished_attempt());
         let stored = state.stored_dataset.take().or(other).filter(|_| state.serving.is_none());
         if let Some((digest, dataset)) = opened.or(stored)
@@ -196,10 +249,27 @@ impl DatasetTracker {
         })
     }
 
+    /// Fetches the manifest and the tokenizer of an earlier dataset, and serves them to joiners. It copies no shard.
+    fn start_tokenizer_exchange(&self, digest: Digest) -> JoinSet<()> {
+        let mut locations = self.locations.select_dataset(digest);
+        locations.copy_budget = locations.copy_budget.with_min_free_bytes(u64::MAX);
+        let loader = DatasetLoader::new(locations, self.exchange.clone());
+        let (handle, state) = (self.handle.clone(), Arc::downgrade(&self.state));
+        spawn_owned_task(async move {
+            let Ok((dataset, _replication)) = loader.open_dataset(drop).await else { return };
+            if let Some(state) = state.upgrade() {
+                state.lock().stored_dataset = Some((digest, dataset));
+            }
+            handle.post_call(|driver| driver.follow_datasets());
+            std::future::pending().await
+        })
+    }
+
     fn start_loading(&self, digest: Digest) -> TrackedDataset {
         let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
         let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
-        let task = spawn_owned_task(async move {
+        let search = wait_for_local_shard(self.locations.select_dataset(digest), handle.clone(), state.clone());
+        let mut task = spawn_owned_task(async move {
             wait_for_state(&state, |state| state.may_open_dataset(digest)).await;
             let start_serving = |dataset| {
                 if let Some(state) = state.upgrade() {
@@ -226,9 +296,26 @@ impl DatasetTracker {
                     state.send_datasets(&handle);
                 }
             };
-            tokio::join!(replication.maintain_copy(report_corruption), report_source);
+            let mut has_shard_in_store = replication.has_shard_in_store.subscribe();
+            let report_shard = async {
+                while let Some(state) = has_shard_in_store.changed().await.ok().and(state.upgrade()) {
+                    let mut state = state.lock();
+                    state.datasets.entry(digest).and_modify(|it| it.has_shard_in_store = *has_shard_in_store.borrow());
+                    state.send_held_datasets(&handle);
+                }
+            };
+            tokio::join!(replication.maintain_copy(report_corruption), report_source, report_shard);
         });
-        TrackedDataset { status, opened_dataset: None, dataset: None, is_source: false, _task: task }
+        task.spawn(search);
+        TrackedDataset {
+            status,
+            opened_dataset: None,
+            dataset: None,
+            is_source: false,
+            has_shard: None,
+            has_shard_in_store: false,
+            _task: task,
+        }
     }
 
     /// Counts the shards in the manifests of the open datasets.

@@ -9,6 +9,7 @@ use super::*;
 use crate::file_transfer::{FileChannel, SendFileMessage};
 
 const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
+const LISTING_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Starts a server of the built-in sample in `root/server`, and returns a loader with the empty `root/client`.
 async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
@@ -70,6 +71,48 @@ async fn node_restarts_after_damage_to_the_manifest_of_its_given_directory() {
     let expected = client.obtain_manifest().await.unwrap();
     DatasetManifest { vocabulary_size: expected.vocabulary_size + 1, ..expected.clone() }.write(&directory).unwrap();
     assert_eq!(client.obtain_manifest().await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn truncated_shard_is_replaced_before_the_copy_counts_as_whole() {
+    let root = tempfile::tempdir().unwrap();
+    let (client, directory) = (connect_to_server(root.path(), true).await, root.path().join("client"));
+    let manifest = prepare_dataset(&PrepareOptions::default(), &directory).unwrap();
+    std::fs::write(directory.join(manifest.get_shard_file(&manifest.training[0]).name), [0; 7]).unwrap();
+    let (_, replication) = client.open_dataset(drop).await.unwrap();
+    assert!(replication.is_complete());
+    assert_eq!(manifest.find_missing_files(&directory), []);
+}
+
+#[tokio::test]
+async fn deleted_shard_is_replaced_without_a_read() {
+    let root = tempfile::tempdir().unwrap();
+    let (client, directory) = (connect_to_server(root.path(), true).await, root.path().join("client"));
+    let (dataset, replication) = client.open_dataset(drop).await.unwrap();
+    let (reason_sender, mut reasons) = mpsc::unbounded_channel();
+    tokio::spawn(replication.maintain_copy(move |reason| reason_sender.send(reason).unwrap()));
+    let file = dataset.get_manifest().unwrap().list_files().remove(0);
+    std::fs::remove_file(directory.join(&file.name)).unwrap();
+    assert!(tokio::time::timeout(LISTING_TIMEOUT, reasons.recv()).await.unwrap().unwrap().contains(&file.name));
+    while file.verify(&directory).is_err() {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+#[tokio::test]
+async fn node_without_disk_space_copies_nothing_and_is_a_source_once_it_is_given_every_shard() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut client, given_directory) = (connect_to_server(root.path(), true).await, root.path().join("given"));
+    client.locations.copy_budget = CopyBudget::new(root.path(), None).with_min_free_bytes(u64::MAX);
+    client.locations.given_directory = Some(given_directory.clone());
+    let (dataset, replication) = client.open_dataset(drop).await.unwrap();
+    let manifest = dataset.get_manifest().unwrap();
+    assert_eq!(manifest.find_missing_files(&root.path().join("client")), manifest.list_files());
+
+    let mut is_source = replication.is_source.subscribe();
+    tokio::spawn(replication.maintain_copy(drop));
+    prepare_dataset(&PrepareOptions::default(), &given_directory).unwrap();
+    tokio::time::timeout(LISTING_TIMEOUT, is_source.wait_for(|is_source| *is_source)).await.unwrap().unwrap();
 }
 
 #[tokio::test]

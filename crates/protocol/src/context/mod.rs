@@ -25,6 +25,7 @@ use self::outbox::Outbox;
 use self::record_writes::RecordWrite;
 use crate::event::Event;
 use crate::feature::{UnsupportedProtocolVersion, check_protocol_version};
+use crate::held_copies::HeldDatasets;
 use crate::identity::{PublicKey, Signer};
 use crate::io::{
     JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, SendCredit, StorageRequest, Task,
@@ -88,6 +89,9 @@ pub(crate) struct Environment {
     /// The margin that this machine's own load calls for.
     pub machine_margin: Duration,
     pub memory_limits: MemoryLimits,
+    /// See `Node::set_free_disk_bytes`.
+    pub free_disk_bytes: u64,
+    pub held_datasets: HeldDatasets,
     /// Each weight tape of this node has a clone.
     pub weight_tape_marker: Arc<()>,
     pub max_protocol_version: u32,
@@ -123,6 +127,8 @@ impl Environment {
             timeout_margin: Duration::ZERO,
             machine_margin: Duration::ZERO,
             memory_limits: MemoryLimits::UNLIMITED,
+            free_disk_bytes: u64::MAX,
+            held_datasets: HeldDatasets::default(),
             weight_tape_marker: Arc::default(),
             max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,

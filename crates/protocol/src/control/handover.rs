@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use super::membership::Membership;
-use crate::held_copies::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
+use crate::held_copies::{
+    HeldCopies, count_checkpoint_holders, describe_sourceless_dataset, get_required_holder_count,
+};
 use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand};
 use crate::ledger::{Command, Ledger, MemberId};
 
@@ -42,10 +44,7 @@ pub(super) fn describe_dataset_shortage(
 ) -> Option<String> {
     let digests = ledger.list_sourceless_datasets(|id| !targets.contains(&id) && !leavers.contains(&id));
     let digest = digests.into_iter().find(|digest| targets.iter().any(|id| ledger.may_hold_dataset(*id, *digest)))?;
-    Some(format!(
-        "no reachable member of stage 0 has a whole copy of the dataset {} or its --dataset-url",
-        hex::encode(digest.0)
-    ))
+    Some(describe_sourceless_dataset(digest))
 }
 
 /// Says which copy the stage would lack without `targets` and `leavers`, if one of `targets` holds it. `reported_holders`
@@ -118,19 +117,21 @@ pub(super) fn select_checkpoint_sources(
     checkpoints.filter_map(find_source).copied().collect()
 }
 
-/// Selects one of `leavers` for each dataset that only they can supply, or else all its former sources, which may have
-/// different intact shards. An evicted member supplies none.
+/// Selects one of `leavers` for each dataset that only they can supply, because an evicted member supplies none. A selected
+/// voter may exit with its vote, so one with a partial copy is selected only if the others keep a majority.
 pub(super) fn select_dataset_sources(ledger: &Ledger, leavers: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
     if leavers.is_empty() {
         return BTreeSet::new();
     }
-    let select_sources = |digest| {
-        let holders =
+    let staying = ledger.get_voter_ids().filter(|id| !leavers.contains(id) && ledger.is_live(*id)).collect();
+    let (vote_count, majority_size) = ledger.count_votes(&staying, &ledger.replicas[0]);
+    let select_source = |digest| {
+        let mut holders =
             leavers.iter().filter(|id| ledger.admission.is_active(**id) && ledger.may_hold_dataset(**id, digest));
         let source = holders.clone().find(|id| ledger.is_dataset_source(**id, digest));
-        Vec::from_iter(holders.filter(|id| source.is_none_or(|source| source == *id)).copied())
+        source.or(holders.next().filter(|_| vote_count >= majority_size)).copied()
     };
-    ledger.list_sourceless_datasets(|id| !leavers.contains(&id)).into_iter().flat_map(select_sources).collect()
+    ledger.list_sourceless_datasets(|id| !leavers.contains(&id)).into_iter().filter_map(select_source).collect()
 }
 
 /// Whether `command` would complete a rollback although a running holder of the saved version has yet to write its

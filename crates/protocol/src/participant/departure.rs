@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use super::{LEAVE_TIMEOUT, Participant};
 use crate::context::{Context, Environment};
 use crate::control::{VoterSurvey, describe_handover_wait, describe_removal_wait, list_removal_targets};
+use crate::held_copies::{HeldDatasets, describe_sourceless_dataset};
 use crate::io::{SettledVoters, StoredContents};
 use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
@@ -14,14 +15,16 @@ use crate::ledger::admission::Proposal;
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// `status` explains a submitted removal for this long after its last repetition.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
-/// Why a leaving node waits that has kept its stage and lost its ledger.
+/// Why a leaving node waits that has kept its stage or a dataset, and lost its ledger.
 pub(crate) const REJOIN_WAIT_REASON: &str =
-    "this node has not rejoined the run, and has no ledger that shows who else holds its stage";
+    "this node has not rejoined the run, and has no ledger that shows who else holds its copies";
 
 #[derive(Default)]
 pub(super) struct Departure {
     /// Whether this process started with a checkpoint or another archived version on disk.
     had_archives: bool,
+    /// A copy of `Environment::held_datasets`.
+    held_datasets: HeldDatasets,
     /// Whether a ledger of this process has named it as a voter, so that consensus may still count on it.
     was_voter: bool,
     voter_survey: VoterSurvey,
@@ -45,6 +48,7 @@ impl Departure {
 impl Participant {
     /// Returns whether this node is leaving and may exit now.
     pub(super) fn advance_departure(&mut self, environment: &mut Environment) -> bool {
+        self.departure.held_datasets.clone_from(&environment.held_datasets);
         let context = &mut self.process.get_context(environment);
         let Context { ledger, now, member_id, .. } = *context;
         self.departure.was_voter |= ledger.is_consensus_member(member_id);
@@ -73,17 +77,32 @@ impl Participant {
     }
 
     pub(super) fn describe_handover_wait(&self, now: Instant) -> Option<String> {
+        let held_datasets = &self.departure.held_datasets;
         let is_ledger_current = self.departure_barrier.is_passed;
         let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
         // A first voter without a ledger starts from the genesis, which lists no checkpoint.
-        let has_stored_version = copies.may_hold_saved_version || self.departure.had_archives;
-        if !self.is_registered && self.get_ledger().saved.is_none() && has_stored_version {
+        let has_copies =
+            copies.may_hold_saved_version || self.departure.had_archives || held_datasets.had_shards_without_ledger;
+        if !self.is_registered && self.get_ledger().saved.is_none() && has_copies {
             return Some(REJOIN_WAIT_REASON.to_owned());
         }
         self.describe_charge_wait()
             .or_else(|| describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current))
+            .or_else(|| self.describe_dataset_wait(held_datasets))
             .or_else(|| self.describe_vote_wait(now))
             .or_else(|| self.describe_retirement_wait())
+    }
+
+    /// Covers the shards that the ledger does not record, because this node is evicted or has not reported them yet.
+    fn describe_dataset_wait(&self, held_datasets: &HeldDatasets) -> Option<String> {
+        let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
+        ledger.saved.as_ref().filter(|_| self.process.stage_index == 0 && ledger.is_quorum_member(member_id))?;
+        if held_datasets.had_shards_without_ledger && held_datasets.digests.is_none() {
+            return Some("this node has not yet listed its datasets".to_owned());
+        }
+        let digests =
+            &held_datasets.list_required_digests(ledger) & &ledger.list_sourceless_datasets(|id| id != member_id);
+        digests.first().map(|digest| format!("without this node, {}", describe_sourceless_dataset(*digest)))
     }
 
     /// Whether this node reports its departure. The eviction that follows would delete a gateway's expired reservations,

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
+use crate::feature::Feature;
 use crate::ledger::Command;
 use crate::version::Digest;
 
@@ -26,10 +27,20 @@ impl DatasetReporter {
         let is_supplied =
             |digest: &Digest| self.open_digests.contains(digest) && !self.partial_digests.contains(digest);
         let mut digests = ledger.list_required_datasets();
-        if digests.iter().any(|digest| is_supplied(digest) != ledger.is_dataset_source(member_id, *digest)) {
+        let is_recorded = |digest: &Digest| ledger.may_hold_dataset(member_id, *digest);
+        // The ledger's record stands until the driver has listed the shards.
+        let (held_digests, has_rules) =
+            (&context.environment.held_datasets.digests, ledger.is_active(Feature::ReturnRules));
+        let is_held =
+            |digest: &Digest| held_digests.as_ref().map_or_else(|| is_recorded(digest), |it| it.contains(digest));
+        let mut unsupplied = digests.iter().filter(|digest| has_rules && !is_supplied(digest));
+        let partial_digests = unsupplied.clone().copied().filter(is_held).collect();
+        if unsupplied.any(|digest| is_held(digest) != is_recorded(digest))
+            || digests.iter().any(|digest| is_supplied(digest) != ledger.is_dataset_source(member_id, *digest))
+        {
             digests.retain(is_supplied);
             self.report_time = Some(now);
-            context.propose(Command::ReportDatasets { member_id, digests });
+            context.propose(Command::ReportDatasets { member_id, digests, partial_digests });
         }
     }
 }

@@ -1,11 +1,16 @@
 //! When a replica may delete a file that its ledger no longer needs.
 //!
 //! A restart may lose an unconfirmed entry, and the run then needs the files that the entry has superseded. After a power
-//! loss, a recovery may also continue from this node's stored ledger, which must not name a deleted version.
+//! loss, a recovery may also continue from this node's stored ledger, which names a deleted version only on a full disk.
+
+use std::time::{Duration, Instant};
 
 use crate::context::Context;
 use crate::ledger::WitnessSets;
 use crate::version::Position;
+
+/// After this long, the nodes with working disks have synced a confirmed entry and deleted the versions that it supersedes.
+const WRITE_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub(super) struct PendingDeletion {
@@ -13,11 +18,12 @@ pub(super) struct PendingDeletion {
     ledger_index: u64,
     /// The position of the oldest version in the file, if it is known.
     position: Option<Position>,
+    start_time: Instant,
 }
 
 impl PendingDeletion {
     pub fn new(context: &Context, position: Option<Position>) -> Self {
-        Self { ledger_index: context.ledger.index, position }
+        Self { ledger_index: context.ledger.index, position, start_time: context.now }
     }
 
     pub fn is_ledger_durable(self, context: &Context) -> bool {
@@ -52,6 +58,11 @@ impl PendingDeletion {
     pub fn is_unknown_to_stored_ledger(self, context: &Context) -> bool {
         let written_position = context.environment.ledger_log.written_position;
         self.is_blocked_by_write_failure(context) && written_position.is_some() && self.position > written_position
+    }
+
+    /// Whether a failing ledger write still blocks the deletion after `WRITE_FAILURE_TIMEOUT`. It may need the file's space.
+    pub fn has_write_timed_out(self, context: &Context) -> bool {
+        self.is_blocked_by_write_failure(context) && context.now - self.start_time >= WRITE_FAILURE_TIMEOUT
     }
 
     /// Requests the sync and the confirmation that the deletion needs. Returns whether it is permitted. The caller polls.

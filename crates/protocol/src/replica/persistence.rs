@@ -18,7 +18,9 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
-use crate::ledger::disk_budget::MAX_SEGMENT_FOLD_COUNT;
+use crate::ledger::disk_budget::{
+    MAX_SEGMENT_FOLD_COUNT, MAX_SNAPSHOT_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER,
+};
 use crate::version::{Digest, Position, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -148,7 +150,9 @@ impl Persistence {
         if !self.is_reload_required {
             self.find_unused_segments(context, chain);
             self.delete_unused_segments(context, |_, deletion, context| {
-                deletion.request_permission(context) || deletion.is_unknown_to_stored_ledger(context)
+                deletion.request_permission(context)
+                    || deletion.is_unknown_to_stored_ledger(context)
+                    || deletion.has_write_timed_out(context)
             });
             if can_retry {
                 self.encode_next_version(context, chain);
@@ -316,8 +320,11 @@ impl Persistence {
             return None;
         };
         let (config, gradient) = (context.ledger.get_config(), gradient.get_bytes()?);
+        // After a failure, the record may fit although the snapshot did not. A pending deletion frees space by itself.
+        let can_end_early = self.failure.is_none() && self.segments.len() == 1 && self.unused_segments.is_empty();
         let is_appendable =
-            config.is_within_log_budget(context.stage_index, update_count + 1, gradient_byte_count + gradient.len());
+            config.is_within_log_budget(context.stage_index, update_count + 1, gradient_byte_count + gradient.len())
+                && !(can_end_early && takes_snapshot_space(context, gradient.len()));
         is_appendable.then_some((
             segment,
             StoredUpdate { learning_rate_scale, setting_changes: setting_changes.clone(), ..record },
@@ -372,6 +379,14 @@ impl Persistence {
         }
         true
     }
+}
+
+/// Whether a log record of `byte_count` would take the disk space of the next snapshot, without which the log is never deleted.
+fn takes_snapshot_space(context: &Context, byte_count: usize) -> bool {
+    let parameter_count = context.ledger.get_config().count_stage_parameters(context.stage_index);
+    let [min_bytes, max_bytes] =
+        [SNAPSHOT_BYTES_PER_PARAMETER, MAX_SNAPSHOT_BYTES_PER_PARAMETER].map(|bytes| bytes * parameter_count);
+    (min_bytes..max_bytes + byte_count as u64).contains(&context.environment.free_disk_bytes)
 }
 
 /// Signs the vote for a durable version that is not yet saved.

@@ -124,9 +124,35 @@ fn full_disk_is_freed_of_a_segment_that_its_ledger_does_not_name() {
 
 /// A snapshot of this stage is smaller than the ledger.
 #[test]
-#[should_panic(expected = "known issue: the deletion of a segment needs a ledger write")]
-fn known_issue_full_disk_is_freed_of_a_superseded_segment() {
-    assert!(is_full_disk_freed(create_config(2, 3)), "known issue: the deletion of a segment needs a ledger write");
+fn full_disk_is_freed_of_a_superseded_segment() {
+    assert!(is_full_disk_freed(create_config(2, 3)));
+}
+
+#[test]
+fn full_disk_keeps_a_segment_whose_successor_is_unconfirmed() {
+    let mut cluster = form_paused_cluster();
+    let (confirmed, index) = (cluster.ledger.clone(), cluster.list_replicas(1)[2]);
+    block_confirmations(&mut cluster);
+    let disk = cluster.get_file_system(index);
+    disk.set_capacity(Some(disk.get_byte_count()));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(10);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(count_holders(&cluster, &confirmed), 6);
+}
+
+#[test]
+fn stage_trains_on_disks_without_space_for_a_full_log() {
+    let mut config = create_config(2, 3);
+    config.model.ffn_width = 2048;
+    let parameter_count = config.count_stage_parameters(1) as usize;
+    let mut cluster = TestCluster::form(config);
+    for index in cluster.list_replicas(1) {
+        // The checkpoint of step 0 and two snapshots fit, but not beside eight updates.
+        cluster.get_file_system(index).set_capacity(Some(40 * parameter_count));
+    }
+    cluster.wait_for_steps(40);
 }
 
 #[test]

@@ -442,3 +442,25 @@ fn founders_can_remove_the_last_source_of_a_dataset() {
     cluster.execute_action(indices[1], FounderAction::RemoveIdentity(cluster.nodes[indices[0]].identity));
     cluster.wait_until(|cluster| cluster.ledger.admission.is_removed(member_id));
 }
+
+#[test]
+fn half_of_the_voters_hand_over_their_votes_while_no_member_is_a_source() {
+    let mut config = create_config(2, 6);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    let (indices, digest) = (cluster.list_replicas(0), cluster.ledger.list_usable_datasets()[0]);
+    cluster.wait_until(|it| it.ledger.replicas[0].iter().all(|id| it.ledger.is_dataset_source(*id, digest)));
+    withdraw_dataset_sources(&mut cluster, &indices);
+    indices[3..].iter().for_each(|index| cluster.handle_input(*index, Input::Leave));
+    assert_handover_wait(&mut cluster, indices[3], "a whole copy of the dataset");
+    stop_nodes(&mut cluster, &indices[3..]);
+    cluster.wait_for_steps(3);
+}
+
+#[test]
+fn last_source_of_a_dataset_does_not_leave_a_finished_run() {
+    let (mut cluster, indices) = form_cluster_with_one_dataset_source();
+    cluster.execute_action(indices[1], FounderAction::EndTraining);
+    cluster.handle_input(indices[0], Input::Leave);
+    assert_handover_wait(&mut cluster, indices[0], "a whole copy of the dataset");
+}

@@ -81,3 +81,16 @@ fn pending_rollback_renews_a_superseded_checkpoint_whose_only_holder_is_unavaila
     assert_eq!(Some(get_position(&run)), run.ledger.get_saved_position());
     assert_eq!(run.list_steps(|checkpoint| checkpoint.kind == CheckpointKind::Superseded), [6]);
 }
+
+#[test]
+fn rollback_does_not_need_an_incomplete_pin_that_a_fold_has_passed() {
+    let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), 3);
+    run.train_until(6);
+    run.execute_action(FounderAction::PinCheckpoint).unwrap();
+    run.rotate_epoch();
+    run.execute_action(FounderAction::RollBack { step: 4, skipped_step_count: 0 }).unwrap();
+    let retained = run.ledger.checkpoints.retained.iter();
+    let exempt = retained.filter(|checkpoint| run.ledger.is_rollback_checkpoint(checkpoint.saved.position));
+    let kinds = Vec::from_iter(exempt.map(|checkpoint| checkpoint.kind));
+    assert_eq!(kinds, [CheckpointKind::Periodic, CheckpointKind::Superseded]);
+}
