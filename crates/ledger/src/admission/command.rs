@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::containment::{REPORT_LIMIT, SHARED_REPORT_LIMIT};
 use super::draw::{Candidate, Contribution};
 use super::proposal::{FounderAction, Proposal};
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
 use super::state::AdmissionStatus;
 use super::voter_chain::VOTER_SET_DOMAIN;
+use crate::feature::Feature;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::metering::{MeteringCommand, is_future_label};
 use crate::{Command, Ledger, MemberId, Refusal};
@@ -284,9 +286,21 @@ impl Ledger {
         if !containment.add_reporter(sender, reporter, saved.step, ledger_index) || !is_available {
             return;
         }
-        if containment.count_incident(sender, saved.step, self.index)
+        let incident_count = containment.count_incident(sender, saved.step, self.index);
+        // A refusal can abort the attempt, and the next one computes overlapped steps on other weights. A tensor that
+        // exceeds a limit on every replica may then be gone before enough of them have sent it to pause the run.
+        let mut reported_replicas = BTreeSet::new();
+        if self.overlaps_steps() && self.is_active(Feature::ReturnRules) {
+            let is_reported = |id: &MemberId| self.admission.containment.has_recent_report(*id, saved.step);
+            reported_replicas.extend(self.replicas[stage_index].iter().copied().filter(is_reported));
+        }
+        let reported_count = self.count_quorum_members(&reported_replicas);
+        let report_limit = if reported_count > 1 { SHARED_REPORT_LIMIT } else { REPORT_LIMIT };
+        if reported_count >= self.get_quorum_size(stage_index) {
+            reported_replicas.into_iter().for_each(|id| self.admission.containment.reset_incident_count(id));
+        } else if incident_count >= report_limit
             && keeps_quorum
-            && containment.suspend_member(sender, reporter, saved.epoch)
+            && self.admission.containment.suspend_member(sender, reporter, saved.epoch)
         {
             self.deactivate_member(sender, AdmissionStatus::Inactive);
         }

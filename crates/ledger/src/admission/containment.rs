@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::MemberId;
 
 /// A member is evicted once it has been reported this often.
-const REPORT_LIMIT: u32 = 3;
+pub(super) const REPORT_LIMIT: u32 = 3;
+/// Replaces `REPORT_LIMIT` while steps overlap and several voting replicas of the stage have been reported.
+pub(super) const SHARED_REPORT_LIMIT: u32 = 12;
 /// Reports are forgotten after this many steps without another.
 const REPORT_RETENTION_STEPS: u64 = 100;
 /// The length of a first suspension. Each further one doubles it.
@@ -56,11 +58,22 @@ impl Containment {
         self.reports.values_mut().for_each(|reports| (reports.count, reports.reporters) = Default::default());
     }
 
-    /// Returns whether `sender` has reached `REPORT_LIMIT`.
-    pub fn count_incident(&mut self, sender: MemberId, step: u64, ledger_index: u64) -> bool {
+    /// Whether `member_id` has been reported within `REPORT_RETENTION_STEPS` of `step`.
+    pub fn has_recent_report(&self, member_id: MemberId, step: u64) -> bool {
+        let reports = self.reports.get(&member_id).filter(|reports| !reports.reporters.is_empty());
+        reports.is_some_and(|reports| step.abs_diff(reports.step) <= REPORT_RETENTION_STEPS)
+    }
+
+    /// Does not change the result of [`Self::has_recent_report`].
+    pub fn reset_incident_count(&mut self, member_id: MemberId) {
+        self.reports.entry(member_id).and_modify(|reports| reports.count = 0);
+    }
+
+    /// Returns the number of incidents of `sender`.
+    pub fn count_incident(&mut self, sender: MemberId, step: u64, ledger_index: u64) -> u32 {
         let reports = self.reports.entry(sender).or_default();
         (reports.count, reports.step, reports.ledger_index) = (reports.count + 1, step, ledger_index);
-        reports.count >= REPORT_LIMIT
+        reports.count
     }
 
     /// Suspends `sender` from `epoch`, and returns true, unless its only reporter has already evicted a member alone.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use shapeshift_protocol::Message;
+use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::ledger::admission::AdmissionStatus;
 use shapeshift_protocol::message::{StepBody, TensorKind};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -47,6 +48,42 @@ fn repeat_sender_is_suspended_and_training_is_unaffected() {
         assert!(cluster.get_status(faulty).activity.starts_with("suspended until epoch 16"));
         assert_eq!(cluster.ledger.replicas.iter().flatten().count(), 8);
     }
+}
+
+/// Applies each group of `incidents`, the indices of refused replicas of stage 1, to its own step and attempt of an
+/// overlapped run with five replicas a stage. Returns how many that stage keeps.
+fn count_replicas_after_refusals(protocol_version: u32, incidents: &[&[usize]]) -> usize {
+    let mut config = create_config(3, 5);
+    (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 3);
+    let mut cluster = TestCluster::start_with_version(config, protocol_version);
+    cluster.complete_formation();
+    let mut ledger = cluster.ledger.clone();
+    let [reporters, senders] = [0, 1].map(|stage_index| Vec::from_iter(ledger.replicas[stage_index].clone()));
+    for (sender_indices, reporter) in incidents.iter().zip(reporters.into_iter().cycle()) {
+        for sender in sender_indices.iter().map(|index| senders[*index]) {
+            ledger.index += 1;
+            ledger.record_invalid_tensor(reporter, sender, ledger.index, Some(ledger.get_saved_step() + 2));
+        }
+        ledger.abort_attempt();
+        ledger.saved.as_mut().unwrap().position.step += 2;
+        senders.iter().for_each(|sender| ledger.set_availability(*sender, ledger.admission.is_active(*sender)));
+    }
+    assert!(!ledger.is_paused);
+    senders.into_iter().filter(|sender| ledger.admission.is_active(*sender)).count()
+}
+
+#[test]
+fn refusals_of_several_replicas_in_aborted_attempts_evict_nobody() {
+    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0, 1][..]; 3]), 5);
+    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0, 1][..], &[0, 2], &[0]].repeat(20)), 5);
+    let old_version = Feature::ReturnRules.get_protocol_version() - 1;
+    assert_eq!(count_replicas_after_refusals(old_version, &[&[0, 1][..]; 3]), 3, "the earlier rule has changed");
+}
+
+#[test]
+fn minority_that_keeps_sending_invalid_tensors_is_evicted_with_overlapped_steps() {
+    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0][..]; 3]), 4);
+    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0, 1][..]; 12]), 3);
 }
 
 #[test]
