@@ -250,6 +250,34 @@ def test_added_token_that_a_class_drops_is_refused(tmp_path: Path) -> None:
     assert 'added_tokens has ["<s>"]' in result.stderr
 
 
+@pytest.mark.parametrize(
+    ("class_name", "text", "flag", "expected_error"),
+    [
+        ("CodeLlamaTokenizer", "</s>", "special", "post_processor is null"),
+        ("Qwen2Tokenizer", "</s>", "lstrip", '"</s>" has lstrip'),
+        ("Qwen2Tokenizer", "</s>", "rstrip", '"</s>" has rstrip'),
+        ("Qwen2Tokenizer", "</s>", "single_word", '"</s>" has single_word'),
+        ("PreTrainedTokenizerFast", "</s>", "rstrip", "rstrip is unsupported"),
+        ("PreTrainedTokenizerFast", "\n\n", "single_word", "single_word is unsupported"),
+    ],
+)
+def test_setting_that_transformers_applies_differently_is_refused(
+    tmp_path: Path, class_name: str, text: str, flag: str, expected_error: str
+) -> None:
+    save_byte_level_tokenizer(tmp_path / "model", tokenizer_class=class_name, eos_token="</s>")
+    path = tmp_path / "model/tokenizer.json"
+    tokenizer = TOKENIZERS.Tokenizer.from_file(str(path))
+    tokenizer.add_tokens([TOKENIZERS.AddedToken("\n\n", normalized=False)])
+    tokens = json.loads(tokenizer.to_str())["added_tokens"]
+    next(token for token in tokens if token["content"] == text)[flag] = True
+    update_json(path, added_tokens=tokens, post_processor=None)
+    write_files(tmp_path, {"a.txt": PARAGRAPH * 10})
+    options = ["--corpus", tmp_path / "a.txt", "--tokenizer", path]
+    result = try_command("prepare", *options, "--output", tmp_path / "dataset")
+    assert result.returncode == 1
+    assert expected_error in result.stderr
+
+
 def test_cohere_class_gives_the_tokens_of_transformers(tmp_path: Path) -> None:
     save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
     # The class normalizes to NFC, and tokenizer.json does not.

@@ -37,6 +37,8 @@ pub(crate) struct TokenizerFiles {
     unknown_model_type: Option<String>,
     /// The added tokens that only `tokenizer.json` has, and that a class of `transformers` therefore drops.
     undeclared_tokens: Vec<String>,
+    /// The error for a combination of settings that `transformers` applies differently.
+    unsupported_setting: Option<String>,
 }
 
 impl TokenizerFiles {
@@ -49,6 +51,7 @@ impl TokenizerFiles {
             missing_tokens: BTreeSet::new(),
             unknown_model_type: None,
             undeclared_tokens: Vec::new(),
+            unsupported_setting: None,
         }
     }
 
@@ -75,6 +78,9 @@ impl TokenizerFiles {
                  or remove them",
                 self.undeclared_tokens
             );
+            return Err(DataError::from_invalid_file(path, reason));
+        }
+        if let Some(reason) = &self.unsupported_setting {
             return Err(DataError::from_invalid_file(path, reason));
         }
         if self.missing_tokens.is_empty() {
@@ -132,6 +138,7 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
     if class == Some(TokenizerClass::Gemma) {
         definition["model"]["unk_token"] = special_tokens.get("unk_token").cloned().into();
     }
+    let unsupported_setting = find_unsupported_setting(&definition, &settings, &special_tokens, class);
     let reads_added_tokens = !has_added_tokens && rules == Rules::Current;
     let added_tokens = if reads_added_tokens { read_optional_object(&added_tokens_path)? } else { Value::Null };
     let missing_tokens = find_missing_tokens(&definition, &settings, &added_tokens, special_tokens.get("eos_token"));
@@ -170,7 +177,15 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         Ok(definition.to_string())
     };
     let definition = definition.map_err(|error| DataError::from_invalid_file(path, error))?;
-    Ok(TokenizerFiles { definition, config, unknown_class, missing_tokens, unknown_model_type, undeclared_tokens })
+    Ok(TokenizerFiles {
+        definition,
+        config,
+        unknown_class,
+        missing_tokens,
+        unknown_model_type,
+        undeclared_tokens,
+        unsupported_setting,
+    })
 }
 
 /// Returns the tokenizer of the dataset to which `path` belongs, unless its directory has settings of its own.
@@ -269,6 +284,40 @@ fn find_undeclared_tokens(
     );
     let tokens = definition["added_tokens"].as_array().into_iter().flatten().filter_map(get_token_text);
     tokens.filter(|text| !declared_tokens.contains(text)).map(str::to_owned).collect()
+}
+
+fn find_unsupported_setting(
+    definition: &Value,
+    settings: &Value,
+    special_tokens: &BTreeMap<String, String>,
+    class: Option<TokenizerClass>,
+) -> Option<String> {
+    const REMEDY: &str = "write the tokenizer with `save_pretrained` of `AutoTokenizer`";
+    if class == Some(TokenizerClass::CodeLlama) && definition["post_processor"].is_null() {
+        return Some(format!("post_processor is null, but CodeLlamaTokenizer adds bos_token; {REMEDY}"));
+    }
+    let tokens = definition["added_tokens"].as_array()?;
+    let list_flagged_texts =
+        |flag: &'static str| tokens.iter().filter(move |token| token[flag] == true).filter_map(get_token_text);
+    if class == Some(TokenizerClass::Qwen2) {
+        let special_texts =
+            BTreeSet::from_iter(special_tokens.values().map(String::as_str).chain(list_unnamed_tokens(settings)));
+        for flag in ["lstrip", "rstrip", "single_word"] {
+            if let Some(text) = list_flagged_texts(flag).find(|text| special_texts.contains(text)) {
+                return Some(format!("the special token {text:?} has {flag}, which Qwen2Tokenizer drops; {REMEDY}"));
+            }
+        }
+    }
+    let starts_with_whitespace = |text: &&str| text.starts_with(char::is_whitespace);
+    if let Some(text) = list_flagged_texts("single_word").find(starts_with_whitespace) {
+        return Some(format!("single_word is unsupported for the added token {text:?}, which starts with whitespace"));
+    }
+    let stripping_text = list_flagged_texts("rstrip").next()?;
+    let text = tokens.iter().filter_map(get_token_text).find(starts_with_whitespace)?;
+    Some(format!(
+        "rstrip is unsupported for the added token {stripping_text:?}, because the added token {text:?} starts with \
+         whitespace"
+    ))
 }
 
 fn get_token_text(token: &Value) -> Option<&str> {
