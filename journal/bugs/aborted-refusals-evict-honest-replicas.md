@@ -8,6 +8,8 @@
   reports stayed, and the third against one replica evicted it.
 - **Fix:** From protocol 36, a run with overlapped steps also compares a stage's reports of the last 100 steps. While they name
   a quorum of its voting replicas, they do not count. While they name two or more, an eviction takes 12 reports.
+- **Measured** with real processes at limits of 0.06, 0.07 and 0.12, which were chosen because each had shown an eviction in its
+  one run before the fix: none in 12 runs after it.
 - **Cost:** Two faulty replicas of one stage are evicted after 12 reports each instead of 3. False reports can delay or prevent
   the eviction of another member that is faulty. Its tensors are still refused.
 - **Limit:** Three aborted attempts within 100 steps that each refuse only the same replica still evict it. The ledger cannot
