@@ -9,6 +9,7 @@ mod ledger;
 mod misspelling;
 mod options;
 mod pending;
+mod proposal_id;
 mod submission;
 
 use std::path::{Path, PathBuf};
@@ -170,7 +171,7 @@ impl Founders {
         validity: Duration,
     ) -> anyhow::Result<Proposal> {
         let expires_at = compute_expiry_time(validity);
-        let id = id.map_or_else(generate_random_bytes, Ok)?;
+        let id = id.map_or_else(proposal_id::generate_proposal_id, Ok)?;
         let mut proposal = Proposal::new(genesis, ProposalTerms { id, expires_at, action });
         self.sign_proposal(genesis, &mut proposal)?;
         Ok(proposal)

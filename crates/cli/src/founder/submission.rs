@@ -13,6 +13,7 @@ use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use super::key_changes::write_founder_changes;
 use super::ledger::{confirm_ledger, fetch_synchronized_ledger};
 use super::pending::PendingProposal;
+use super::proposal_id::is_generated_id;
 use super::{Founders, fetch_ledger, get_unix_time};
 use crate::target::find_node;
 
@@ -72,24 +73,36 @@ pub fn check_retry_age(recorded_description: &str, submitted_at: SystemTime) -> 
     Ok(notice)
 }
 
-/// Submits a signed proposal, unless it may duplicate another one whose outcome is unknown.
+/// Submits a signed proposal, unless it has a generated ID and may duplicate another one whose outcome is unknown.
 pub fn submit_proposal(directory: &Path, proposal: &Proposal) -> anyhow::Result<Execution> {
     let action = &proposal.terms.action;
     let record = PendingProposal::find(directory, |pending| pending.terms.id == proposal.terms.id)?;
+    let find_duplicate = |ledger: &Ledger| match ledger.has_executed_proposal(proposal) {
+        true => Ok(None),
+        false => PendingProposal::find(directory, |pending| ledger.is_repetition(pending, action)),
+    };
     let check_duplicates = |ledger: &Ledger| {
-        if !ledger.has_executed_proposal(proposal)
-            && let Some(earlier) = PendingProposal::find(directory, |pending| ledger.is_repetition(pending, action))?
-        {
+        if let Some(earlier) = find_duplicate(ledger)? {
             let (id, path) = (hex::encode(earlier.proposal.terms.id), earlier.path.display());
             bail!(
                 "the equal proposal {id} was submitted with an unknown outcome, and both would count. Submit {path} \
-                 first, or if that has expired, create it again with `propose --id {id}`"
+                 first, or if that has expired, create it again with `propose --id {id}`. A separate payment can \
+                 also be created with its own --id"
             );
         }
         Ok(())
     };
     if record.is_none() && action.is_cumulative() {
-        fetch_checked_ledger(directory, &action.to_string(), false, check_duplicates)?;
+        if is_generated_id(proposal.terms.id) {
+            fetch_checked_ledger(directory, &action.to_string(), false, check_duplicates)?;
+        } else if find_duplicate(&fetch_ledger(directory)?)?.is_some()
+            // A node that is behind may lack the execution of `proposal`, which makes the warning false.
+            && let Ok(ledger) = fetch_synchronized_ledger(directory)
+            && let Some(earlier) = find_duplicate(&ledger)?
+        {
+            let path = earlier.path.display();
+            eprintln!("Warning: this proposal has its own --id, so it counts in addition to the equal one in {path}.");
+        }
     }
     execute_proposal(directory, proposal, &action.to_string(), record, false)
 }

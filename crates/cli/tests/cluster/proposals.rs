@@ -381,6 +381,23 @@ fn deposit_without_an_id_does_not_take_the_supplied_id_of_a_pending_one() {
 }
 
 #[test]
+fn pending_deposit_blocks_an_equal_signed_one_only_without_its_own_id() {
+    for fault in [Fault::LostRequest, Fault::LostReply] {
+        let run = MockRun::start();
+        let [pending, without_id, with_id] = ["", "", "--id payment"].map(|id_option| {
+            format!("submit --data-dir node {}", run.sign_offline(&format!("account alice --deposit 5 {id_option}")))
+        });
+        let expected_count = run.get_execution_count() + 2;
+        run.inject_faults([fault]);
+        run.workspace.assert_failure(&pending, "is unknown");
+        run.workspace.assert_failure(&without_id, "both would count");
+        run.workspace.assert_exit_code(&with_id, &[0], "counts in addition to the equal one");
+        run.workspace.assert_exit_code(&pending, &[0], "Committed");
+        assert_eq!(run.get_execution_count(), expected_count);
+    }
+}
+
+#[test]
 fn file_of_equal_deposits_is_submitted_again_after_an_interruption() {
     let run = MockRun::start();
     let proposals = [(); 3].map(|()| run.sign_offline("account alice --deposit 5").to_string());
