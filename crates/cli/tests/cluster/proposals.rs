@@ -508,6 +508,24 @@ fn retry_of_a_deposit_applies_nothing_after_the_names_were_resealed() {
 }
 
 #[test]
+fn deposit_to_an_unknown_account_is_not_reported_as_executed() {
+    let run = MockRun::start();
+    let sign_deposit = |name: &str, options: &str| {
+        let proposal =
+            run.workspace.run_successfully(&format!("propose account {name} --deposit 5 --id order {options}"));
+        format!("submit --data-dir node {proposal}")
+    };
+    let original = sign_deposit("alice", &format!("--genesis genesis.json {FOUNDER_KEYS}"));
+    let misspelled = sign_deposit("alcie", "--genesis genesis.json --key founder-2.key --key founder-1.key");
+    run.workspace.run_successfully(&original);
+    for action in ["pause", &run.prepare_replacement("founder-0"), "reseal-names"] {
+        run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
+        run.workspace.assert_failure(&misspelled, "another action was already executed");
+        run.workspace.assert_failure(&original, "already executed, so nothing has changed");
+    }
+}
+
+#[test]
 fn new_founder_signs_the_resealing_if_a_second_key_is_lost() {
     let run = MockRun::start();
     let [first, second] = ["founder-0", "founder-1"].map(|name| run.prepare_replacement(name));

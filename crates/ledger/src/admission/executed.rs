@@ -19,6 +19,10 @@ fn truncate_digest(digest: [u8; 32]) -> ShortDigest {
     ByteArray::new(std::array::from_fn(|index| digest[index]))
 }
 
+fn compute_account_digest(account_id: &str) -> ShortDigest {
+    truncate_digest(compute_digest("shapeshift named account v1", account_id))
+}
+
 /// A top-up has the same effect whichever billing key signs it.
 fn erase_billing_key(action: &FounderAction) -> Cow<'_, FounderAction> {
     let mut action = Cow::Borrowed(action);
@@ -45,8 +49,15 @@ impl Ledger {
             let (own_effect, own_account) = self.compute_action_digests(&erase_billing_key(action));
             // Before `Feature::LongRunRules`, the recorded digest covers the billing key.
             let has_same_effect = own_effect == *effect || self.compute_action_digests(action).0 == *effect;
-            // A name that a replaced founder has sealed matches no account once the names are resealed.
-            !has_same_effect || (own_account.is_some() && own_account != *account)
+            let has_other_account = match (own_account, action.get_sealed_name()) {
+                // A name that a replaced founder has sealed matches no account once the names are resealed.
+                (None, Some(name)) => self.metering.get_sealed_names().iter().any(|(account_id, stored_name)| {
+                    Some(compute_account_digest(account_id)) == *account
+                        && stored_name.is_comparable_with(name, &self.genesis)
+                }),
+                _ => own_account != *account,
+            };
+            !has_same_effect || has_other_account
         })
     }
 
@@ -74,7 +85,6 @@ impl Ledger {
     /// Each founder seals a name differently, so the second digest covers the account's ID instead.
     fn compute_action_digests(&self, action: &FounderAction) -> (ShortDigest, Option<ShortDigest>) {
         let account_id = action.get_sealed_name().and_then(|name| self.metering.find_account_id(name));
-        let account_digest = account_id.map(|id| truncate_digest(compute_digest("shapeshift named account v1", &id)));
-        (truncate_digest(action.compute_effect_digest()), account_digest)
+        (truncate_digest(action.compute_effect_digest()), account_id.as_deref().map(compute_account_digest))
     }
 }

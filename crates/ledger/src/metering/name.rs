@@ -159,6 +159,23 @@ impl SealedName {
         genesis.founders.contains(&self.author) && self.slots.len() == genesis.founders.len()
     }
 
+    /// Whether equal names are certain to have a common tag. They have none if an author is not among the founders for
+    /// whom the other has sealed.
+    pub(crate) fn is_comparable_with(&self, other: &Self, genesis: &Genesis) -> bool {
+        self.author == other.author
+            || (self.has_slot_for(&other.author, genesis) && other.has_slot_for(&self.author, genesis))
+    }
+
+    fn has_slot_for(&self, founder: &PublicKey, genesis: &Genesis) -> bool {
+        self.split_ciphertext().is_some_and(|(_, set)| {
+            // Release 0.3.0 did not name the set of founders, so in its runs an empty `set` may stand for any.
+            let is_unknown =
+                set.is_empty() && genesis.get_protocol_version() < Feature::SafetyRules.get_protocol_version();
+            let mut candidates = genesis.list_founder_sets().filter(|it| is_unknown || set == encode_founder_set(it));
+            candidates.all(|candidate| candidate.founders.contains(founder))
+        })
+    }
+
     pub(crate) fn is_same_name(&self, other: &Self) -> bool {
         self.has_common_tag(other, |slot| slot.exact_tag)
     }

@@ -1,0 +1,9 @@
+# A deposit to a misspelled account was reported as executed
+
+- **Found by:** independent testing of 33e58c5 (clients), by reading.
+- **Symptom:** `submit` said `already executed` for a deposit to an account that does not exist, if its ID had paid the same amount to another account.
+- **Cause:** A name that matched no account counted as the executed one, because a replaced founder's names match none after `reseal-names`.
+- **Fix:** It counts as another account whenever its tags are comparable with those of the executed account's name.
+- **Limit:** Two names have no common key if an author was not a founder when the other sealed. `submit` has no founder's key, so it cannot
+  compare them, and still reports only that the ID was executed.
+- **Test:** `proposals::deposit_to_an_unknown_account_is_not_reported_as_executed`.
