@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
@@ -32,16 +32,12 @@ const MODEL_NAME: &str = "shapeshift";
 /// A burst of connections beyond the backlog would wait a second for retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
-/// How long an unknown API key waits for the current ledger, for example while stage 0 has no majority.
-const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a balance waits for the confirmation of its ledger.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 struct ClusterBackend {
     inference: Arc<Inference>,
-    /// The local ledger holds every entry that was committed before this time.
-    synchronization_time: tokio::sync::Mutex<Option<Instant>>,
     /// Only its holder polls for a confirmation, so that many clients cannot load the event loop.
     confirmation_lock: tokio::sync::Mutex<()>,
     generations: Mutex<Generations>,
@@ -94,7 +90,6 @@ impl Inference {
         let (sender, overview) = watch::channel(Overview::default());
         let backend = Arc::new(ClusterBackend {
             inference: self.clone(),
-            synchronization_time: tokio::sync::Mutex::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
             generations: Mutex::default(),
         });
@@ -121,18 +116,6 @@ impl Inference {
 }
 
 impl ClusterBackend {
-    /// Waits until the local ledger holds every entry that is committed now. Concurrent callers share one barrier.
-    async fn synchronize_ledger(&self) -> Result<(), ServingError> {
-        let call_time = Instant::now();
-        let mut synchronization_time = self.synchronization_time.lock().await;
-        if *synchronization_time < Some(call_time) {
-            let start_time = Instant::now();
-            self.inference.submit_request(ServingRequest::Synchronize).wait_for_settlement().await?;
-            *synchronization_time = Some(start_time);
-        }
-        Ok(())
-    }
-
     /// Waits until the ledger that had `lineage` at `ledger_index` is confirmed. Fails if another history has replaced it.
     async fn confirm_ledger(&self, ledger_index: u64, lineage: Lineage) -> Result<(), Refusal> {
         let _guard = self.confirmation_lock.lock().await;
@@ -155,17 +138,6 @@ impl ClusterBackend {
             }
         }
     }
-
-    /// `cause` begins the message for a timeout.
-    async fn wait_for_current_ledger(&self, cause: &str) -> Result<(), Refusal> {
-        let result = tokio::time::timeout(SYNCHRONIZATION_TIMEOUT, self.synchronize_ledger()).await;
-        let describe_timeout = |_| {
-            Refusal::Unavailable(format!(
-                "{cause} this gateway's ledger, which could not be synchronized within {SYNCHRONIZATION_TIMEOUT:?}"
-            ))
-        };
-        result.map_err(describe_timeout)?.map_err(convert_error)
-    }
 }
 
 impl Backend for ClusterBackend {
@@ -180,7 +152,7 @@ impl Backend for ClusterBackend {
         let is_known = move || self.inference.keys.lock().contains_key(&key_hash);
         Box::pin(async move {
             if !is_known() {
-                self.wait_for_current_ledger("the API key is not in").await?;
+                self.inference.wait_for_current_ledger("the API key is not in").await?;
             }
             is_known().then_some(()).ok_or(Refusal::InvalidApiKey)
         })
@@ -203,7 +175,7 @@ impl Backend for ClusterBackend {
         };
         Box::pin(async move {
             if consistency != ReadConsistency::Local {
-                self.wait_for_current_ledger("the account may be outdated in").await?;
+                self.inference.wait_for_current_ledger("the account may be outdated in").await?;
             }
             let account = self.inference.handle.call_driver(read_account).await;
             let (status, ledger_index, lineage) =

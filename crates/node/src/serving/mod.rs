@@ -3,6 +3,7 @@
 
 mod backend;
 mod generations;
+mod read_barrier;
 mod replay;
 mod terminal;
 
@@ -21,6 +22,7 @@ use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
 use tokio::sync::{RwLock, SetOnce, mpsc};
 
+use self::read_barrier::ReadBarrier;
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
 use crate::dataset::run_blocking;
 use crate::error::NodeError;
@@ -42,6 +44,7 @@ pub(crate) struct Inference {
     run: OnceLock<Run>,
     /// Each uncommitted charge holds a read guard.
     settlement_lock: RwLock<()>,
+    read_barrier: ReadBarrier,
     http_shutdown: SetOnce<()>,
     http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
     /// Held while a caller joins `http_thread`, so that concurrent callers also wait for its last charges.
@@ -76,6 +79,7 @@ impl Inference {
             subscribers: Mutex::default(),
             run: OnceLock::new(),
             settlement_lock: RwLock::default(),
+            read_barrier: ReadBarrier::default(),
             http_shutdown: SetOnce::new(),
             http_thread: Mutex::default(),
             http_join_lock: tokio::sync::Mutex::default(),

@@ -230,9 +230,24 @@ impl LeaseHolder {
                 _ => {}
             }
         }
+        let create_settlement =
+            |&request_id: &u64| match requests.get(&request_id).filter(|request| request.is_reserved()) {
+                None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new() }),
+                Some(request) => request.create_charge(request_id),
+            };
+        let request_ids = lease.reservations.keys().chain(lease.expired_reservations.keys());
+        update.settlements = request_ids.filter_map(create_settlement).collect();
+        // The oldest go first, so that later requests can delay neither a release nor a barrier.
+        update.settlements.sort_by_key(|settlement| settlement.request_id);
+        // A barrier waits for the settlements of the requests that precede it.
+        let omitted_settlements = update.settlements.split_off(count_fitting_settlements(&update.settlements));
+        let first_omitted_id = omitted_settlements.iter().map(|settlement| settlement.request_id).min();
+        // A backlog of settlements shrinks only if an update reserves less than it settles.
+        let max_request_count =
+            if omitted_settlements.is_empty() { MAX_UPDATE_REQUEST_COUNT } else { update.settlements.len() * 3 / 4 };
         let (mut acquiring_groups, mut acquiring_count) = (Vec::new(), 0);
         for group in waiting_groups.into_values() {
-            if acquiring_count >= MAX_UPDATE_REQUEST_COUNT {
+            if acquiring_count >= max_request_count {
                 break;
             }
             // This update releases the reservations of a partial grant or of a previous version.
@@ -262,18 +277,6 @@ impl LeaseHolder {
             acquiring_groups.push(group);
         }
         update.released_pins = lease.pins.difference(&used_pins).copied().collect();
-        let create_settlement =
-            |&request_id: &u64| match requests.get(&request_id).filter(|request| request.is_reserved()) {
-                None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new() }),
-                Some(request) => request.create_charge(request_id),
-            };
-        let request_ids = lease.reservations.keys().chain(lease.expired_reservations.keys());
-        update.settlements = request_ids.filter_map(create_settlement).collect();
-        // The oldest go first, so that later requests can delay neither a release nor a barrier.
-        update.settlements.sort_by_key(|settlement| settlement.request_id);
-        // A barrier waits for the settlements of the requests that precede it.
-        let omitted_settlements = update.settlements.split_off(count_fitting_settlements(&update.settlements));
-        let first_omitted_id = omitted_settlements.iter().map(|settlement| settlement.request_id).min();
         let has_elapsed = |interval| self.update_time.is_none_or(|time| context.now - time >= interval);
         // Only commits age the other leases, and an idle ledger has none.
         let needs_commit = !self.observed_leases.is_empty()

@@ -192,6 +192,27 @@ fn release_cancelled_request_before_later_charges() {
 }
 
 #[test]
+fn reserve_less_than_an_update_settles_while_charges_are_queued() {
+    let mut cluster = Cluster::new(ServingConfig { max_request_count: 4096, ..ServingConfig::default() });
+    ["alice", "bob"].into_iter().for_each(|member| cluster.add_account(member, None));
+    let request_ids = cluster.submit_choices(1, vec![create_paid_choice("alice", 1, None); 1200]);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    for request_id in request_ids {
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 1 });
+    }
+    for _ in 0..8 {
+        cluster.submit_choices(1, vec![create_paid_choice("bob", 1, None); 100]);
+    }
+    let get_reserved_tokens = |cluster: &Cluster, member: &str| {
+        cluster.ledger.metering.find_account(&KeyHash::from_api_key(member)).unwrap().reserved_tokens
+    };
+    let initial_tokens = get_reserved_tokens(&cluster, "alice");
+    cluster.run_until(|cluster| get_reserved_tokens(cluster, "bob") > 0);
+    let reserved_tokens = get_reserved_tokens(&cluster, "alice") + get_reserved_tokens(&cluster, "bob");
+    assert!(reserved_tokens < initial_tokens, "reserved_tokens={reserved_tokens}, initial_tokens={initial_tokens}");
+}
+
+#[test]
 fn charge_late_for_the_part_that_no_retry_has_paid() {
     let (mut cluster, idempotency) =
         (Cluster::new(ServingConfig::default()), Some(Idempotency::new(&[7; 32], b"body")));
