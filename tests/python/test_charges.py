@@ -200,6 +200,33 @@ def test_outdated_gateway_refuses_a_revoked_grant(cluster: LocalCluster, gateway
     assert account.wait_for_settlement() == charged_count
 
 
+def test_outdated_gateway_replays_nothing_for_a_revoked_key(cluster: LocalCluster, gateways: list[Node]) -> None:
+    follower, account = find_follower(cluster, gateways), create_account(cluster, "replayed", 1000)
+    other = next(node for node in gateways if node != follower)
+    client = account.create_client(follower)
+    founder_keys = sorted((cluster.directory / "founders").glob("*.key"))
+    key_options = [option for path in founder_keys for option in ("--key", path)]
+
+    def count_requests() -> int:
+        status = json.loads(run_command("status", "--json", "--data-dir", follower.directory).stdout)
+        return int(status["serving"]["request_count"])
+
+    complete_prompt(client, 1, "key", n=8)
+    account.wait_for_settlement()
+    cluster.wait_until("the end of the first attempt", lambda: count_requests() < 8)
+    with ThreadPoolExecutor() as pool:
+        follower.set_partition(1)
+        try:
+            revoke_keys = ["propose", "account", account.name, "--revoke-keys"]
+            run_command(*revoke_keys, "--data-dir", other.directory, *key_options)
+            retry = pool.submit(complete_prompt, client, 1, "key", n=8)
+            cluster.wait_until("the admission of the retry", lambda: retry.done() or count_requests() >= 8)
+        finally:
+            follower.set_partition(0)
+    with pytest.raises((openai.AuthenticationError, openai.InternalServerError)):
+        retry.result()
+
+
 def test_gateway_crash_charges_only_written_answers(cluster: LocalCluster, gateways: list[Node]) -> None:
     """It leaves a gateway down, so it is the last test of the cluster."""
     follower = find_follower(cluster, gateways)

@@ -7,16 +7,21 @@ use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shapeshift_gateway::{GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, TokenSource};
-use shapeshift_protocol::inference::{Payer, ServingRequest, ServingResponse};
+use shapeshift_protocol::inference::{Payer, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::metering::{Idempotency, KeyHash};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
 use super::backend::{convert_error, convert_requests, convert_tokens, create_payers};
 use super::replay::{ReplayCache, StoredAnswer};
 use super::{Inference, PendingRequest};
+use crate::driver::Driver;
 
 /// A part of the gateway's capacity for an attempt that computes nothing, or the refusal of it.
 type ReplaySlot = Shared<BoxFuture<'static, Result<Arc<PendingRequest>, Refusal>>>;
+
+/// The current ledger's permission for the attempts of one HTTP request that compute nothing.
+type Authorization = Shared<BoxFuture<'static, Result<(), Refusal>>>;
 
 /// A choice that has to be computed.
 pub(super) type NewChoice = (GenerationRequest, Payer);
@@ -94,12 +99,16 @@ impl Generations {
     /// Starts those of `requests` that have neither a stored answer nor a generation in progress.
     pub fn start_attempts(&mut self, inference: &Arc<Inference>, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
         let (mut sources, mut new_requests, mut producers) = (Vec::new(), Vec::new(), Vec::new());
+        let mut authorization = None;
         for (payer, request) in create_payers(&requests).into_iter().zip(requests) {
             let (generation_id, idempotency) = (request.generation_id, payer.idempotency);
             let stored_answer = idempotency.and_then(|idempotency| self.replay_cache.get_answer(&idempotency));
             let running = idempotency.and_then(|idempotency| self.by_idempotency.get(&idempotency));
             let running = running.filter(|generation| generation.output.borrow().error.is_none()).cloned();
-            let slot = (stored_answer.is_some() || running.is_some()).then(|| acquire_slot(inference, &request));
+            let slot = (stored_answer.is_some() || running.is_some()).then(|| {
+                let authorization = authorization.get_or_insert_with(|| authorize_replay(inference, &request));
+                acquire_slot(inference, &request, authorization.clone())
+            });
             let (mut source, generation) = if let Some(answer) = stored_answer {
                 (read_stored_answer(answer.clone()), None)
             } else {
@@ -198,11 +207,31 @@ fn read_stored_answer(StoredAnswer { tokens, max_token_count }: StoredAnswer) ->
     TokenSource { max_token_count, events: stream::iter(events).boxed() }
 }
 
-fn acquire_slot(inference: &Arc<Inference>, request: &GenerationRequest) -> ReplaySlot {
+/// Checks the API key and its grant after a read barrier, as the reservation of a computed answer does.
+fn authorize_replay(inference: &Arc<Inference>, request: &GenerationRequest) -> Authorization {
+    let (key_hash, top_count) = (KeyHash::from_api_key(&request.api_key), request.options.top_count);
+    let read_limit =
+        move |driver: &mut Driver| Some(driver.node.get_ledger()?.metering.find_account(&key_hash)?.max_top_count);
+    // A task releases the shared barrier even if the client's response is not polled. Dropping `tasks` aborts it.
+    let (inference, mut tasks) = (Arc::clone(inference), JoinSet::new());
+    tasks.spawn(async move {
+        inference.wait_for_current_ledger("the API key may be outdated in").await?;
+        let result = inference.handle.call_driver(read_limit).await;
+        let limit = result.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)?;
+        if top_count <= limit { Ok(()) } else { Err(convert_error(ServingError::TopCountLimit { top_count, limit })) }
+    });
+    async move { tasks.join_all().await.remove(0) }.boxed().shared()
+}
+
+fn acquire_slot(inference: &Arc<Inference>, request: &GenerationRequest, authorization: Authorization) -> ReplaySlot {
     let (key_hash, token_count) =
         (KeyHash::from_api_key(&request.api_key), request.prompt.len() + request.max_token_count);
     let mut pending = inference.submit_request(ServingRequest::Replay { key_hash, token_count });
-    async move { pending.receive_response().await.map(|_| Arc::new(pending)).map_err(convert_error) }.boxed().shared()
+    let wait_for_slot = async move {
+        pending.receive_response().await.map_err(convert_error)?;
+        authorization.await.map(|()| Arc::new(pending))
+    };
+    wait_for_slot.boxed().shared()
 }
 
 impl Inference {
