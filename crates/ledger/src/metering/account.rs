@@ -1,6 +1,6 @@
 //! A paying member's balance, quota and usage.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
@@ -151,6 +151,9 @@ struct ChoiceCharges {
     /// By choice index, each `Receipt::step_change_count` that is not zero.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     step_change_counts: BTreeMap<u8, u8>,
+    /// The indices of the choices with `Receipt::has_stopped`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    stopped_choices: BTreeSet<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,6 +170,9 @@ pub struct Receipt {
     /// How often another step has answered since the first charge. Zero before `Feature::LongRunRules`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub step_change_count: u8,
+    /// Whether the answer of `step` is paid up to a stop token or a stop string. Needs `Feature::ReturnRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub has_stopped: bool,
 }
 
 impl Receipt {
@@ -199,6 +205,7 @@ impl Receipts {
                 step,
                 rollback_count,
                 step_change_count: charges.step_change_counts.get(&choice.index).copied().unwrap_or(0),
+                has_stopped: charges.stopped_choices.contains(&choice.index),
             })
         };
         later_choice.and_then(read_choice).or(self.by_key.get(&idempotency.key).copied())
@@ -237,6 +244,11 @@ impl Receipts {
         if receipt.step_change_count > 0 {
             charges.step_change_counts.insert(choice.index, receipt.step_change_count);
         }
+        if receipt.has_stopped {
+            charges.stopped_choices.insert(choice.index);
+        } else {
+            charges.stopped_choices.remove(&choice.index);
+        }
         let (counts, index) = (&mut charges.completion_tokens, usize::from(choice.index));
         counts.resize(counts.len().max(index + 1), 0);
         counts[index] = receipt.charged_tokens.completion.try_into().unwrap_or(u32::MAX);
@@ -246,6 +258,7 @@ impl Receipts {
             step: None,
             rollback_count: 0,
             step_change_count: 0,
+            has_stopped: false,
         };
         !self.by_key.contains_key(&key) && self.set_receipt(key, empty_receipt)
     }

@@ -53,6 +53,9 @@ pub struct Reservation {
     /// What earlier attempts had paid at any step. `None` without an idempotency key and before `Feature::LongRunRules`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     paid_tokens: Option<TokenCounts>,
+    /// Whether an earlier attempt has paid for the answer of this step up to its stop, so that this one needs no funds.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    is_prepaid: bool,
 }
 
 /// The versions that a new reservation can get.
@@ -84,11 +87,17 @@ impl Reservation {
     /// reservation was made. An answer without a token is free.
     pub fn count_chargeable_tokens(&self, completion_tokens: u64) -> u64 {
         let unpaid_tokens = self.get_used_tokens(completion_tokens).get_excess(self.get_paid_tokens());
-        if completion_tokens == 0 { 0 } else { unpaid_tokens.get_total() }
+        if completion_tokens == 0 || self.is_prepaid { 0 } else { unpaid_tokens.get_total() }
     }
 
     fn get_used_tokens(&self, completion_tokens: u64) -> TokenCounts {
         TokenCounts { prompt: self.limit.prompt, completion: completion_tokens.min(self.limit.completion) }
+    }
+
+    fn find_receipt(&self, account: &Account) -> Option<Receipt> {
+        let own = self.idempotency?;
+        let receipt = account.receipts.find_receipt(&own, self.later_choice, self.limit.prompt);
+        receipt.filter(|receipt| receipt.fingerprint == own.fingerprint)
     }
 
     fn get_paid_tokens(&self) -> TokenCounts {
@@ -221,6 +230,10 @@ impl Metering {
         let rollback_count = hold.map_or(account.rollback_count, |hold| hold.rollback_count);
         let shares_charges = idempotency.is_some() && versions.is_some_and(|versions| versions.shares_charges);
         let paid_tokens = shares_charges.then(|| receipt.map(|receipt| receipt.charged_tokens).unwrap_or_default());
+        let is_prepaid_at = |position: Option<Position>| {
+            let step = position.map(|position| position.step);
+            receipt.is_some_and(|receipt| receipt.has_stopped && receipt.has_step(step, rollback_count))
+        };
         let (prices, held_tokens, position) = match hold.zip(versions) {
             Some((hold, versions)) => {
                 (hold.prices, hold.held_tokens, Some(hold.select_position(versions, account.rollback_count)?))
@@ -229,6 +242,7 @@ impl Metering {
                 let position = versions.map(|versions| versions.newest);
                 let step = position.map(|position| position.step);
                 let held_tokens = match receipt {
+                    _ if is_prepaid_at(position) => TokenCounts::default(),
                     Some(receipt) if receipt.has_step(step, rollback_count) => limit.get_excess(receipt.charged_tokens),
                     Some(receipt) if receipt.step_change_count >= MAX_STEP_CHANGE_COUNT => {
                         return Err(MeteringError::RetryLimitExceeded);
@@ -250,6 +264,7 @@ impl Metering {
                 later_choice,
                 rollback_count,
                 paid_tokens,
+                is_prepaid: is_prepaid_at(position),
             },
             payer,
         ))
@@ -297,6 +312,15 @@ impl Metering {
         reservation.held_tokens = shared_hold.map_or(reservation.held_tokens, |(_, hold)| hold.held_tokens);
         account.reserved_tokens -= reservation.held_tokens.get_total();
         account.reserved_amount -= reservation.prices.compute_cost(reservation.held_tokens);
+        if let Some(count) =
+            completion_tokens.filter(|_| reservation.is_prepaid && reservation.held_tokens.get_total() == 0)
+        {
+            // Another epoch can break a tie with the stop token differently, and so give a longer answer.
+            let receipt = reservation.find_receipt(account);
+            let paid_tokens = receipt.map_or(reservation.get_paid_tokens(), |receipt| receipt.charged_tokens);
+            let unpaid_tokens = reservation.get_used_tokens(count).get_excess(paid_tokens);
+            reservation.held_tokens = account.limit_to_free_funds(unpaid_tokens, reservation.prices);
+        }
         let charged_tokens =
             completion_tokens.and_then(|count| self.charge_tokens(&reservation, count)).unwrap_or_default();
         if let Some((key, mut hold)) = shared_hold.filter(|(_, hold)| hold.settled_count + 1 < hold.attempt_count)
@@ -315,10 +339,7 @@ impl Metering {
     pub(crate) fn charge_released_reservation(&mut self, reservation: Reservation, completion_tokens: u64) -> u64 {
         let Some(account) = self.accounts.get(&reservation.member) else { return 0 };
         // A retry may have paid since the reservation was made.
-        let receipt = reservation.idempotency.and_then(|own| {
-            let receipt = account.receipts.find_receipt(&own, reservation.later_choice, reservation.limit.prompt);
-            receipt.filter(|receipt| receipt.fingerprint == own.fingerprint)
-        });
+        let receipt = reservation.find_receipt(account);
         let paid_tokens = receipt.map_or(reservation.get_paid_tokens(), |receipt| receipt.charged_tokens);
         let used_tokens = reservation.get_used_tokens(completion_tokens);
         let unpaid_tokens = used_tokens.get_excess(paid_tokens);
@@ -332,6 +353,24 @@ impl Metering {
         }
         let reservation = Reservation { held_tokens, limit, paid_tokens: Some(paid_tokens), ..reservation };
         self.charge_tokens(&reservation, completion_tokens).unwrap_or_default().get_total()
+    }
+
+    /// Records that the answer of the charged `reservation` has stopped after `completion_tokens`, if it is fully paid.
+    pub(crate) fn record_stop(&mut self, reservation: &Reservation, completion_tokens: u64) {
+        if let Some(account) = self.accounts.get_mut(&reservation.member)
+            && let Some((idempotency, receipt)) = reservation.idempotency.zip(reservation.find_receipt(account))
+            && receipt.has_step(reservation.position.map(|position| position.step), reservation.rollback_count)
+            && reservation.get_used_tokens(completion_tokens).get_excess(receipt.charged_tokens).get_total() == 0
+        {
+            let receipt = Receipt { has_stopped: true, ..receipt };
+            let is_new = match reservation.later_choice {
+                Some(choice) => account.receipts.set_choice_receipt(choice, receipt),
+                None => account.receipts.set_receipt(idempotency.key, receipt),
+            };
+            if is_new {
+                self.count_new_receipt();
+            }
+        }
     }
 
     /// Before `Feature::LongRunRules`, the charge for `choice` leaves its request only the receipts of one step.
@@ -372,8 +411,16 @@ impl Metering {
         paid_tokens.add_counts(charged_tokens);
         let recorded_tokens = if receipt.is_some() { paid_tokens } else { used_tokens };
         let record_charge = |Idempotency { key, fingerprint }| {
-            let receipt =
-                Receipt { fingerprint, charged_tokens: recorded_tokens, step, rollback_count, step_change_count };
+            let has_stopped = unpaid_tokens.get_total() == 0
+                && receipt.is_some_and(|receipt| receipt.has_stopped && receipt.has_step(step, rollback_count));
+            let receipt = Receipt {
+                fingerprint,
+                charged_tokens: recorded_tokens,
+                step,
+                rollback_count,
+                step_change_count,
+                has_stopped,
+            };
             match later_choice {
                 Some(choice) => account.receipts.set_choice_receipt(choice, receipt),
                 None => account.receipts.set_receipt(key, receipt),

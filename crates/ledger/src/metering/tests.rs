@@ -303,3 +303,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn charge_free_funds_for_a_retry_that_exceeds_its_stopped_answer() {
+    let first_choice = create_request("alice", 10, 50, Some("first")).idempotency.unwrap();
+    for later_choice in [None, Some(LaterChoice { first_choice, index: 1 })] {
+        let mut metering = create_metering(1000, Some(60));
+        let request = ReservationRequest { later_choice, ..create_request("alice", 10, 50, Some("key")) };
+        let reservation = metering.reserve_by_rules(0, &request, true).unwrap();
+        metering.settle_reservation(reservation.clone(), Some(5));
+        metering.record_stop(&reservation, 5);
+        charge_request(&mut metering, &create_request("alice", 10, 32, None), Some(32));
+        for (completion_tokens, expected_count) in [(5, 0), (20, 3)] {
+            let retry = metering.reserve_by_rules(0, &request, true).unwrap();
+            assert_eq!(metering.settle_reservation(retry, Some(completion_tokens)), expected_count);
+        }
+        let expected = MeteringError::QuotaExceeded { required_tokens: 42, available_tokens: 0 };
+        assert_eq!(metering.reserve_by_rules(0, &request, true), Err(expected));
+    }
+}

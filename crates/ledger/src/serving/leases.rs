@@ -103,6 +103,9 @@ pub struct Settlement {
     pub completion_tokens: Option<u64>,
     /// The member of each stage that earns credit for the charged tokens. A verified answer has two such routes.
     pub route: Vec<MemberId>,
+    /// Whether an answer with an idempotency key is complete below its limit. Needs `Feature::ReturnRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub has_stopped: bool,
 }
 
 impl LeaseCommand {
@@ -240,7 +243,10 @@ impl ServingLedger {
     }
 
     fn update_reservations(&self, run: RunView, metering: &mut Metering, lease: &mut Lease, update: &LeaseUpdate) {
-        for Settlement { request_id, completion_tokens, route } in &update.settlements {
+        for Settlement { request_id, completion_tokens, route, has_stopped } in &update.settlements {
+            let is_recorded = *has_stopped && run.is_active(Feature::ReturnRules);
+            let stopped_answer =
+                lease.find_reservation(*request_id).filter(|_| is_recorded).cloned().zip(*completion_tokens);
             let token_count = if let Some(reservation) = lease.reservations.remove(request_id) {
                 let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
                 let choice = choice.map(|choice| (reservation.member.clone(), choice));
@@ -256,6 +262,9 @@ impl ServingLedger {
             } else {
                 continue;
             };
+            if let Some((reservation, count)) = stopped_answer {
+                metering.record_stop(&reservation, count);
+            }
             let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
             let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
             for (stage_index, member_id) in stage_indices.zip(route) {

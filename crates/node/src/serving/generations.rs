@@ -69,6 +69,7 @@ struct Readers {
 enum Command {
     Stop,
     Settle { delivered_tokens: usize },
+    Complete { delivered_tokens: usize },
     Abort,
 }
 
@@ -84,9 +85,11 @@ struct SettlementGuard {
 impl Drop for SettlementGuard {
     fn drop(&mut self) {
         while let Ok(command) = self.commands.try_recv() {
-            if let Command::Settle { delivered_tokens } = command {
-                self.pending.send_last_request(ServingRequest::Finish { delivered_tokens });
-            }
+            self.pending.send_last_request(match command {
+                Command::Settle { delivered_tokens } => ServingRequest::Finish { delivered_tokens },
+                Command::Complete { delivered_tokens } => ServingRequest::Complete { delivered_tokens },
+                Command::Stop | Command::Abort => continue,
+            });
         }
     }
 }
@@ -157,9 +160,11 @@ impl Generations {
             is_complete || readers.attempt_count == 0
         };
         let Some(Readers { delivered_tokens, .. }) = generation.readers.lock().take_if(record_outcome) else { return };
-        let _ = generation
-            .commands
-            .send(delivered_tokens.map_or(Command::Abort, |delivered_tokens| Command::Settle { delivered_tokens }));
+        let _ = generation.commands.send(match delivered_tokens {
+            Some(delivered_tokens) if is_complete => Command::Complete { delivered_tokens },
+            Some(delivered_tokens) => Command::Settle { delivered_tokens },
+            None => Command::Abort,
+        });
         let Some(idempotency) = generation.idempotency else { return };
         if self.by_idempotency.get(&idempotency).is_some_and(|other| Arc::ptr_eq(other, &generation)) {
             self.by_idempotency.remove(&idempotency);
@@ -258,7 +263,12 @@ impl Inference {
                 biased;
                 command = commands.recv() => match command {
                     Some(Command::Stop) => pending.stop_generation(),
-                    Some(Command::Settle { delivered_tokens }) => return pending.settle_charge(delivered_tokens).await,
+                    Some(Command::Settle { delivered_tokens }) => {
+                        return pending.settle_charge(ServingRequest::Finish { delivered_tokens }).await;
+                    }
+                    Some(Command::Complete { delivered_tokens }) => {
+                        return pending.settle_charge(ServingRequest::Complete { delivered_tokens }).await;
+                    }
                     Some(Command::Abort) => return pending.send_last_request(ServingRequest::Abort),
                     None => return,
                 },

@@ -222,9 +222,9 @@ impl PendingRequest {
         self.inference.handle.send_input(Input::Serving { request_id: self.request_id, request: ServingRequest::Stop });
     }
 
-    /// Ends the request and waits until the ledger has charged for `delivered_tokens`.
-    async fn settle_charge(&mut self, delivered_tokens: usize) {
-        self.send_last_request(ServingRequest::Finish { delivered_tokens });
+    /// Ends the request with `last_request`, and waits until the ledger has charged for it.
+    async fn settle_charge(&mut self, last_request: ServingRequest) {
+        self.send_last_request(last_request);
         let inference = self.inference.clone();
         let _guard = inference.settlement_lock.read().await;
         let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, self.wait_for_settlement()).await;

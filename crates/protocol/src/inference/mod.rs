@@ -35,6 +35,8 @@ pub enum ServingRequest {
     /// Ends the request with the same number, at any time. `delivered_tokens` is the number of generated tokens that
     /// were written to the client; zero makes the request free. Answered by `Settled` or `Failed`.
     Finish { delivered_tokens: usize },
+    /// Replaces the `Finish` of a `Generate` whose client has received the whole answer.
+    Complete { delivered_tokens: usize },
     /// Replaces the `Finish` of a `Generate` whose client has received an error. It is free and is not unpaid work.
     Abort,
     /// A read barrier. Answered by `Failed`, or by `Settled` once this gateway's ledger holds every entry that was

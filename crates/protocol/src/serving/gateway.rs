@@ -99,6 +99,9 @@ impl Gateway {
             ServingRequest::Finish { delivered_tokens } => {
                 return self.finish_request(context, request_id, delivered_tokens);
             }
+            ServingRequest::Complete { delivered_tokens } => {
+                return self.complete_request(context, request_id, delivered_tokens);
+            }
             ServingRequest::Abort => return self.end_request(context, request_id, ServingResponse::Settled),
             ServingRequest::Synchronize if !context.is_registered() => Err(ServingError::NotGateway),
             ServingRequest::Synchronize => {
@@ -215,7 +218,12 @@ impl Gateway {
         let create_request = |((task, reservation), slot): ((_, Option<_>), _)| Request {
             task,
             phase: Phase::AwaitingPin,
-            billing: reservation.map(|request| Billing { request, is_reserved: false, overlapped_step: None }),
+            billing: reservation.map(|request| Billing {
+                request,
+                is_reserved: false,
+                overlapped_step: None,
+                has_stopped: false,
+            }),
             slot,
             group_id,
             admission_time: context.now,
@@ -233,6 +241,15 @@ impl Gateway {
             *phase = Phase::AwaitingFinish;
             self.close_stream(request_id, 0);
         }
+    }
+
+    fn complete_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
+        if let Some(billing) = self.requests.get_mut(&request_id).and_then(|request| request.billing.as_mut()) {
+            billing.has_stopped = context.ledger.is_active(Feature::ReturnRules)
+                && billing.request.idempotency.is_some()
+                && (delivered_tokens as u64) < billing.request.limit.completion;
+        }
+        self.finish_request(context, request_id, delivered_tokens);
     }
 
     fn finish_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {

@@ -232,7 +232,7 @@ impl LeaseHolder {
         }
         let create_settlement =
             |&request_id: &u64| match requests.get(&request_id).filter(|request| request.is_reserved()) {
-                None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new() }),
+                None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new(), has_stopped: false }),
                 Some(request) => request.create_charge(request_id),
             };
         let request_ids = lease.reservations.keys().chain(lease.expired_reservations.keys());

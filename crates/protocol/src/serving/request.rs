@@ -47,6 +47,8 @@ pub(super) struct Billing {
     pub is_reserved: bool,
     /// The step of an attempt at another gateway that this one has waited for, because it could not get that step.
     pub overlapped_step: Option<u64>,
+    /// See `Settlement::has_stopped`.
+    pub has_stopped: bool,
 }
 
 impl Request {
@@ -61,7 +63,8 @@ impl Request {
     /// Returns the settlement of a delivered answer.
     pub fn create_charge(&self, request_id: u64) -> Option<Settlement> {
         let Phase::Settling(token_count) = self.phase else { return None };
-        Some(Settlement { request_id, completion_tokens: Some(token_count), route: self.route.clone() })
+        let has_stopped = self.billing.as_ref().is_some_and(|billing| billing.has_stopped);
+        Some(Settlement { request_id, completion_tokens: Some(token_count), route: self.route.clone(), has_stopped })
     }
 
     pub fn is_reserved(&self) -> bool {

@@ -128,3 +128,34 @@ fn retry_at_other_gateway_is_free_after_step_has_advanced() {
     let charged_count = cluster.ledger.metering.create_report().members[0].completion_tokens;
     assert_eq!(charged_count, 60);
 }
+
+#[test]
+fn retry_of_stopped_answer_needs_no_funds_at_the_same_step() {
+    for (is_complete, has_step_advanced) in [(true, false), (false, false), (true, true)] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", Some(64));
+        let first_id = cluster.submit_request(0, create_retry());
+        cluster.wait_for_answer(first_id);
+        let delivered_tokens = 10;
+        let last_request = match is_complete {
+            true => ServingRequest::Complete { delivered_tokens },
+            false => ServingRequest::Finish { delivered_tokens },
+        };
+        cluster.send_request(0, first_id, last_request);
+        // This request spends the remaining quota.
+        let other_id = cluster.submit_request(0, create_paid_generation("alice", 46, None));
+        cluster.wait_for_answer(other_id);
+        assert_eq!(cluster.finish_request(0, other_id, 46), ServingResponse::Settled);
+        if has_step_advanced {
+            cluster.save_version();
+        }
+        for gateway_index in [1, 2] {
+            let retry_id = cluster.submit_request(gateway_index, create_retry());
+            let response = cluster.wait_for_last_response(retry_id);
+            let is_answered = matches!(response, ServingResponse::Tokens { .. });
+            assert_eq!(is_answered, is_complete && !has_step_advanced, "{response:?}");
+            cluster.finish_request(gateway_index, retry_id, 5);
+        }
+        assert_eq!(cluster.ledger.metering.create_report().members[0].completion_tokens, 56);
+    }
+}
