@@ -66,6 +66,8 @@ pub struct AvailableVersions {
     pub pinned: BTreeSet<Position>,
     /// Whether a charge also counts for the answers of other versions: from `Feature::LongRunRules`.
     pub shares_charges: bool,
+    /// Whether an attempt shares only a hold that covers its limit: from `Feature::ReturnRules`.
+    pub checks_shared_hold: bool,
 }
 
 /// What the concurrent attempts under one idempotency key hold together.
@@ -236,7 +238,13 @@ impl Metering {
         };
         let (prices, held_tokens, position) = match hold.zip(versions) {
             Some((hold, versions)) => {
-                (hold.prices, hold.held_tokens, Some(hold.select_position(versions, account.rollback_count)?))
+                let position = Some(hold.select_position(versions, account.rollback_count)?);
+                // The default limit of a chat grows with the context length.
+                let unfunded_tokens = limit.get_excess(paid_tokens.unwrap_or_default()).get_excess(hold.held_tokens);
+                if versions.checks_shared_hold && unfunded_tokens.get_total() > 0 && !is_prepaid_at(position) {
+                    return Err(MeteringError::AttemptInProgress { step: hold.position.step });
+                }
+                (hold.prices, hold.held_tokens, position)
             }
             None => {
                 let position = versions.map(|versions| versions.newest);

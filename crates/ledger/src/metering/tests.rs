@@ -42,7 +42,15 @@ impl Metering {
         shares_charges: bool,
     ) -> Result<Reservation, MeteringError> {
         let [pinned, newest] = [0, step].map(|step| Position { step, epoch: 0 });
-        self.reserve_tokens(request, Some(&AvailableVersions { newest, pinned: [pinned].into(), shares_charges }))
+        self.reserve_tokens(
+            request,
+            Some(&AvailableVersions {
+                newest,
+                pinned: [pinned].into(),
+                shares_charges,
+                checks_shared_hold: shares_charges,
+            }),
+        )
     }
 }
 

@@ -165,7 +165,12 @@ impl ServingLedger {
         let mut pinned = self.get_positions(Purpose::Generation, other_pins);
         let newest = select_position(run, &pinned).unwrap_or(saved_position);
         pinned.retain(|position| is_selectable(run, *position));
-        Some(AvailableVersions { newest, pinned, shares_charges: run.is_active(Feature::LongRunRules) })
+        Some(AvailableVersions {
+            newest,
+            pinned,
+            shares_charges: run.is_active(Feature::LongRunRules),
+            checks_shared_hold: run.is_active(Feature::ReturnRules),
+        })
     }
 
     pub(crate) fn apply_command(

@@ -241,7 +241,8 @@ fn rollback_ends_the_discount_for_retries() {
     let request = ReservationRequest { key_hash, limit, idempotency, later_choice: None };
     let charge_request = |ledger: &mut Ledger| {
         let newest = ledger.get_saved_position().unwrap();
-        let versions = AvailableVersions { newest, pinned: Default::default(), shares_charges: false };
+        let versions =
+            AvailableVersions { newest, pinned: Default::default(), shares_charges: false, checks_shared_hold: false };
         let reservation = ledger.metering.reserve_tokens(&request, Some(&versions)).unwrap();
         ledger.metering.settle_reservation(reservation, Some(5))
     };

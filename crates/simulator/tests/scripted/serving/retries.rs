@@ -159,3 +159,22 @@ fn retry_of_stopped_answer_needs_no_funds_at_the_same_step() {
         assert_eq!(cluster.ledger.metering.create_report().members[0].completion_tokens, 56);
     }
 }
+
+#[test]
+fn retry_with_a_higher_limit_does_not_share_a_smaller_hold() {
+    for token_quota in [None, Some(30)] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", token_quota);
+        let first_attempt = create_paid_generation("alice", 10, Some(Idempotency::new(&[7; 32], b"body")));
+        let first_id = cluster.submit_request(0, first_attempt);
+        cluster.wait_for_answer(first_id);
+        let retry_id = cluster.submit_request(1, create_retry());
+        let barrier_id = cluster.submit_request(1, ServingRequest::Synchronize);
+        cluster.wait_for_last_response(barrier_id);
+        cluster.finish_request(0, first_id, 0);
+        let is_answered = matches!(cluster.wait_for_last_response(retry_id), ServingResponse::Tokens { .. });
+        cluster.finish_request(1, retry_id, 60);
+        let charged_count = cluster.ledger.metering.create_report().members[0].completion_tokens;
+        assert_eq!((is_answered, charged_count), if token_quota.is_none() { (true, 60) } else { (false, 0) });
+    }
+}
