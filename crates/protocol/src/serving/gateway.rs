@@ -472,10 +472,9 @@ impl Gateway {
                 (0, _) => !list_lane_replicas(context.ledger, 0, &chunk).contains(&context.member_id),
                 _ => self.token_router.as_ref().is_some_and(|router| router.has_hop(stream)),
             };
-            if is_routed {
+            let routed_chunk = if is_routed { Some(chunk) } else { worker.submit_chunk(context, *position, chunk) };
+            if let Some(chunk) = routed_chunk {
                 self.token_router.get_or_insert_with(Router::for_tokens).send_chunks(context, *position, vec![chunk]);
-            } else {
-                worker.submit_chunk(context, *position, chunk);
             }
         }
         (token_count, task.streams[stream_index].count_unsent_tokens(context.now) > 0)

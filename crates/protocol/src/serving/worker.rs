@@ -118,12 +118,17 @@ impl Worker {
         self.start_job(context);
     }
 
-    /// Queues a chunk of this node's own gateway. The caller then calls `start_job`.
-    pub fn submit_chunk(&mut self, context: &mut Context, position: Position, chunk: Chunk) {
-        let stream = chunk.stream;
-        if let Err(failure) = self.admit_chunk(context, context.member_id, position, chunk) {
+    /// Queues a chunk of this node's own gateway, or returns a first chunk that another replica may accept instead. The
+    /// caller then calls `start_job`.
+    pub fn submit_chunk(&mut self, context: &mut Context, position: Position, chunk: Chunk) -> Option<Chunk> {
+        let (stream, first_chunk) = (chunk.stream, (chunk.index == 0).then(|| chunk.clone()));
+        let failure = self.admit_chunk(context, context.member_id, position, chunk).err()?;
+        let refused_chunk =
+            first_chunk.filter(|_| matches!(failure, Failure::MissingVersion { .. } | Failure::Overloaded { .. }));
+        if refused_chunk.is_none() {
             report_failure(context, stream, failure);
         }
+        refused_chunk
     }
 
     pub fn handle_targets(&mut self, context: &mut Context, stream_id: StreamId, targets: Vec<u32>) {

@@ -12,6 +12,7 @@ mod verification;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shapeshift_protocol::MemoryLimits;
 use shapeshift_protocol::inference::*;
 use shapeshift_protocol::ledger::serving::{ServingConfig, get_message_row_count};
 use shapeshift_protocol::message::ServingMessage;
@@ -339,4 +340,39 @@ fn refuse_invalid_requests() {
     }
     let request_id = cluster.submit_request(REPLICA_COUNT, ServingRequest::Generate(create_generation(1)));
     assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(ServingError::NotGateway));
+}
+
+#[test]
+fn restarted_gateway_routes_a_version_that_it_lacks_to_other_replicas() {
+    for config in [ServingConfig::default(), create_unverified_config()] {
+        let mut cluster = Cluster::new(config);
+        // The lease of gateway 0 keeps two superseded versions pinned, because its results are lost.
+        let last_stage = (STAGE_COUNT - 1) * REPLICA_COUNT..STAGE_COUNT * REPLICA_COUNT;
+        cluster.broken_links.extend(last_stage.map(|node_index| (node_index, 0)));
+        for pin_count in 1..=2 {
+            cluster.submit_request(0, ServingRequest::Generate(create_generation(60)));
+            cluster.run_until(|cluster| {
+                (0..cluster.nodes.len())
+                    .all(|index| cluster.get_status(index).serving.pinned_versions.len() == pin_count)
+            });
+            cluster.save_version();
+        }
+        let machine_index = cluster.list_replicas(0)[2];
+        cluster.restart_node(2);
+        cluster.run_until(|cluster| cluster.is_serving(machine_index));
+        let request_id = cluster.submit_request(2, ServingRequest::Generate(create_generation(60)));
+        assert_eq!(cluster.verify_answer(request_id).step, 1);
+    }
+}
+
+#[test]
+fn gateway_with_a_full_cache_routes_its_lane_to_another_replica() {
+    for config in [ServingConfig::default(), create_unverified_config()] {
+        let mut cluster = Cluster::new(config);
+        let (machine_index, limits) =
+            (cluster.list_replicas(0)[2], MemoryLimits { cache_byte_count: 0, ..MemoryLimits::UNLIMITED });
+        cluster.handle_input(machine_index, shapeshift_protocol::Input::MemoryLimits(limits));
+        let request_id = cluster.submit_request(2, ServingRequest::Generate(create_generation(60)));
+        cluster.verify_answer(request_id);
+    }
 }
