@@ -75,6 +75,9 @@ impl Ledger {
             }
             Command::Admission(command) => self.apply_admission_command(command),
             Command::Lease(command) => self.serving.apply_command(borrow_run_view!(self), &mut self.metering, command),
+            Command::SettleFinalCharges(charges) => {
+                self.serving.apply_final_charges(borrow_run_view!(self), &mut self.metering, charges)
+            }
             Command::Checkpoint(command) => self.apply_checkpoint_command(command),
             Command::PenalizeLead(member_id) => self.penalize_lead(*member_id),
             Command::RetireWitnessSets { confirmed_index } => self.retire_witness_sets(*confirmed_index),

@@ -10,7 +10,7 @@ use crate::amendments::AmendmentRefusal;
 use crate::checkpoints::{CheckpointCommand, CheckpointRefusal};
 use crate::identity::{Signature, Signer};
 use crate::metering::MeteringError;
-use crate::serving::LeaseCommand;
+use crate::serving::{FinalCharges, LeaseCommand};
 use crate::version::{Digest, Position};
 
 /// One change. Every copy of the ledger checks it when it applies it, so a stale proposal is harmless.
@@ -85,6 +85,8 @@ pub enum Command {
         #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
         partial_digests: BTreeSet<Digest>,
     },
+    /// Needs `Feature::ReturnRules`.
+    SettleFinalCharges(FinalCharges),
 }
 
 impl Command {
@@ -100,6 +102,7 @@ impl Command {
                     && (partial_digests.is_empty() || ledger.is_active(crate::feature::Feature::ReturnRules))
             }
             Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
+            Self::SettleFinalCharges(charges) => charges.is_pending(ledger) && charges.is_valid(ledger),
             Self::Lease(command) => command.accepts_proposer(ledger, proposer),
             _ => false,
         }

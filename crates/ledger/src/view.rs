@@ -17,6 +17,7 @@ pub(crate) struct RunView<'a> {
     pub saved: Option<&'a SavedVersion>,
     pub checkpoints: &'a CheckpointState,
     pub protocol_version: u32,
+    pub ledger_index: u64,
 }
 
 impl RunView<'_> {
@@ -40,6 +41,7 @@ macro_rules! borrow_run_view {
             saved: $ledger.checkpoints.get_served_checkpoint().map(|served| &served.saved).or($ledger.saved.as_ref()),
             checkpoints: &$ledger.checkpoints,
             protocol_version: $ledger.protocol_version,
+            ledger_index: $ledger.index,
         }
     };
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_model::{Seed, StageState};
-use shapeshift_network::{Incoming, Priority};
+use shapeshift_network::{Incoming, NetworkConfig, Priority};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::event::Event;
 use shapeshift_protocol::genesis::Genesis;
@@ -32,7 +32,7 @@ use crate::overview::OverviewState;
 use crate::recording::Recorder;
 use crate::resources::get_peak_memory_bytes;
 use crate::run_log::{RunLog, log_event};
-use crate::serving::Inference;
+use crate::serving::{ChargeSubmission, Inference};
 use crate::settings::NodeSettings;
 use crate::spool::{LimitedSpool, TRANSFER_MEMORY_BYTES};
 use crate::stage_zero::StageZero;
@@ -52,6 +52,7 @@ pub(crate) struct Driver {
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub messages: mpsc::Receiver<Incoming>,
     pub transport: Transport,
+    pub network_config: NetworkConfig,
     pub compute: ComputePool,
     pub inference: Arc<Inference>,
     pub storage: StorageThread,
@@ -92,12 +93,24 @@ impl Driver {
         let mut result = self.run_loop(true).await;
         if result.is_ok() {
             let runtime = tokio::runtime::Handle::current();
-            result = crate::dataset::run_blocking(move || runtime.block_on(self.run_loop(false))).await;
+            let submission;
+            let (network, network_config) = (self.transport.network.clone(), self.network_config.clone());
+            (result, submission) = crate::dataset::run_blocking(move || runtime.block_on(self.run_stage_zero())).await;
+            if let Some(submission) = submission {
+                tokio::join!(network.close(), submission.submit_charges(network_config));
+            }
         }
         match result {
             Err(NodeError::Exited(ExitReason::Left)) => Ok(()),
             result => result,
         }
+    }
+
+    /// Also returns the charges that remain if a newer process has replaced this one.
+    async fn run_stage_zero(&mut self) -> (Result<(), NodeError>, Option<ChargeSubmission>) {
+        let result = self.run_loop(false).await;
+        let is_replaced = matches!(result, Err(NodeError::Exited(ExitReason::Fenced)));
+        (result, if is_replaced { self.collect_final_charges().await } else { None })
     }
 
     async fn run_loop(&mut self, is_on_network_thread: bool) -> Result<(), NodeError> {

@@ -87,7 +87,7 @@ impl StartedNode {
         let listener = Listener::bind(&directory.0);
         let listener = listener.map_err(NodeError::describe_io("create the control socket in", &directory.0))?;
 
-        let (network, incoming) = bind_network(network_config, settings.listen.is_none()).await?;
+        let (network, incoming) = bind_network(network_config.clone(), settings.listen.is_none()).await?;
         network.trust_addresses(contact_addresses.into_iter().chain(settings.allowed_relays.clone()));
         let addresses = network.get_local_addresses();
         let transport = Transport { network, stage_zero_routes: Arc::default(), import_route: Arc::default() };
@@ -139,6 +139,7 @@ impl StartedNode {
             commands,
             messages,
             transport,
+            network_config,
             disk_emulator,
             memory_budget,
             history,

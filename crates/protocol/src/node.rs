@@ -22,6 +22,7 @@ use crate::io::{
 };
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
+use crate::ledger::serving::FinalCharges;
 use crate::message::{AdmissionMessage, Message, SnapshotKind, SnapshotTransfer};
 use crate::participant::{Participant, REJOIN_WAIT_REASON, read_stored_fork};
 use crate::replica::{check_download_records, check_update_records, has_stored_version};
@@ -286,6 +287,12 @@ impl Node {
     /// that was committed before this call.
     pub fn request_read_barrier(&mut self) -> Option<u64> {
         self.participant.as_mut()?.request_read_barrier()
+    }
+
+    /// Returns a gateway's uncommitted charges. After `ExitReason::Fenced`, the driver finishes its requests, and sends
+    /// these to the voters as `AdmissionMessage::FinalCharges`.
+    pub fn sign_final_charges(&self) -> Vec<FinalCharges> {
+        self.participant.iter().flat_map(|participant| participant.sign_final_charges(&self.environment)).collect()
     }
 
     /// A power loss leaves the ledger at this index or a later one.

@@ -39,10 +39,11 @@ use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
+use crate::ledger::serving::FinalCharges;
 use crate::ledger::{DeliveredHistory, Ledger, MemberId, Registration};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
 use crate::replica::{Replica, ReplicaJobResult};
-use crate::serving::Serving;
+use crate::serving::{Serving, handle_final_charges};
 use crate::version::Version;
 
 /// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
@@ -202,6 +203,10 @@ impl Participant {
         Some((version, self.replica.find_state(version)?))
     }
 
+    pub fn sign_final_charges(&self, environment: &Environment) -> Vec<FinalCharges> {
+        self.serving.sign_final_charges(self.get_ledger(), environment, self.process.incarnation)
+    }
+
     pub fn verify_peer_stage(&self, environment: &mut Environment, peer: &PublicKey) -> Option<usize> {
         let context = &mut self.process.get_context(environment);
         let ledger = context.ledger;
@@ -213,6 +218,9 @@ impl Participant {
 
     pub fn handle(&mut self, environment: &mut Environment, input: Input) {
         if self.has_exited {
+            if let Input::Serving { request_id, request } = input {
+                self.serving.handle_request_after_exit(&mut self.process.get_context(environment), request_id, request);
+            }
             return;
         }
         if let Input::StorageFinished { request_id, result } = &input {
@@ -302,6 +310,9 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         if AdmissionRole::refuse_removed_peer(context, peer, &message) {
             return;
+        }
+        if let Message::Admission(AdmissionMessage::FinalCharges(charges)) = message {
+            return handle_final_charges(context, peer, *charges);
         }
         let Some(message) = self.handle_search_message(environment, peer, message) else { return };
         if let Message::Admission(message) = message {

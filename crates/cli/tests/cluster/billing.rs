@@ -10,7 +10,7 @@ use shapeshift_network::LinkConditions;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 
 use crate::harness::{
-    NodeEntry, Process, Workspace, is_running, send_signal, snapshot_directory, wait_for, wait_until,
+    NodeEntry, Process, Workspace, copy_directory, is_running, send_signal, snapshot_directory, wait_for, wait_until,
 };
 use crate::released_data::{extract_fixture, request_completion, send_http_request};
 
@@ -358,6 +358,20 @@ fn gateway_stores_its_charges_before_a_second_signal_ends_it() {
         [Signal::INT, Signal::TERM].into_iter().for_each(|signal| send_signal(gateway.pid, signal));
     });
     let _gateway = workspace.restart_node(&workspace.read_nodes()[0]);
+    let account = wait_for("the release of all reservations", || {
+        let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice");
+        account.filter(|account| account["reserved_tokens"] == 0)
+    });
+    assert_eq!(account["request_count"], answer_count);
+}
+
+#[test]
+fn gateway_that_a_copy_replaces_charges_every_complete_answer() {
+    let (workspace, mut copy_process) = (Workspace::new(), None);
+    let (_local, answer_count) = stop_gateway_under_load(&workspace, |gateway| {
+        copy_directory(gateway.data_dir.as_ref(), &workspace.get_path("copy"));
+        copy_process = Some(workspace.spawn_process("node --data-dir copy --listen 127.0.0.1:0 --http 127.0.0.1:0"));
+    });
     let account = wait_for("the release of all reservations", || {
         let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice");
         account.filter(|account| account["reserved_tokens"] == 0)

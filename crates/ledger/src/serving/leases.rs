@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::final_charges::{RETENTION_ENTRY_COUNT, ReplacedProcess};
 use crate::feature::Feature;
 use crate::metering::{AvailableVersions, Metering, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
@@ -54,6 +55,9 @@ pub struct Lease {
     /// The reservations whose funds an expiry has released. A gateway that returns can still settle them.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub expired_reservations: BTreeMap<u64, Reservation>,
+    /// The last process that had reservations when it was replaced. Needs `Feature::ReturnRules`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) replaced_process: Option<ReplacedProcess>,
 }
 
 impl Lease {
@@ -204,8 +208,13 @@ impl ServingLedger {
             }
             Some(update) if update.settles_previous_process && accepts_late_charges => {}
             Some(update) if update.incarnation != lease.incarnation => {
-                lease.incarnation = update.incarnation;
-                lease.expired_reservations.clear();
+                let incarnation = std::mem::replace(&mut lease.incarnation, update.incarnation);
+                let mut reservations = std::mem::take(&mut lease.expired_reservations);
+                reservations.extend(lease.reservations.clone());
+                if run.is_active(Feature::ReturnRules) && !reservations.is_empty() {
+                    lease.replaced_process =
+                        Some(ReplacedProcess { incarnation, release_index: run.ledger_index, reservations });
+                }
                 lease.release_holdings(metering);
             }
             Some(_) => {}
@@ -227,6 +236,11 @@ impl ServingLedger {
         leases.insert(*gateway, lease);
         let departed_leases = leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
         departed_leases.for_each(|(_, lease)| lease.expired_reservations.clear());
+        for lease in leases.values_mut() {
+            lease
+                .replaced_process
+                .take_if(|it| run.ledger_index.saturating_sub(it.release_index) > RETENTION_ENTRY_COUNT);
+        }
         versions.retain(|position, _| leases.values().flat_map(|lease| &lease.pins).any(|pin| pin.1 == *position));
         Ok(())
     }
@@ -248,37 +262,8 @@ impl ServingLedger {
     }
 
     fn update_reservations(&self, run: RunView, metering: &mut Metering, lease: &mut Lease, update: &LeaseUpdate) {
-        for Settlement { request_id, completion_tokens, route, has_stopped } in &update.settlements {
-            let is_recorded = *has_stopped && run.is_active(Feature::ReturnRules);
-            let stopped_answer =
-                lease.find_reservation(*request_id).filter(|_| is_recorded).cloned().zip(*completion_tokens);
-            let token_count = if let Some(reservation) = lease.reservations.remove(request_id) {
-                let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
-                let choice = choice.map(|choice| (reservation.member.clone(), choice));
-                let token_count = metering.settle_reservation(reservation, *completion_tokens);
-                if let Some((member, choice)) = choice {
-                    metering.forget_other_steps(&member, choice);
-                }
-                token_count
-            } else if let Some((reservation, count)) =
-                lease.expired_reservations.remove(request_id).zip(*completion_tokens)
-            {
-                metering.charge_released_reservation(reservation, count)
-            } else {
-                continue;
-            };
-            if let Some((reservation, count)) = stopped_answer {
-                metering.record_stop(&reservation, count);
-            }
-            let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
-            let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
-            for (stage_index, member_id) in stage_indices.zip(route) {
-                if let Some(operator) = run.get_operator(*member_id)
-                    && run.members[member_id].stage_index == stage_index
-                {
-                    metering.add_served_tokens(operator, stage_index, token_count);
-                }
-            }
+        for settlement in &update.settlements {
+            apply_settlement(run, metering, &mut lease.reservations, &mut lease.expired_reservations, settlement);
         }
         if run.saved.is_some() && select_position(run, &self.get_positions(Purpose::Generation, &lease.pins)).is_none()
         {
@@ -296,6 +281,45 @@ impl ServingLedger {
                 lease.pins.extend(position.map(|position| (Purpose::Generation, position)));
                 lease.reservations.insert(*request_id, reservation);
             }
+        }
+    }
+}
+
+/// Removes and charges the reservation of `settlement`. Those in `released` no longer hold funds.
+pub(super) fn apply_settlement(
+    run: RunView,
+    metering: &mut Metering,
+    held: &mut BTreeMap<u64, Reservation>,
+    released: &mut BTreeMap<u64, Reservation>,
+    settlement: &Settlement,
+) {
+    let Settlement { request_id, completion_tokens, route, has_stopped } = settlement;
+    let is_recorded = *has_stopped && run.is_active(Feature::ReturnRules);
+    let stopped_answer =
+        held.get(request_id).or(released.get(request_id)).filter(|_| is_recorded).cloned().zip(*completion_tokens);
+    let token_count = if let Some(reservation) = held.remove(request_id) {
+        let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
+        let choice = choice.map(|choice| (reservation.member.clone(), choice));
+        let token_count = metering.settle_reservation(reservation, *completion_tokens);
+        if let Some((member, choice)) = choice {
+            metering.forget_other_steps(&member, choice);
+        }
+        token_count
+    } else if let Some((reservation, count)) = released.remove(request_id).zip(*completion_tokens) {
+        metering.charge_released_reservation(reservation, count)
+    } else {
+        return;
+    };
+    if let Some((reservation, count)) = stopped_answer {
+        metering.record_stop(&reservation, count);
+    }
+    let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
+    let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
+    for (stage_index, member_id) in stage_indices.zip(route) {
+        if let Some(operator) = run.get_operator(*member_id)
+            && run.members[member_id].stage_index == stage_index
+        {
+            metering.add_served_tokens(operator, stage_index, token_count);
         }
     }
 }

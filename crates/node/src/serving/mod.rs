@@ -2,6 +2,7 @@
 //! validation.
 
 mod backend;
+mod final_charges;
 mod generations;
 mod read_barrier;
 mod replay;
@@ -22,6 +23,7 @@ use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
 use tokio::sync::{RwLock, SetOnce, mpsc};
 
+pub(crate) use self::final_charges::ChargeSubmission;
 use self::read_barrier::ReadBarrier;
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
 use crate::dataset::run_blocking;

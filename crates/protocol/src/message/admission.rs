@@ -11,6 +11,7 @@ use crate::introduction::IntroductionDetails;
 use crate::ledger::admission::{
     Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, RecoveryProof, Redemption,
 };
+use crate::ledger::serving::FinalCharges;
 use crate::ledger::{Lineage, MemberId};
 use crate::message::Message;
 use crate::version::Version;
@@ -96,6 +97,12 @@ pub enum AdmissionMessage {
         proof: Box<RecoveryProof>,
         /// The sender's ledger names the recipient.
         is_member: bool,
+    },
+    /// To a voter, from a temporary identity of a gateway's replaced process. Needs `Feature::ReturnRules`.
+    FinalCharges(Box<FinalCharges>),
+    /// The sender's ledger has no reservation of the `FinalCharges` that begin with `first_request_id`.
+    FinalChargesSettled {
+        first_request_id: u64,
     },
 }
 

@@ -1,8 +1,10 @@
 //! The role of a stage-0 node that accepts requests: admission, scheduling of chunks, failover and responses.
 
 mod admission;
+mod final_charges;
 mod results;
 
+pub(crate) use self::final_charges::handle_final_charges;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 

@@ -92,7 +92,7 @@ fn find_grant_error(ledger: &Ledger, request: &Request) -> Option<ServingError> 
 }
 
 /// Returns the length of the prefix of `settlements` that one update holds. The first always fits.
-fn count_fitting_settlements(settlements: &[Settlement]) -> usize {
+pub(super) fn count_fitting_settlements(settlements: &[Settlement]) -> usize {
     let mut byte_count = 0;
     let has_room = |settlement: &&Settlement| {
         let has_room = byte_count < MAX_UPDATE_SETTLEMENT_BYTES;

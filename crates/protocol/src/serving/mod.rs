@@ -32,6 +32,7 @@ use shapeshift_model::compute::StateId;
 use self::compute::BatchOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
+pub(crate) use self::gateway::handle_final_charges;
 use self::probe::RemoteProbes;
 pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
@@ -40,7 +41,7 @@ use crate::context::{Context, Environment};
 use crate::feature::Feature;
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::io::StoredContents;
-use crate::ledger::serving::Lease;
+use crate::ledger::serving::{FinalCharges, Lease};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Message, ServingMessage, StreamId};
 use crate::status::ServingStatus;
@@ -154,6 +155,22 @@ impl Serving {
     /// Returns the number of delivered answers that this node's `lease` has yet to settle.
     pub fn count_pending_charges(&self, lease: &Lease) -> usize {
         self.gateway.count_pending_charges(lease)
+    }
+
+    /// Records the answers that were delivered while the process exited, for `sign_final_charges`.
+    pub fn handle_request_after_exit(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {
+        if matches!(request, ServingRequest::Finish { .. } | ServingRequest::Complete { .. }) {
+            self.gateway.handle_request(context, request_id, request);
+        }
+    }
+
+    pub fn sign_final_charges(
+        &self,
+        ledger: &Ledger,
+        environment: &Environment,
+        incarnation: u64,
+    ) -> Vec<FinalCharges> {
+        self.gateway.sign_final_charges(ledger, environment, incarnation)
     }
 
     pub fn get_status(&self, ledger: &Ledger, environment: &Environment) -> ServingStatus {

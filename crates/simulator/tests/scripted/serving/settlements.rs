@@ -6,6 +6,7 @@ use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::serving::Settlement;
+use shapeshift_protocol::message::AdmissionMessage;
 
 use super::*;
 
@@ -380,16 +381,34 @@ fn report_unstored_charges_until_their_write_has_succeeded() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the last answers of a replaced process are free")]
-fn known_issue_delivered_answer_is_charged_after_a_copy_replaces_the_gateway() {
-    let mut cluster = Cluster::new(ServingConfig::default());
-    cluster.add_account("alice", None);
-    let request_id = cluster.generate_unsettled_answer(None);
-    let disk_copy = cluster.read_disk(cluster.list_replicas(0)[1]);
-    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
-    cluster.run_until(|cluster| !cluster.get_status(1).serving.has_unstored_charges);
-    // The cluster runs one process per identity, so the old process ends before the copy registers.
-    cluster.edit_disk(1, |disk| *disk = disk_copy);
-    cluster.restart_and_resume_settlements();
-    assert_eq!(cluster.get_token_counts(), (60, 0), "known issue: the last answers of a replaced process are free");
+fn delivered_answer_is_charged_after_a_copy_replaces_the_gateway() {
+    for has_copy_updated_lease in [true, false] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let request_id = cluster.generate_unsettled_answer(None);
+        let [voter, gateway, ..] = cluster.list_replicas(0)[..] else { panic!("stage 0 must have 3 replicas") };
+        let disk_copy = cluster.read_disk(gateway);
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        // The cluster runs one process per identity, so the test sends the old process's message.
+        let charges = cluster.get_process(gateway).unwrap().sign_final_charges().remove(0);
+        cluster.edit_disk(1, |disk| *disk = disk_copy);
+        if has_copy_updated_lease {
+            cluster.restart_and_resume_settlements();
+        } else {
+            cluster.restart_node(1);
+            cluster.run_until(|cluster| cluster.is_serving(gateway));
+        }
+        let mut altered_charges = charges.clone();
+        altered_charges.settlements[0].completion_tokens = Some(30);
+        let reserved_tokens = if has_copy_updated_lease { 0 } else { 64 };
+        for (charges, expected) in [(&altered_charges, (0, reserved_tokens)), (&charges, (60, 0)), (&charges, (60, 0))]
+        {
+            let peer = cluster.run.create_key().get_public_key();
+            let message = AdmissionMessage::FinalCharges(Box::new(charges.clone())).into();
+            cluster.handle_input(voter, Input::Message { peer, message });
+            let barrier_id = cluster.submit_request(0, ServingRequest::Synchronize);
+            cluster.wait_for_last_response(barrier_id);
+            assert_eq!(cluster.get_token_counts(), expected);
+        }
+    }
 }

@@ -1,0 +1,45 @@
+//! The last charges of a process that a newer one has replaced, and their way into the ledger.
+
+use super::Gateway;
+use crate::context::{Context, Environment};
+use crate::feature::Feature;
+use crate::identity::PublicKey;
+use crate::ledger::serving::FinalCharges;
+use crate::ledger::{Command, Ledger};
+use crate::message::AdmissionMessage;
+use crate::serving::lease::count_fitting_settlements;
+
+impl Gateway {
+    /// Signs the uncommitted charges of the process `incarnation`, in parts that each fit a ledger entry.
+    pub fn sign_final_charges(
+        &self,
+        ledger: &Ledger,
+        environment: &Environment,
+        incarnation: u64,
+    ) -> Vec<FinalCharges> {
+        let gateway = ledger.find_member_id(&environment.public_key);
+        let Some(gateway) = gateway.filter(|_| ledger.is_active(Feature::ReturnRules)) else { return Vec::new() };
+        let mut settlements =
+            Vec::from_iter(self.requests.iter().filter_map(|(id, request)| request.create_charge(*id)));
+        let mut parts = Vec::new();
+        while !settlements.is_empty() {
+            let part = settlements.drain(..count_fitting_settlements(&settlements)).collect();
+            parts.push(FinalCharges::new(ledger, gateway, incarnation, part, &environment.signer));
+        }
+        parts
+    }
+}
+
+/// Proposes `charges`, or tells `peer` that they are settled. The peer repeats them until then.
+pub(crate) fn handle_final_charges(context: &mut Context, peer: PublicKey, charges: FinalCharges) {
+    let Some(first_request_id) = charges.settlements.first().map(|settlement| settlement.request_id) else { return };
+    if count_fitting_settlements(&charges.settlements) < charges.settlements.len() || !charges.is_valid(context.ledger)
+    {
+        return;
+    }
+    if charges.is_pending(context.ledger) {
+        context.propose(Command::SettleFinalCharges(charges));
+    } else {
+        context.environment.send_public_message(peer, AdmissionMessage::FinalChargesSettled { first_request_id });
+    }
+}
