@@ -21,11 +21,14 @@ worst aborts the attempt at once, like different digests. Listing each member's 
 
 **Cost.** One more field in each acknowledgement of an update, about 12 bytes before compression.
 
-**Open.** A coordinator that lacks the named revision uses the present plan, so the substitutes get that share and the stage's total is right. It must have
-restarted, or skipped that revision while catching up, and have been elected, all between the failure and the save. The error is at most that
-replica's share of `max_unsaved_steps` steps. Keeping the history in the ledger would close it; that was not tried.
+A review found that the history grew without a bound in a paused or finished run, which saves no step. It keeps 64 plans for each stage.
 
-A review found that the history grew without a bound in a paused or finished run, which saves no step. It now keeps 64 plans for each stage.
+**A remainder.** A coordinator that had restarted, or skipped the named revision while catching up, used the present plan, so the substitutes got that share.
+From protocol version 36 the ledger keeps the replaced revisions, with the same bound, and the history in memory is gone. A failure adds one stage's plan and a
+new plan those of all stages, until `max_unsaved_steps` further steps are saved or the attempt is aborted. A run that stays at version 35 has no history.
 
-**Test.** The scripted tests in `credit`, whose expected failure shows the remainder, and `credit_a_saved_step_to_a_stage_that_has_become_unavailable` and
+**Ruled out.** Independent testing of 17a57dc asked whether the activation of version 35 splits the votes of a stage of two, if only one record names its revision.
+The activation aborts the attempt, so both replicas compute the step again.
+
+**Test.** The scripted tests in `credit`, and `credit_a_saved_step_to_a_stage_that_has_become_unavailable` and
 `credit_a_step_by_the_plan_before_the_entry_that_saves_it` in the ledger.

@@ -113,7 +113,7 @@ impl Ledger {
     /// drop the versions that leave the schedule, and their votes must not count afterwards.
     pub fn abort_attempt(&mut self) {
         self.attempt += 1;
-        (self.rotation, self.queued_rotations) = Default::default();
+        (self.rotation, self.queued_rotations, self.replaced_plans) = Default::default();
         self.restart_pipeline();
         self.begin_generation_rotation();
     }
@@ -123,9 +123,8 @@ impl Ledger {
         let Some(member) = self.members.get_mut(&member_id) else { return };
         (member.is_available, member.quarantine) = (is_available, None);
         if !is_available {
-            for plan in &mut self.plans {
-                plan.stages[member.stage_index].deactivate_member(member_id, self.index);
-            }
+            let stage_index = member.stage_index;
+            (0..self.plans.len()).for_each(|plan_index| self.deactivate_shares(plan_index, stage_index, member_id));
         }
     }
 
@@ -218,6 +217,9 @@ impl Ledger {
         if self.requires_pipeline_restart(&plan) {
             self.abort_attempt();
         }
+        for plan_index in self.plans.partition_point(|earlier| earlier.first_step < plan.first_step)..self.plans.len() {
+            (0..self.get_stage_count()).for_each(|stage_index| self.retain_plan_revision(plan_index, stage_index));
+        }
         self.plans.retain(|earlier| earlier.first_step < plan.first_step);
         self.plans.push(plan);
         self.remove_finished_plans();
@@ -228,6 +230,7 @@ impl Ledger {
         let next_step = self.get_saved_step() + 1;
         let current_index = self.plans.iter().rposition(|plan| plan.first_step <= next_step);
         self.plans.drain(..current_index.unwrap_or(0));
+        self.remove_finished_revisions();
     }
 
     /// Whether the unsaved rotations leave room for another one after `after_step`.

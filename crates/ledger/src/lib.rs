@@ -20,6 +20,7 @@ mod lineage;
 pub mod metering;
 mod overlap;
 mod plan;
+mod plan_history;
 mod quarantine;
 mod quorum;
 mod segments;
@@ -177,6 +178,9 @@ pub struct Ledger {
     epoch_start: Option<(u64, u64)>,
     /// The plans for unsaved steps, ordered by `first_step`.
     pub plans: Vec<Plan>,
+    /// Oldest first. Needs `Feature::ReturnRules`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced_plans: Vec<plan_history::ReplacedPlan>,
     pub total_steps: u64,
     pub is_paused: bool,
     pub rotation_interval: Duration,
@@ -229,6 +233,7 @@ impl Ledger {
             rotation_count: 0,
             epoch_start: None,
             plans: Vec::new(),
+            replaced_plans: Vec::new(),
             total_steps: config.training.steps,
             is_paused: false,
             rotation_interval: config.rotation.interval,

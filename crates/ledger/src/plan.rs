@@ -51,15 +51,16 @@ pub struct Share {
 impl Plan {
     /// Whether every stage covers the batch exactly once.
     pub fn is_complete(&self, config: &RunConfig) -> bool {
-        let covers_batch = |stage: &StagePlan| {
-            let total: u64 = stage.shares.iter().map(|share| u64::from(share.microbatch_count)).sum();
-            total == u64::from(config.get_microbatch_count())
-        };
-        self.stages.len() == config.model.stage_count && self.stages.iter().all(covers_batch)
+        self.stages.len() == config.model.stage_count && self.stages.iter().all(|stage| stage.covers_batch(config))
     }
 }
 
 impl StagePlan {
+    pub(super) fn covers_batch(&self, config: &RunConfig) -> bool {
+        let total: u64 = self.shares.iter().map(|share| u64::from(share.microbatch_count)).sum();
+        total == u64::from(config.get_microbatch_count())
+    }
+
     pub(super) fn deactivate_member(&mut self, member_id: MemberId, ledger_index: u64) {
         for share in self.shares.iter_mut().filter(|share| share.member_id == member_id && share.is_active) {
             share.is_active = false;

@@ -98,10 +98,13 @@ impl Ledger {
     fn restrict_shares_to_voting_replicas(&mut self, stage_index: usize) -> bool {
         let voting_replicas = BTreeSet::from_iter(self.get_quorum_replicas(stage_index));
         let mut is_restricted = false;
-        for stage in self.plans.iter_mut().map(|plan| &mut plan.stages[stage_index]) {
+        for plan_index in 0..self.plans.len() {
+            let stage = &self.plans[plan_index].stages[stage_index];
             let members = BTreeSet::from_iter(stage.get_active_shares().map(|share| share.member_id));
             if !members.is_disjoint(&voting_replicas) {
-                members.difference(&voting_replicas).for_each(|id| stage.deactivate_member(*id, self.index));
+                members
+                    .difference(&voting_replicas)
+                    .for_each(|id| self.deactivate_shares(plan_index, stage_index, *id));
                 is_restricted = true;
             }
         }

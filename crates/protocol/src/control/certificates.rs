@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::plan_history::PlanHistory;
 use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Save, StagePlan, StageSave, Transition};
 use crate::message::VersionCertificate;
@@ -69,13 +68,7 @@ impl CertificatePool {
     }
 
     /// Keeps the valid signatures of `certificate`, so that a lead cannot invent an acknowledgement.
-    pub fn add_certificate(
-        &mut self,
-        ledger: &Ledger,
-        plan_history: &PlanHistory,
-        stage_index: usize,
-        certificate: VersionCertificate,
-    ) {
+    pub fn add_certificate(&mut self, ledger: &Ledger, stage_index: usize, certificate: VersionCertificate) {
         self.observe_attempt(ledger);
         let VersionCertificate { record, signatures } = certificate;
         let is_pending = |record: &VersionRecord| {
@@ -105,7 +98,7 @@ impl CertificatePool {
         if is_update && votes.plan.is_none() && votes.find_quorum(ledger, stage_index).is_some() {
             let step = record.version.position.step;
             let named_plan =
-                record.plan_revision.and_then(|revision| plan_history.find_plan(stage_index, revision, step));
+                record.plan_revision.and_then(|revision| ledger.find_plan_revision(stage_index, revision, step));
             votes.plan = named_plan.or_else(|| Some(&ledger.get_plan(step)?.stages[stage_index])).cloned();
         }
     }

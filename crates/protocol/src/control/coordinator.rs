@@ -11,7 +11,6 @@ use super::confirmation::decide_retirement;
 use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
-use super::plan_history::PlanHistory;
 use super::quarantine::{StepTiming, find_blocked_links};
 use super::removals::PendingRemovals;
 use super::schedule::{Schedule, find_running_step};
@@ -85,13 +84,7 @@ impl Coordinator {
         self.is_commit_overdue
     }
 
-    pub fn handle_report(
-        &mut self,
-        context: &Context,
-        plan_history: &PlanHistory,
-        lead_id: MemberId,
-        mut report: StageReport,
-    ) {
+    pub fn handle_report(&mut self, context: &Context, lead_id: MemberId, mut report: StageReport) {
         let (ledger, time) = (context.ledger, context.now);
         let stage_index = ledger.members[&lead_id].stage_index;
         for registration in std::mem::take(&mut report.registrations) {
@@ -105,7 +98,7 @@ impl Coordinator {
             return;
         }
         for certificate in std::mem::take(&mut report.certificates) {
-            self.certificates.add_certificate(ledger, plan_history, stage_index, certificate);
+            self.certificates.add_certificate(ledger, stage_index, certificate);
         }
         self.membership.record_report(ledger, stage_index, ReceivedReport { lead_id, time, report });
     }

@@ -18,7 +18,6 @@ mod lead_penalties;
 mod membership;
 mod missing_inputs;
 mod outage;
-mod plan_history;
 mod quarantine;
 mod relay;
 mod removals;

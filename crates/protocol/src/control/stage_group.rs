@@ -16,7 +16,6 @@ use super::announcement::AnnouncementTracker;
 use super::failure_detector::FailureDetector;
 use super::lead::Lead;
 use super::lead_monitor::LeadMonitor;
-use super::plan_history::PlanHistory;
 use super::responsiveness::{LinkMonitor, OutageFraction};
 use super::stage_summary::StageView;
 use super::{HEARTBEAT_INTERVAL, decode_margin, get_heartbeat_interval};
@@ -67,7 +66,6 @@ pub(crate) struct StageGroup {
     link_demotion_time: Option<Instant>,
     pub announcements: AnnouncementTracker,
     /// Empty outside stage 0.
-    pub plan_history: PlanHistory,
     pub own_report: MemberReport,
     /// The acknowledgements that the present lead has had.
     sent_votes: Vec<Acknowledgement>,
@@ -92,7 +90,6 @@ impl StageGroup {
             slowness_start_time: None,
             link_demotion_time: None,
             announcements: AnnouncementTracker::default(),
-            plan_history: PlanHistory::default(),
             own_report: MemberReport::default(),
             sent_votes: Vec::new(),
             heartbeat_time: None,
@@ -196,9 +193,6 @@ impl StageGroup {
 
     /// Replaces this node's own report, and sends it at once if a commit may be waiting for it.
     pub fn set_own_report(&mut self, context: &mut Context, report: MemberReport) {
-        if context.stage_index == 0 {
-            self.plan_history.record_plans(context.ledger);
-        }
         if has_urgent_change(&self.own_report, &report) && !self.is_lead() {
             self.heartbeat_time = None;
         }

@@ -76,7 +76,7 @@ impl Participant {
                 if !coordinator.is_commit_overdue() {
                     context.send(sender, Message::Control(ControlMessage::RelayedReply { lead_id }));
                 }
-                coordinator.handle_report(context, &self.group.plan_history, lead_id, *report);
+                coordinator.handle_report(context, lead_id, *report);
                 self.advance_coordinator(environment);
             }
             ControlMessage::RelayedReply { lead_id } if sender_stage == 0 && context.stage_index == 0 => {
@@ -105,7 +105,7 @@ impl Participant {
             && !self.group.announcements.has_later_term(context);
         if let Some(coordinator) = &mut self.coordinator {
             let lead_index = report.ledger_index;
-            coordinator.handle_report(context, &self.group.plan_history, lead_id, report);
+            coordinator.handle_report(context, lead_id, report);
             // A successor lacks the entries that went to the failed lead, and a request would cost a round trip.
             if self.subscribers.renew_subscription(context, lead_id) && context.ledger.is_available(lead_id) {
                 self.process.feed.answer_request(environment, lead, Some(lead_index));
