@@ -349,15 +349,17 @@ fn gateway_that_leaves_charges_every_complete_answer() {
 
 #[test]
 fn gateway_stores_its_charges_before_a_second_signal_ends_it() {
-    let workspace = Workspace::new();
+    let (workspace, mut gateway_entry) = (Workspace::new(), None);
     let (_local, answer_count) = stop_gateway_under_load(&workspace, |gateway| {
+        // `local` removes an exited node from its list.
+        gateway_entry = Some(workspace.read_nodes().remove(0));
         let request = ControlRequest::SetLinkConditions(LinkConditions { partition: 1, ..LinkConditions::default() });
         let runtime = tokio::runtime::Runtime::new().unwrap();
         runtime.block_on(ControlClient::query_node::<()>(gateway.data_dir.as_ref(), &request)).unwrap();
         // Two signals of one kind could be merged.
         [Signal::INT, Signal::TERM].into_iter().for_each(|signal| send_signal(gateway.pid, signal));
     });
-    let _gateway = workspace.restart_node(&workspace.read_nodes()[0]);
+    let _gateway = workspace.restart_node(&gateway_entry.unwrap());
     let account = wait_for("the release of all reservations", || {
         let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice");
         account.filter(|account| account["reserved_tokens"] == 0)
