@@ -57,6 +57,8 @@ struct Generation {
 struct Output {
     tokens: Vec<Arc<GeneratedToken>>,
     error: Option<Refusal>,
+    /// Whether `error` has released the reservation. Unread tokens could then complete an answer that nothing charges.
+    is_released: bool,
 }
 
 #[derive(Default)]
@@ -192,7 +194,7 @@ impl Generation {
     fn add_reader(&self) -> TokenSource {
         self.readers.lock().iter_mut().for_each(|readers| readers.attempt_count += 1);
         let events = stream::unfold((self.output.clone(), 0), async |(mut output, index)| {
-            let read_event = |output: &Output| match output.tokens.get(index) {
+            let read_event = |output: &Output| match output.tokens.get(index).filter(|_| !output.is_released) {
                 Some(token) => Some(Ok(GenerationEvent::Token(Arc::clone(token)))),
                 None => output.error.clone().map(Err),
             };
@@ -277,7 +279,7 @@ impl Inference {
                         output.tokens.extend(convert_tokens(position, tokens, details).into_iter().map(Arc::new));
                     }
                     Ok(_) => {}
-                    Err(error) => output.error = Some(error),
+                    Err(error) => (output.error, output.is_released) = (Some(error), pending.error.is_some()),
                 }),
             }
         }
@@ -290,6 +292,23 @@ mod tests {
 
     use super::*;
     use crate::handle::{self, NodeHandle};
+
+    #[tokio::test]
+    async fn withhold_unread_tokens_only_if_their_reservation_is_released() {
+        for is_released in [true, false] {
+            let inference = Inference::new(NodeHandle(mpsc::unbounded_channel().0));
+            let (generation, producer) = Generation::new("alice".into(), None, 3);
+            producer.0.send_modify(|output| output.tokens.push(Arc::default()));
+            let mut task =
+                Box::pin(inference.run_generation(inference.submit_request(ServingRequest::Probe), producer));
+            match is_released {
+                true => inference.deliver_response(0, ServingResponse::Failed(ServingError::LeaseExpired)),
+                false => inference.http_shutdown.set(()).unwrap(),
+            }
+            assert!((&mut task).now_or_never().is_none());
+            assert_eq!(generation.add_reader().events.next().await.unwrap().is_err(), is_released);
+        }
+    }
 
     #[tokio::test]
     async fn send_charge_of_generation_whose_runtime_stops_first() {
