@@ -19,3 +19,9 @@
 - **Test:** `checkpoint_answers_while_spikes_keep_the_smoothed_loss_high` in
   `ledger/src/checkpoints/tests/divergence.rs`.
   The expected failure `known_issue_diverged_version_never_answers` shows the remainder.
+- **Independent check:** Another model ran the expected failure and found the argument sound for the first bad version,
+  given the promise of the newest one. The bound of two was false: with losses of 3.5 over a baseline of 2, the smoothed
+  loss crosses the limit only at the pause, so five answered. From protocol version 36, the second consecutive spike
+  also selects the checkpoint, except at the last step (`checkpoint_answers_from_the_second_consecutive_spike`). A
+  healthy run with two mild spikes in a row thus answers from an older step until a loss is normal. The bound counts
+  loss samples, which can pool several steps, and needs a complete earlier checkpoint.

@@ -73,9 +73,11 @@ impl Ledger {
         let first_step = (step + 1).saturating_sub(consecutive_spike_count).saturating_sub(pooled_step_count);
         let is_trend_high = smoothed_loss > trend.compute_limit(&config);
         // After the last step, a spike cannot subside.
+        let is_repeated =
+            consecutive_spike_count > 1 && step < self.total_steps && self.is_active(Feature::ReturnRules);
         if consecutive_spike_count >= config.divergence_step_count || (step == self.total_steps && is_trend_high) {
             self.pause_diverged_run(first_step, Symptom::Loss { loss, min_smoothed_loss });
-        } else if is_trend_high && has_safety_rules {
+        } else if (is_trend_high && has_safety_rules) || is_repeated {
             self.checkpoints.fallback_position = fallback_position.or_else(|| self.find_best_checkpoint(first_step));
         }
         true

@@ -116,6 +116,26 @@ fn checkpoint_answers_while_spikes_keep_the_smoothed_loss_high() {
 }
 
 #[test]
+fn checkpoint_answers_from_the_second_consecutive_spike() {
+    for (feature, expected_steps) in
+        [(Feature::LongRunRules, [11, 12, 13, 14, 15]), (Feature::ReturnRules, [11, 8, 8, 8, 15])]
+    {
+        let mut run = TestRun::new(feature.get_protocol_version(), 3);
+        run.train_until(10);
+        let answering_steps = [3.5, 3.5, 3.5, 3.5, 2.0].map(|loss| {
+            run.save_step(loss);
+            run.start_answer(MemberId(0)).unwrap().step
+        });
+        assert_eq!(answering_steps, expected_steps);
+
+        run.ledger.total_steps = 32;
+        run.train_until(30);
+        (0..2).for_each(|_| run.save_step(3.5));
+        assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 32);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a version answers before its loss is known")]
 fn known_issue_diverged_version_never_answers() {
     let mut run = TestRun::new(NEW_VERSION, 3);
