@@ -16,3 +16,7 @@ the problem to that entry. Asking the lagging replica what it last knew of its p
 
 **Test.** In `simulator/tests/scripted/restarts.rs`, `known_issue_bare_majorities_resume_after_a_restart_of_every_node` and its
 counterexample `bare_majorities_with_old_disks_do_not_resume_without_a_confirmed_entry`.
+
+**Independent check.** Another model compared the argument with `control/witnesses.rs`, ran both tests, and found it sound. Resuming needs a weaker bound, such
+as one stage without an old disk, and the resumed run would still [confirm nothing](ended-generation-confirms-after-disk-loss.md). The expected failure fails
+for the stated reason. Its consensus is scripted, so it asserts only that this wait reason ends, and not that a step is saved.

@@ -18,3 +18,7 @@ from training too. Passing findings between gateways would let one of them steer
 answer, and costs each gateway two traversals an hour.
 
 **Tests.** `serving::verification::known_issue_two_equally_wrong_replicas_give_no_wrong_answer` and `known_issue_replica_with_wrong_answers_becomes_unavailable`.
+
+**Independent check.** Another model read `serving/lanes.rs` and ran both tests, which fail at their last assertions. The first half has no fix in a stage of
+three. In a stage of five, three lanes would outvote two colluders, at 1.5 times the inference work. The second half is unbuilt, not impossible: signed
+attestations with a recomputation would fix it. The check found no bounded change that is safe.

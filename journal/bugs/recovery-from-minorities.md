@@ -14,3 +14,8 @@
   and [an interruption](interrupted-recovery-continues.md).
 - **Test:** `recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted`, and the expected failure
   `known_issue_recovery_from_minorities_keeps_confirmed_entries`, in `simulator/tests/scripted/recovery.rs`.
+- **Independent check:** Another model ran the expected failure and found the argument sound: the entry is on no node
+  that answers, so only refusing the recovery keeps it, and that abandons a run whose silent nodes are destroyed. The
+  test confirms `total_steps=20000` and ends with 10000. It first waits for the superseded ledgers, so it would need
+  another wait after a fix. The argument covers only a recovery that gets confirmed, and does not excuse a loss to one
+  that never was.

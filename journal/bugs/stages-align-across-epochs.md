@@ -12,3 +12,7 @@ rotation itself. Only placement keeps a coalition from holding every stage.
 **Correction.** An earlier version argued that every replica sees two epochs. That alone links only those two, not the epochs of neighbors that were never present together.
 
 **Test.** `copies::known_issue_stages_of_different_epochs_give_no_working_copy`.
+
+**Independent check.** Another model ran the test and found the argument sound for linear transforms that preserve the function. A secret seed does not help,
+because both alignments need none. Deleting old versions or rotating checkpoints does not either, because a holder can keep a copy. The test fails at its
+comparison of losses. It covers neighbors with a common epoch; only the audit's controls cover known prompts.

@@ -22,3 +22,8 @@ disks and verification states of the symptom, and only W2 has the entry. Whateve
 
 **Test.** In `simulator/tests/scripted/recovery.rs`, the expected failure `known_issue_run_confirms_after_two_restarts_and_a_crash` and its counterexample
 `ended_generation_confirms_nothing_after_two_restarts_and_a_crash` end with the same faults. The cluster test [was replaced](../changed-tests.md#the-mixed-device-test).
+
+**Independent check.** Another model compared the argument with `rules_out_recovery`, ran both tests, and found no sound fix. In both, a confirmation quorum
+answers and only that rule refuses it. The proof assumes that one voter and bare majorities may recover and confirm. If such a recovery instead waited until the
+founders had removed the silent nodes, the symptom could confirm. But a partition that they mistook for a loss would then lose confirmed entries, so that is a
+weaker promise.
