@@ -106,11 +106,11 @@ impl Driver {
         }
     }
 
-    /// Also returns the charges that remain if a newer process has replaced this one.
+    /// Also returns the charges that remain if a newer process has replaced this one, or its member was removed.
     async fn run_stage_zero(&mut self) -> (Result<(), NodeError>, Option<ChargeSubmission>) {
         let result = self.run_loop(false).await;
-        let is_replaced = matches!(result, Err(NodeError::Exited(ExitReason::Fenced)));
-        (result, if is_replaced { self.collect_final_charges().await } else { None })
+        let is_excluded = matches!(result, Err(NodeError::Exited(ExitReason::Fenced | ExitReason::Removed)));
+        (result, if is_excluded { self.collect_final_charges().await } else { None })
     }
 
     async fn run_loop(&mut self, is_on_network_thread: bool) -> Result<(), NodeError> {

@@ -289,8 +289,8 @@ impl Node {
         self.participant.as_mut()?.request_read_barrier()
     }
 
-    /// Returns a gateway's uncommitted charges. After `ExitReason::Fenced`, the driver finishes its requests, and sends
-    /// these to the voters as `AdmissionMessage::FinalCharges`.
+    /// Returns a gateway's uncommitted charges. After `ExitReason::Fenced` or `Removed`, the driver finishes its requests,
+    /// and sends these to the voters as `AdmissionMessage::FinalCharges`.
     pub fn sign_final_charges(&self) -> Vec<FinalCharges> {
         self.participant.iter().flat_map(|participant| participant.sign_final_charges(&self.environment)).collect()
     }

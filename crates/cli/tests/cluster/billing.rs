@@ -368,6 +368,19 @@ fn gateway_stores_its_charges_before_a_second_signal_ends_it() {
 }
 
 #[test]
+fn gateway_that_is_removed_charges_every_complete_answer() {
+    let workspace = Workspace::new();
+    let (_local, answer_count) = stop_gateway_under_load(&workspace, |gateway| {
+        workspace.run_successfully(&format!("propose remove {} --data-dir cluster", gateway.identity));
+    });
+    let account = wait_for("the release of all reservations", || {
+        let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice");
+        account.filter(|account| account["reserved_tokens"] == 0)
+    });
+    assert_eq!(account["request_count"], answer_count);
+}
+
+#[test]
 fn gateway_that_a_copy_replaces_charges_every_complete_answer() {
     let (workspace, mut copy_process) = (Workspace::new(), None);
     let (_local, answer_count) = stop_gateway_under_load(&workspace, |gateway| {

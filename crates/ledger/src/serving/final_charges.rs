@@ -1,4 +1,4 @@
-//! The charges of a gateway's process that a newer one has replaced.
+//! The charges of a gateway's process that a newer one has replaced, or whose member was removed.
 //!
 //! Peers no longer accept that process's connections, so it signs its charges and sends them from a temporary identity.
 
@@ -19,7 +19,7 @@ const SIGNATURE_DOMAIN: &str = "shapeshift final charges v1";
 /// After a crash nobody settles a process's reservations, so the ledger deletes them after this many entries.
 pub(super) const RETENTION_ENTRY_COUNT: u64 = 1 << 16;
 
-/// The reservations that the first lease update of a newer process has released.
+/// The reservations that the first lease update of a newer process, or the expiry of a departed one, has released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ReplacedProcess {
     pub incarnation: u64,
@@ -52,11 +52,11 @@ impl FinalCharges {
         Self { gateway, incarnation, ledger_index: ledger.index, settlements, signature }
     }
 
-    /// Whether an active gateway has signed these charges, and `ledger` is recent enough to judge them.
+    /// Whether an active or removed gateway has signed these charges, and `ledger` is recent enough to judge them.
     pub fn is_valid(&self, ledger: &Ledger) -> bool {
         ledger.is_active(Feature::ReturnRules)
             && ledger.index >= self.ledger_index
-            && ledger.admission.is_active(self.gateway)
+            && (ledger.admission.is_active(self.gateway) || ledger.admission.is_removed(self.gateway))
             && ledger.members.get(&self.gateway).is_some_and(|member| {
                 let content = (ledger.genesis.nonce, self.incarnation, encode_versioned(&self.settlements));
                 member.stage_index == 0 && member.public_key.verify(SIGNATURE_DOMAIN, &content, &self.signature)
@@ -85,16 +85,23 @@ impl ServingLedger {
         if !run.is_active(Feature::ReturnRules) {
             return Err(Refusal::InactiveProtocolVersion(Feature::ReturnRules.get_protocol_version()));
         }
-        let lease = self.leases.get_mut(&charges.gateway).filter(|_| run.admission.is_active(charges.gateway));
+        // A removed gateway could have charged the same reservations just before its removal.
+        let is_authorized = run.admission.is_active(charges.gateway) || run.admission.is_removed(charges.gateway);
+        let lease = self.leases.get_mut(&charges.gateway).filter(|_| is_authorized);
         let lease = lease.ok_or(Refusal::UnknownMember(charges.gateway))?;
-        let (held, released) = match &mut lease.replaced_process {
-            _ if lease.incarnation == charges.incarnation => (&mut lease.reservations, &mut lease.expired_reservations),
-            Some(process) if process.incarnation == charges.incarnation => {
-                (&mut BTreeMap::new(), &mut process.reservations)
+        let mut replaced = lease.replaced_process.as_mut().filter(|process| process.incarnation == charges.incarnation);
+        let is_current = lease.incarnation == charges.incarnation;
+        if !is_current && replaced.is_none() {
+            return Err(Refusal::UnknownMember(charges.gateway));
+        }
+        for settlement in &charges.settlements {
+            if is_current {
+                apply_settlement(run, metering, &mut lease.reservations, &mut lease.expired_reservations, settlement);
             }
-            _ => return Err(Refusal::UnknownMember(charges.gateway)),
-        };
-        charges.settlements.iter().for_each(|settlement| apply_settlement(run, metering, held, released, settlement));
+            if let Some(process) = &mut replaced {
+                apply_settlement(run, metering, &mut BTreeMap::new(), &mut process.reservations, settlement);
+            }
+        }
         metering.allocate_revenue();
         Ok(())
     }

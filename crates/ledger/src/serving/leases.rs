@@ -55,7 +55,7 @@ pub struct Lease {
     /// The reservations whose funds an expiry has released. A gateway that returns can still settle them.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub expired_reservations: BTreeMap<u64, Reservation>,
-    /// The last process that had reservations when it was replaced. Needs `Feature::ReturnRules`.
+    /// The last process that had reservations when it was replaced or had departed. Needs `Feature::ReturnRules`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) replaced_process: Option<ReplacedProcess>,
 }
@@ -235,7 +235,15 @@ impl ServingLedger {
         let ServingLedger { versions, leases, .. } = self;
         leases.insert(*gateway, lease);
         let departed_leases = leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
-        departed_leases.for_each(|(_, lease)| lease.expired_reservations.clear());
+        for (_, lease) in departed_leases {
+            let (incarnation, mut reservations) = (lease.incarnation, std::mem::take(&mut lease.expired_reservations));
+            if run.is_active(Feature::ReturnRules) && !reservations.is_empty() {
+                let previous = lease.replaced_process.take().filter(|process| process.incarnation == incarnation);
+                reservations.extend(previous.into_iter().flat_map(|process| process.reservations));
+                lease.replaced_process =
+                    Some(ReplacedProcess { incarnation, release_index: run.ledger_index, reservations });
+            }
+        }
         for lease in leases.values_mut() {
             lease
                 .replaced_process

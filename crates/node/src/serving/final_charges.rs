@@ -1,4 +1,4 @@
-//! Delivers the last charges of a gateway that a newer process has replaced.
+//! Delivers the last charges of a gateway that a newer process has replaced, or that was removed.
 //!
 //! Peers close this process's connections, so it sends the signed charges from a temporary identity.
 

@@ -344,8 +344,7 @@ fn leaving_gateway_charges_after_expiry_of_its_lease() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the last answers of a removed gateway are free")]
-fn known_issue_delivered_answer_is_charged_after_removal_of_gateway() {
+fn delivered_answer_is_charged_after_removal_of_gateway() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);
     let request_id = cluster.generate_unsettled_answer(None);
@@ -355,10 +354,19 @@ fn known_issue_delivered_answer_is_charged_after_removal_of_gateway() {
     let proposal = cluster.run.create_proposal(action, 2);
     cluster.handle_input(submitter, Input::SubmitProposal(Box::new(proposal)));
     cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    // The cluster has no driver, so the test sends the exiting process's message.
+    let charges = cluster.get_process(gateway).unwrap().sign_final_charges().remove(0);
     cluster.run_for(Duration::from_secs(12));
     cluster.stopped_nodes.clear();
     cluster.run_until(|cluster| cluster.nodes[gateway].exit_reason.is_some() && cluster.get_token_counts().1 == 0);
-    assert_eq!(cluster.get_token_counts().0, 60, "known issue: the last answers of a removed gateway are free");
+    for _ in 0..2 {
+        let peer = cluster.run.create_key().get_public_key();
+        let message = AdmissionMessage::FinalCharges(Box::new(charges.clone())).into();
+        cluster.handle_input(submitter, Input::Message { peer, message });
+        let barrier_id = cluster.submit_request(0, ServingRequest::Synchronize);
+        cluster.wait_for_last_response(barrier_id);
+        assert_eq!(cluster.get_token_counts(), (60, 0));
+    }
 }
 
 #[test]
