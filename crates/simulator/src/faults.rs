@@ -146,6 +146,10 @@ impl World {
     }
 
     fn inject_fault(&mut self, index: MachineIndex) {
+        // Only a complete `Rollback` exposes this bug, and one more fault takes the bare majority that it needs.
+        if self.options.planted_bug == Some(crate::PlantedBug::ReportUnconfirmed) {
+            return;
+        }
         let (fault, _) = *FAULT_WEIGHTS.choose_weighted(&mut self.rng, |entry| entry.1).expect("weights are positive");
         self.statistics.fault_count += 1;
         self.trace(index, format_args!("FAULT {fault:?}"));

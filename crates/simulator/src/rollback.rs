@@ -62,7 +62,7 @@ impl World {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         // A planted bug gets the kind of sequence that can expose it.
         let (stops_witnesses, is_worst_case) = match self.options.planted_bug {
-            Some(PlantedBug::ReportUnconfirmed) => (true, false),
+            Some(PlantedBug::ReportUnconfirmed) => (true, true),
             Some(PlantedBug::TrustBareMajority) => (false, true),
             _ if self.rng.random_bool(0.25) => (true, false),
             _ => (false, self.rng.random_bool(WORST_CASE_PROBABILITY)),
@@ -83,7 +83,9 @@ impl World {
         for index in &restored_machines {
             self.machines[*index].backup = Some(self.machines[*index].create_backup());
         }
-        let phase_end_time = self.now + draw_milliseconds(&mut self.rng, 1000..7000);
+        // The remaining voters may need an election before they commit an entry that the restart can lose.
+        let min_duration_ms = if self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed) { 5000 } else { 1000 };
+        let phase_end_time = self.now + draw_milliseconds(&mut self.rng, min_duration_ms..7000);
         self.rollback = Some(Rollback {
             absent_machines,
             is_worst_case,
