@@ -32,8 +32,6 @@ stays outside the run until the founders recover or remove it, and its peers fet
 recovery can follow that voter.
 
 **Limit.** A recovery that does get confirmed still [gives up what only the silent nodes have confirmed](recovery-from-minorities.md). That includes
-one whose voter restarts before its promised members have reached the old generation. If its holders are then lost, the run is left
-without a saved version, as `known_issue_confirmed_recovery_without_holders_does_not_replace_a_healthy_run` shows. Both histories may have confirmed
-entries there, so a fix needs a fork between generations, which was not built.
+one whose voter restarts before its promised members have reached the old generation. It does so only while [its holders run](recovery-without-holders-replaces-run.md).
 
 **Test.** `simulator/tests/scripted/deferred_recovery.rs`, with promised replicas that keep running, restart, stay down or lose their disks.

@@ -47,9 +47,13 @@ pub(super) const ADMISSION_LOSS_WAIT_REASON: &str = "a recovery has continued a 
 pub(super) fn send_recovery_proof(context: &mut Context, peer: PublicKey) {
     let ledger = context.ledger;
     let is_member = ledger.find_member_id(&peer).is_some();
-    // Any other peer ends its generation without seeing the ledger, so it could not defer an unconfirmed recovery.
+    // Any other peer ends its generation without seeing the ledger, so it could not defer the recovery.
+    let can_continue = || {
+        let has_holders = ledger.replicas.iter().all(|replicas| replicas.iter().any(|id| ledger.is_live(*id)));
+        !ledger.has_unconfirmed_recovery() && context.is_registered() && (has_holders || ledger.saved.is_none())
+    };
     if ledger.is_active(Feature::LongRunRules)
-        && (is_member || !ledger.has_unconfirmed_recovery())
+        && (is_member || can_continue())
         && let Some(proof) = RecoveryProof::new(ledger, &context.environment.public_key)
     {
         let proof = Box::new(proof);

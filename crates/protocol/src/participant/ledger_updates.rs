@@ -134,8 +134,8 @@ impl Participant {
                 self.admission.disregard_ledger(self.process.feed.get_ledger(), &peer);
                 self.handle_conflicting_ledger(environment, peer, other);
             }
-            Ok(Some(other)) if self.must_defer_recovery(environment, &other.ledger) => {
-                self.defer_recovery(environment.now, peer, other)
+            Ok(Some(other)) if self.must_defer_recovery(environment, peer, &other.ledger) => {
+                self.defer_recovery(environment, peer, other)
             }
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}

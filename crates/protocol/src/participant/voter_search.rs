@@ -121,6 +121,12 @@ impl Participant {
         peer: PublicKey,
         message: Message,
     ) -> Option<Message> {
+        if let Message::Admission(AdmissionMessage::LedgerIndex(index)) = message {
+            self.record_holder_index(environment, peer, index);
+            if self.has_exited {
+                return None;
+            }
+        }
         let (search, context) = (&mut self.voter_search, &mut self.process.get_context(environment));
         let ledger = context.ledger;
         if search.round_time.is_some() && peer != context.environment.public_key {
@@ -147,7 +153,10 @@ impl Participant {
                 }
             }
             Message::Admission(AdmissionMessage::LedgerIndexRequest) if ledger.find_member_id(&peer).is_none() => {
-                send_recovery_proof(context, peer)
+                // Without a coordinator, the ledger does not show which holders are running.
+                if search.round_time.is_none() {
+                    send_recovery_proof(context, peer)
+                }
             }
             Message::Admission(AdmissionMessage::RecoveryProof { proof, is_member }) => {
                 self.handle_recovery_proof(environment, peer, &proof, is_member)

@@ -6,6 +6,7 @@ use super::Replica;
 use super::archive::{ArchiveKey, ArchivedState};
 use crate::context::Context;
 use crate::feature::Feature;
+use crate::ledger::Ledger;
 use crate::version::Version;
 
 /// A recovery that has not asked for this long, and has no promise of this node, cannot rely on its file.
@@ -24,6 +25,16 @@ impl Replica {
         self.recovery_key = Some((key, context.now));
         self.update_archive(context);
         self.archive.is_verified(key)
+    }
+
+    /// Whether the archive has a checkpoint that `ledger` lists.
+    pub fn has_checkpoint_of(&self, ledger: &Ledger, stage_index: usize) -> bool {
+        let mut checkpoints = ledger.checkpoints.retained.iter();
+        checkpoints.any(|checkpoint| self.has_archived_version(checkpoint.get_version(stage_index)))
+    }
+
+    pub fn has_archived_version(&self, version: Version) -> bool {
+        self.archive.find_file(version.digest).is_some()
     }
 
     /// Also runs in an unregistered process, which is all that a recovery may find.

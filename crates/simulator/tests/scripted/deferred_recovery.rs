@@ -52,8 +52,7 @@ fn continue_after_unconfirmed_recovery(eviction_timeout: Duration) -> (TestClust
 /// Runs `RECOVERY_VOTER` as the leader of its generation for 40 s, and returns the nodes that then have that generation.
 fn restart_recovery_voter(cluster: &mut TestCluster) -> Vec<usize> {
     cluster.restart_node(RECOVERY_VOTER);
-    let (peer, term) =
-        (Some(cluster.nodes[RECOVERY_VOTER].identity), cluster.get_status(RECOVERY_VOTER).ledger_index + 1);
+    let (peer, term) = (Some(cluster.nodes[RECOVERY_VOTER].identity), cluster.get_status(RECOVERY_VOTER).ledger_index);
     cluster.handle_input(RECOVERY_VOTER, Input::Consensus(ConsensusEvent::Leader { peer, term }));
     cluster.run_for(Duration::from_secs(40));
     (0..cluster.nodes.len()).filter(|index| get_generation_number(cluster, *index) == Some(1)).collect()
@@ -129,14 +128,13 @@ fn last_holders_of_a_stage_follow_a_recovery_from_the_generation_that_they_defer
     }
 }
 
-/// A confirmed generation may have entries that users were told of, and its absent holder may return.
 #[test]
-#[should_panic(expected = "known issue: a confirmed recovery without holders has replaced a healthy run")]
-fn known_issue_confirmed_recovery_without_holders_does_not_replace_a_healthy_run() {
+fn confirmed_recovery_replaces_a_healthy_run_only_once_its_holders_run() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     let (minority, old_ledger) = ([RECOVERY_VOTER, cluster.list_replicas(1)[2]], cluster.ledger.clone());
+    let old_term = cluster.term;
     cluster.partition = (0..6).filter(|index| !minority.contains(index)).collect();
     let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
     cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 1, voters });
@@ -144,13 +142,23 @@ fn known_issue_confirmed_recovery_without_holders_does_not_replace_a_healthy_run
 
     minority.into_iter().for_each(|index| cluster.stop_node(index));
     cluster.partition.clear();
-    (cluster.ledger, cluster.leader, cluster.is_generation_pinned) = (old_ledger, None, true);
+    (cluster.ledger, cluster.term, cluster.leader, cluster.is_generation_pinned) = (old_ledger, old_term, None, true);
     cluster.execute_action(0, FounderAction::Resume);
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
     cluster.wait_for_steps(20);
     assert!(confirm_ledger(&mut cluster, 0));
-    assert_eq!(
-        restart_recovery_voter(&mut cluster),
-        [RECOVERY_VOTER],
-        "known issue: a confirmed recovery without holders has replaced a healthy run"
-    );
+    cluster.partition = [RECOVERY_VOTER, newcomer].into();
+    restart_recovery_voter(&mut cluster);
+    assert!(!cluster.read_disk(newcomer).logs.contains_key("promise.log"));
+    cluster.partition.clear();
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
+    cluster.wait_for_steps(5);
+    assert!(confirm_ledger(&mut cluster, 0));
+
+    cluster.is_generation_pinned = false;
+    cluster.restart_node(minority[1]);
+    cluster.wait_until(|cluster| (0..6).all(|index| get_generation_number(cluster, index) == Some(1)));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(2);
 }
