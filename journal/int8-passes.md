@@ -51,7 +51,7 @@ Validation loss from the `convergence` example on GCIDE, with four stages.
 At the `wide` shape, `reference` ended at 1.8822, and an emulated cluster with int8, the default codecs and rotations at 1.8801.
 Real clusters of two stages at width 1,024 ended 20 steps at 2.2826 with bf16 and 2.2770 with int8, on 9 KB of validation text.
 
-Longer runs, and runs with stale weights, were not measured. The default starts at width 1,024 because links and latency
+A run of 1,000 steps with stale weights was [measured later](bugs/loss-of-approximations.md). The default starts at width 1,024 because links and latency
 limit smaller stages, and the smallest would lose the fused path.
 
 ## Recomputation checks

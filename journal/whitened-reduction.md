@@ -55,7 +55,7 @@ The `convergence` example, one run each. Differences under 0.4% are noise in the
 | 1.5 | 1 | Twice the directions | 2.1 | +2.4% | +4.0% | +0.7% |
 | 1.5 | 0 | Twice the directions | 2.1 | | +2.0% | |
 
-The bold entries are the defaults, which `CodecConfig::fit_to_length` selects. Its thresholds are the measured lengths;
+The bold entries were the first defaults of `CodecConfig::fit_to_length`. Its thresholds are the measured lengths;
 nothing between them was tried. The shortest class rests on `wide` itself, and on 2 stages of width 256, which lost 1.6%.
 
 **Full error feedback is wrong for short runs.** I first suspected a bug, then the clipping of large gradients, then
@@ -158,9 +158,10 @@ cluster test keeps 1.0, the coarser default of longer runs. On the built-in samp
 | 100 | 1.0 | +3.4% to +4.9% | +1.6%, -0.8%, +0.8% |
 | 200 | 1.0 | Not measured | +1.2%, +0.7%, -0.3% |
 | 300 | 1.0, unchanged | +1.0% to +2.0% | |
-| 600 | 1.5, unchanged | +1.4% to **+2.7%** | |
+| 600 | 1.5 | +1.4% to **+2.7%** | |
 
 Any perturbation moves a single run of this small sample by about 1.5%, as the negative values show.
+The miss at 600 steps was no such noise, and [that default is now 1.0](bugs/long-run-whitening-misses-loss-bound.md).
 
 ## Feedback after clipping
 

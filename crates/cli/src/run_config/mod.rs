@@ -250,10 +250,10 @@ pub mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         for (settings, expected) in [
             ("training = { steps = 299, overlap_steps = true }", (0.2, 1.0 / 3.0)),
-            ("training.steps = 999", (1.5, 1.0)),
+            ("training.steps = 999", (1.0, 1.0)),
             ("training.steps = 1000", (0.6, 1.0)),
             ("training = { steps = 999, overlap_steps = true }", (0.6, 1.0)),
-            ("training = { steps = 1000, overlap_steps = false }", (1.5, 1.0)),
+            ("training = { steps = 1000, overlap_steps = false }", (1.0, 1.0)),
             ("training.steps = 1000\ncodec.whitening_step = 1.5", (1.5, 1.0)),
         ] {
             std::fs::write(&file, settings).unwrap();

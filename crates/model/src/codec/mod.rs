@@ -21,8 +21,6 @@ pub use rows::{RowCodec, RowCoding};
 const MIN_WHITENED_BOUNDARY_WIDTH: usize = 2048;
 const DEFAULT_WHITENING_STEP: f32 = 1.0;
 const DEFAULT_WHITENING_FEEDBACK: f32 = 1.0 / 3.0;
-/// Gives 1.9 bits a value.
-const COARSE_WHITENING_STEP: f32 = 1.5;
 /// Gives about 3.1 bits a value.
 const FINE_WHITENING_STEP: f32 = 0.6;
 /// Gives about 4.7 bits a value.
@@ -99,7 +97,7 @@ impl CodecConfig {
             ..300 => Self { whitening_step: SHORT_RUN_WHITENING_STEP, ..self },
             300..600 => self,
             // Full feedback adds noise to each update, which only the higher momentum of a long run averages out.
-            600.. => Self { whitening_step: COARSE_WHITENING_STEP, whitening_feedback: 1.0, ..self },
+            600.. => Self { whitening_feedback: 1.0, ..self },
         }
     }
 

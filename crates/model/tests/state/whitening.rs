@@ -154,7 +154,7 @@ fn send_a_share_of_both_rounding_errors_in_the_next_step() {
 #[test]
 fn clip_the_residual_of_a_clipped_gradient() {
     let (state, _) = create_embedding_stage();
-    let config = create_codec_config().fit_to_length(1000);
+    let config = CodecConfig { whitening_step: 1.5, whitening_feedback: 1.0, ..create_codec_config() };
     let codec = ReductionCodec::new(state.get_weights().get_config(), 0, &config);
     let [spike, gradient] = [1000.0, 1.0].map(|norm: f32| {
         let mut gradient = create_gradient(&state, norm as u64);
