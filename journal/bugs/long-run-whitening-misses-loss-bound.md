@@ -14,8 +14,8 @@ three replicas and 1,024 tokens a step, against the same seed without compressio
 | --- | --- | --- | --- |
 | GCIDE | 600 | +1.9%, **+2.4%**, +1.0% | +1.5%, +1.4%, +0.5% |
 | The project's Rust sources | 600 | **+2.6%**, +1.9%, **+2.4%** | +1.6%, +0.9%, +1.4% |
-| GCIDE | 1,500 | **+2.1%** | +1.5% |
-| The project's Rust sources | 1,500 | +1.4% | +0.6% |
+| GCIDE | 1,500 | **+2.1%**, +1.5%, +1.3% | +1.5%, +0.7%, -0.2% |
+| The project's Rust sources | 1,500 | +1.4%, +1.4%, +1.6% | +0.6%, +0.6%, +1.1% |
 
 **Cost.** A synchronous run's reduction sends 2.42 instead of 1.87 bits a value. Overlapped and stored runs keep their steps.
 
