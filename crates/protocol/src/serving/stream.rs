@@ -42,6 +42,8 @@ pub(super) struct Stream {
 pub(super) struct Attempt {
     /// The stream of the first lane.
     pub id: StreamId,
+    /// The length of the sequence when the first chunk was created.
+    pub initial_token_count: usize,
     lanes: Vec<Lane>,
     transcript: Transcript,
     pub sent_chunks: VecDeque<SentChunk>,
@@ -152,6 +154,7 @@ impl Stream {
         let verified_lane_count = REQUIRED_OPERATOR_COUNT + usize::from(self.disputants.is_some());
         let attempt = self.attempt.get_or_insert_with(|| Attempt {
             id: new_id,
+            initial_token_count: self.tokens.len(),
             lanes: vec![Lane::default(); if verifies_answers(context.ledger) { verified_lane_count } else { 1 }],
             transcript: Transcript::default(),
             sent_chunks: VecDeque::new(),

@@ -124,15 +124,17 @@ impl Task {
         if self.count_generated_tokens() > 0 { stream.tokens.len() } else { stream.max_sent_token_count }
     }
 
-    /// Returns the tokens that the last stage needs for a new stream.
+    /// Returns the tokens that the last stage needs for the first chunk of the open attempt. They exclude that attempt's
+    /// samples, because a replica that takes over a rerouted stream computes all of its chunks again.
     pub fn get_targets(&self, stream_index: usize) -> Option<&[u32]> {
         match &self.kind {
             TaskKind::Scoring { request, .. } => request.targets.chunks(request.sequence_length).nth(stream_index),
-            TaskKind::Generation(request) if self.count_generated_tokens() == 0 => {
-                request.prompt.get(1..).filter(|_| request.options.scores_prompt)
-            }
             TaskKind::Generation(request) => {
-                self.streams[0].tokens.get(request.prompt.len()..).filter(|_| request.options.has_penalties())
+                let stream = &self.streams[0];
+                match stream.tokens.get(request.prompt.len()..stream.attempt.as_ref()?.initial_token_count)? {
+                    [] => request.prompt.get(1..).filter(|_| request.options.scores_prompt),
+                    earlier_samples => request.options.has_penalties().then_some(earlier_samples),
+                }
             }
         }
     }

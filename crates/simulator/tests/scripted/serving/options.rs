@@ -47,3 +47,59 @@ fn apply_options_across_prompt_chunks_drafts_and_failover() {
         assert_eq!(tokens[index], SAMPLING.sample_token(logits, index).token, "index={index}");
     }
 }
+
+/// Moves a stream that has returned tokens to another replica of the last stage, after `failover_count` failovers.
+/// Checks that the answer equals an undisturbed one and needs no further failover.
+fn assert_answer_after_reroute(config: ServingConfig, options: AnswerOptions, failover_count: u64) {
+    let mut cluster = Cluster::new(config);
+    let request = GenerationRequest { options, max_draft_tokens: Some(0), ..create_generation(200) };
+    let reference_id = cluster.submit_request(0, ServingRequest::Generate(request.clone()));
+    let (_, expected_answer) = cluster.wait_for_answer(reference_id);
+    cluster.finish_request(0, reference_id, 200);
+    cluster.assert_idle();
+
+    let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
+    for count in 1..=failover_count {
+        let response_count = cluster.responses[&request_id].len() + 3;
+        cluster.run_until(|cluster| cluster.responses[&request_id].len() == response_count);
+        let node_index = cluster.find_busy_nodes(1)[0];
+        cluster.stopped_nodes.insert(node_index);
+        cluster.run_until(|cluster| cluster.get_status(0).serving.failover_count == count);
+        cluster.stopped_nodes.clear();
+    }
+    // The results of the last stage reach the gateway, but its receipts are lost until the reroute.
+    let first_index = (STAGE_COUNT - 1) * REPLICA_COUNT;
+    for sender in first_index..first_index + REPLICA_COUNT {
+        cluster.broken_links.extend((first_index - REPLICA_COUNT..first_index).map(|recipient| (sender, recipient)));
+    }
+    let response_count = cluster.responses[&request_id].len();
+    cluster.run_until(|cluster| cluster.responses[&request_id].len() > response_count);
+    cluster.delivered_messages.clear();
+    let is_reroute = |(_, message): &(usize, ServingMessage)| matches!(message, ServingMessage::Rerouted { .. });
+    cluster.run_until(|cluster| cluster.delivered_messages.iter().any(is_reroute));
+    cluster.broken_links.clear();
+
+    let (_, answer) = cluster.wait_for_answer(request_id);
+    let list_tokens = |answer: &[SampledToken]| Vec::from_iter(answer.iter().map(|sample| sample.token));
+    assert_eq!(list_tokens(&answer), list_tokens(&expected_answer));
+    let status = cluster.get_status(0).serving;
+    assert_eq!((status.failover_count, status.wrong_replicas), (failover_count, Vec::new()));
+}
+
+#[test]
+fn penalize_each_sample_once_after_a_reroute_in_the_last_stage() {
+    let options = AnswerOptions { frequency_penalty: 0.5, ..AnswerOptions::default() };
+    assert_answer_after_reroute(create_unverified_config(), options, 1);
+}
+
+#[test]
+fn penalize_each_sample_once_after_a_reroute_of_verified_lanes() {
+    let options = AnswerOptions { frequency_penalty: 0.5, ..AnswerOptions::default() };
+    assert_answer_after_reroute(ServingConfig::default(), options, 1);
+}
+
+#[test]
+fn score_the_prompt_again_after_a_reroute_in_the_last_stage() {
+    let options = AnswerOptions { scores_prompt: true, ..AnswerOptions::default() };
+    assert_answer_after_reroute(create_unverified_config(), options, 0);
+}
