@@ -376,3 +376,31 @@ fn gateway_with_a_full_cache_routes_its_lane_to_another_replica() {
         cluster.verify_answer(request_id);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: routes ignore cache usage")]
+fn known_issue_verified_answers_use_the_cache_memory_of_all_replicas() {
+    let mut cluster = Cluster::new(ServingConfig { progress_timeout: Duration::from_secs(5), ..Default::default() });
+    let start_long_answer = |cluster: &mut Cluster, gateway_index| {
+        let request = GenerationRequest { max_draft_tokens: Some(0), ..create_generation(250) };
+        let request_id = cluster.submit_request(gateway_index, ServingRequest::Generate(request));
+        cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+        cluster.responses[&request_id][0].clone()
+    };
+    assert!(matches!(start_long_answer(&mut cluster, 0), ServingResponse::Tokens { .. }));
+    // Each of the three replicas of stage 1 has memory for two lanes, and three answers have six.
+    let cache_byte_count = 2 * cluster.get_status(cluster.find_busy_nodes(1)[0]).serving.cache_bytes;
+    for machine_index in cluster.list_replicas(1) {
+        let limits = MemoryLimits { cache_byte_count, ..MemoryLimits::UNLIMITED };
+        cluster.handle_input(machine_index, shapeshift_protocol::Input::MemoryLimits(limits));
+    }
+    assert!(matches!(start_long_answer(&mut cluster, 2), ServingResponse::Tokens { .. }));
+    let has_idle_replica = cluster.find_busy_nodes(1).len() < REPLICA_COUNT;
+    match start_long_answer(&mut cluster, 1) {
+        ServingResponse::Tokens { .. } => {}
+        ServingResponse::Failed(ServingError::ProgressTimeout { .. }) if has_idle_replica => {
+            panic!("known issue: routes ignore cache usage")
+        }
+        response => panic!("{response:?}"),
+    }
+}
