@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use shapeshift_node::{NodeDirectory, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
+use shapeshift_node::{NodeDirectory, NodeError, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, Input, SecretKey};
@@ -28,7 +28,11 @@ use crate::status_line::show_status_line;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an exit without a handover waits for the write of a gateway's uncommitted charges.
-const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this part of `CHARGE_WRITE_TIMEOUT`, the wait is reported and a signal can end it.
+const CHARGE_NOTICE_DELAY: Duration = Duration::from_secs(2);
+
+type NodeTask = tokio::task::JoinHandle<Result<(), NodeError>>;
 
 /// Every option is stored in the data directory, so a restart needs only --data-dir.
 #[derive(clap::Args)]
@@ -269,11 +273,37 @@ async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
     }
 }
 
-/// Waits until a gateway's uncommitted charges are on disk, or its event loop has ended.
-async fn wait_for_stored_charges(handle: &NodeHandle) {
-    while handle.get_status().await.is_ok_and(|reply| reply.status.serving.has_unstored_charges) {
+/// Waits until a gateway's uncommitted charges are on disk. If its event loop has ended, returns the result of
+/// `node_task`, in which a replaced or removed gateway sends them to the voters.
+async fn wait_for_stored_charges(handle: &NodeHandle, node_task: NodeTask) -> anyhow::Result<()> {
+    while let Ok(reply) = handle.get_status().await {
+        if !reply.status.serving.has_unstored_charges {
+            return Ok(());
+        }
         tokio::time::sleep(TICK_INTERVAL).await;
     }
+    Ok(node_task.await??)
+}
+
+/// Returns whether `wait_for_stored_charges` ends before `CHARGE_WRITE_TIMEOUT` and a further signal. The write may be
+/// queued behind that of a snapshot.
+async fn confirm_stored_charges(
+    handle: &NodeHandle,
+    node_task: NodeTask,
+    signals: &mut StopSignals,
+) -> anyhow::Result<bool> {
+    let wait_for_signal = async {
+        tokio::time::sleep(CHARGE_NOTICE_DELAY).await;
+        eprintln!("Waiting up to {CHARGE_WRITE_TIMEOUT:?} to store uncommitted charges. Another signal exits at once.");
+        signals.wait_for_signal().await
+    };
+    let limit = tokio::select! {
+        result = wait_for_stored_charges(handle, node_task) => return result.map(|()| true),
+        signal = wait_for_signal => format!("before another {signal}"),
+        () = tokio::time::sleep(CHARGE_WRITE_TIMEOUT) => format!("within {CHARGE_WRITE_TIMEOUT:?}"),
+    };
+    eprintln!("warning: no write of uncommitted charges was confirmed {limit}");
+    Ok(false)
 }
 
 async fn run_node(options: StartOptions) -> anyhow::Result<()> {
@@ -281,6 +311,7 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     let mut signals = StopSignals::register()?;
     let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
     print_line(&format!("Identity {}", options.secret_key.get_public_key()));
+    let is_gateway = options.settings.http.is_some();
     let node = StartedNode::start(options).await?;
     let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
     let leave_run = node.prepare_departure();
@@ -293,16 +324,18 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
             () = tokio::time::sleep(LEAVE_TIMEOUT) => format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over."),
         }
     };
+    let mut node_task = tokio::spawn(node.run_to_exit());
     let (outcome, is_driver_running) = tokio::select! {
-        result = node.run_to_exit() => (result.map(|()| "Left the run.".to_owned())?, false),
+        result = &mut node_task => (result?.map(|()| "Left the run.".to_owned())?, false),
         outcome = leave_on_signal => (outcome, true),
         never = show_status_line(&handle), if has_status_line => match never {},
     };
     http_shutdown.await;
-    if is_driver_running && let Some(reason) = find_handover_failure(&handle).await {
-        if tokio::time::timeout(CHARGE_WRITE_TIMEOUT, wait_for_stored_charges(&handle)).await.is_err() {
-            eprintln!("warning: no write of uncommitted charges was confirmed within {CHARGE_WRITE_TIMEOUT:?}");
-        }
+    let mut failure = if is_driver_running { find_handover_failure(&handle).await } else { None };
+    if is_driver_running && is_gateway && !confirm_stored_charges(&handle, node_task, &mut signals).await? {
+        failure.get_or_insert_with(|| "its last charges are neither committed nor stored".to_owned());
+    }
+    if let Some(reason) = failure {
         tracing::error!(reason, "stopped without a handover");
         eprintln!(
             "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \

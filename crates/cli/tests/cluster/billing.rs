@@ -360,9 +360,12 @@ fn gateway_stores_its_charges_before_a_second_signal_ends_it() {
         [Signal::INT, Signal::TERM].into_iter().for_each(|signal| send_signal(gateway.pid, signal));
     });
     let _gateway = workspace.restart_node(&gateway_entry.unwrap());
-    let account = wait_for("the release of all reservations", || {
+    // If the lease expires before the restart, the reservations are released before the charges commit.
+    let account = wait_for("all charges and the release of all reservations", || {
         let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice");
-        account.filter(|account| account["reserved_tokens"] == 0)
+        account.filter(|account| {
+            account["reserved_tokens"] == 0 && account["request_count"].as_u64() >= Some(answer_count)
+        })
     });
     assert_eq!(account["request_count"], answer_count);
 }

@@ -36,6 +36,7 @@ mod scenarios;
 mod scheduled_changes;
 mod secrets;
 mod service;
+mod stored_charges;
 mod test_peer;
 mod training;
 mod upgrades;
