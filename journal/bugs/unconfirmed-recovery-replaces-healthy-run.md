@@ -33,5 +33,14 @@ recovery can follow that voter.
 
 **Limit.** A recovery that does get confirmed still [gives up what only the silent nodes have confirmed](recovery-from-minorities.md). That includes
 one whose voter restarts before its promised members have reached the old generation. It does so only while [its holders run](recovery-without-holders-replaces-run.md).
+Until it is evicted, a promised replica also forgets a confirmation at its restart, and follows the voter if that answers first
+(`known_issue_promised_replica_defers_a_recovery_after_a_restart_behind_a_partition`). No fix was attempted.
+
+**Later finds.** Independent testing of 1ece698 found two more bugs:
+
+| Bug | Fix |
+| --- | --- |
+| A recovery from the ignored generation was refused although holders of its checkpoint ran | A node with such a checkpoint follows it too |
+| The recovery that `status` advises stopped the run at a fork, if the promised replicas had the unconfirmed ledger | A fork survey no longer takes the holders of an unconfirmed recovery for a quorum. A node whose ledger precedes the confirmation holds nothing that was reported. If that recovery is confirmed during a survey, the other side can notice the fork up to 30 s later |
 
 **Test.** `simulator/tests/scripted/deferred_recovery.rs`, with promised replicas that keep running, restart, stay down or lose their disks.

@@ -114,12 +114,14 @@ impl ForkSurvey {
         let own_old_disk_count = self.count_old_disks(own, &own_holders);
         let may_be_confirmed = |ledger: &Ledger, holders: &BTreeSet<_>| {
             let old_disk_count = self.count_old_disks(ledger, holders);
-            ledger.has_confirmation_quorum(SetSelection::Oldest, |id| holders.contains(&id), old_disk_count)
+            // The count is 0 only for an unconfirmed recovery, which no quorum of holders makes confirmed.
+            old_disk_count > 0
+                && ledger.has_confirmation_quorum(SetSelection::Oldest, |id| holders.contains(&id), old_disk_count)
         };
         // A silent replica that the other history has evicted will never answer.
         let is_silent = |id| !self.lineages.contains_key(&id) && other.is_replica(id);
         let has_confirmed_own = confirmed_prefix.conflicts_with(other.get_lineage());
-        let is_own_holder = |id| own_holders.contains(&id) || is_silent(id);
+        let is_own_holder = |id| (own_old_disk_count > 0 && own_holders.contains(&id)) || is_silent(id);
         let may_confirm_own = has_confirmed_own || may_be_confirmed(own, &own_holders);
         // A node of release 0.2.0 never answers.
         let has_silent_quorum = !own.is_active(Feature::SafetyRules)

@@ -30,7 +30,11 @@ fn get_generation_number(cluster: &TestCluster, index: usize) -> Option<u64> {
 fn continue_after_unconfirmed_recovery(eviction_timeout: Duration) -> (TestCluster, usize) {
     let mut config = create_config(2, 3);
     config.membership.eviction_timeout = eviction_timeout;
-    let mut cluster = TestCluster::form(config);
+    interrupt_recovery(TestCluster::form(config))
+}
+
+/// See `continue_after_unconfirmed_recovery`.
+fn interrupt_recovery(mut cluster: TestCluster) -> (TestCluster, usize) {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     let witness = cluster.list_replicas(1)[2];
@@ -161,4 +165,62 @@ fn confirmed_recovery_replaces_a_healthy_run_only_once_its_holders_run() {
     cluster.wait_until(|cluster| (0..6).all(|index| get_generation_number(cluster, index) == Some(1)));
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(2);
+}
+
+#[test]
+fn recovery_that_the_warning_names_does_not_fork_from_the_witnesses_of_an_unconfirmed_one() {
+    let (mut cluster, witness) = continue_after_unconfirmed_recovery(Duration::from_secs(3600));
+    cluster.partition = [RECOVERY_VOTER, witness].into();
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER, witness]);
+    cluster.stop_node(RECOVERY_VOTER);
+    cluster.partition.clear();
+
+    let voters = cluster.nodes[..2].iter().map(|node| node.identity).collect();
+    let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
+    cluster.wait_until(|cluster| get_generation_number(cluster, 0) == Some(1));
+    cluster.is_generation_pinned = false;
+    let has_fork = |cluster: &TestCluster| (0..6).any(|index| cluster.read_disk(index).logs.contains_key("fork.log"));
+    cluster.wait_until(|cluster| {
+        cluster.read_disk(witness).logs.contains_key("superseded-ledger.log") || has_fork(cluster)
+    });
+    // Every survey has expired after 30 s.
+    cluster.run_for(Duration::from_secs(35));
+    assert!(!has_fork(&cluster));
+    cluster.wait_until(|cluster| cluster.is_serving(witness));
+}
+
+#[test]
+fn holders_of_a_checkpoint_follow_a_recovery_from_the_generation_that_they_defer() {
+    let mut config = create_config(2, 3);
+    config.checkpoints.interval_steps = Some(50);
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_for_steps(60);
+    let (mut cluster, witness) = interrupt_recovery(cluster);
+    cluster.stop_node(witness);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(20);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(15));
+    [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
+    cluster.is_generation_pinned = false;
+    let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
+    cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 2, voters });
+}
+
+/// Until its eviction retires a set, only the memory of a promised replica shows that its later entries are confirmed.
+#[test]
+#[should_panic(expected = "known issue: a promised replica forgets a confirmation at its restart")]
+fn known_issue_promised_replica_defers_a_recovery_after_a_restart_behind_a_partition() {
+    let (mut cluster, witness) = continue_after_unconfirmed_recovery(Duration::from_secs(3600));
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
+    cluster.partition = [RECOVERY_VOTER, witness].into();
+    cluster.restart_node(witness);
+    assert_eq!(
+        restart_recovery_voter(&mut cluster),
+        [RECOVERY_VOTER],
+        "known issue: a promised replica forgets a confirmation at its restart"
+    );
 }
