@@ -190,8 +190,8 @@ fn recovery_that_the_warning_names_does_not_fork_from_the_witnesses_of_an_unconf
     cluster.wait_until(|cluster| cluster.is_serving(witness));
 }
 
-#[test]
-fn holders_of_a_checkpoint_follow_a_recovery_from_the_generation_that_they_defer() {
+/// Returns generation 2, in which only replicas that generation 1 has found lost hold a checkpoint of stage 1.
+fn recover_from_checkpoint_of_lost_replicas() -> TestCluster {
     let mut config = create_config(2, 3);
     config.checkpoints.interval_steps = Some(50);
     let mut cluster = TestCluster::form(config);
@@ -207,6 +207,22 @@ fn holders_of_a_checkpoint_follow_a_recovery_from_the_generation_that_they_defer
     cluster.is_generation_pinned = false;
     let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
     cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 2, voters });
+    cluster
+}
+
+#[test]
+fn holders_of_a_checkpoint_follow_a_recovery_from_the_generation_that_they_defer() {
+    assert_eq!(recover_from_checkpoint_of_lost_replicas().ledger.get_generation_number(), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recovery whose only witnesses were found lost is not confirmed")]
+fn known_issue_recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
+    let mut cluster = recover_from_checkpoint_of_lost_replicas();
+    assert!(
+        confirm_ledger(&mut cluster, RECOVERY_VOTER),
+        "known issue: a recovery whose only witnesses were found lost is not confirmed"
+    );
 }
 
 /// Until its eviction retires a set, only the memory of a promised replica shows that its later entries are confirmed.
