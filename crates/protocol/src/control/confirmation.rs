@@ -124,13 +124,22 @@ impl LedgerConfirmer {
             let absent = self.list_absent_keys(ledger, stage_index..stage_index + 1);
             (!absent.is_empty()).then(|| format!(" (stage {stage_index}: {})", absent.join(", ")))
         };
+        let absent_keys = String::from_iter((1..ledger.get_stage_count()).filter_map(describe_stage));
+        let remedy = if absent_keys.is_empty() {
+            "too few replicas remain to rule that out; if this persists, use `shapeshift propose recover` with all \
+             running voters"
+                .to_owned()
+        } else {
+            format!(
+                "only absent replicas could rule that out{absent_keys}; start those of one stage, or use `shapeshift \
+                 propose remove` on them if they will never run again and no recovery from generation {} has started, \
+                 or else use `shapeshift propose recover`",
+                self.generation_number
+            )
+        };
         Some(format!(
             "answers and proposals are not confirmed, because a restarted replica may have an old disk that has \
-             forgotten a recovery, and only absent replicas could rule that out{}; start those of one stage, or use \
-             `shapeshift propose remove` on them if they will never run again and no recovery from generation {} has \
-             started, or else use `shapeshift propose recover`",
-            String::from_iter((1..ledger.get_stage_count()).filter_map(describe_stage)),
-            self.generation_number
+             forgotten a recovery, and {remedy}"
         ))
     }
 

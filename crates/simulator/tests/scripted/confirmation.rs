@@ -260,3 +260,42 @@ fn confirmed_recovery_forks_although_its_surveyed_ledger_precedes_the_confirmati
         assert!(!has_log(&cluster, 0, "superseded-ledger.log"), "delivers_snapshots={delivers_snapshots}");
     }
 }
+
+/// Restarts every node, and removes two of the three replicas of stage 1 before any process is verified.
+fn form_cluster_with_sole_unverified_witness() -> TestCluster {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.interceptor =
+        Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::DurabilityRequest(_))));
+    (0..6).for_each(|index| cluster.stop_node(index));
+    (0..6).for_each(|index| cluster.restart_node(index));
+    cluster.wait_until(|cluster| (0..6).all(|index| cluster.is_serving(index)));
+    for index in cluster.list_replicas(1).split_off(1) {
+        cluster.execute_action(0, FounderAction::RemoveIdentity(cluster.nodes[index].identity));
+    }
+    cluster.wait_until(|cluster| cluster.ledger.get_witnesses(1).count() == 1);
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sole unverified witness cannot rule out a recovery")]
+fn known_issue_run_confirms_after_a_restart_and_the_removal_of_all_witnesses_but_one() {
+    assert!(
+        confirm_ledger(&mut form_cluster_with_sole_unverified_witness(), 0),
+        "known issue: a sole unverified witness cannot rule out a recovery"
+    );
+}
+
+#[test]
+fn status_names_only_a_recovery_if_no_absent_replica_can_end_the_wait() {
+    let mut cluster = form_cluster_with_sole_unverified_witness();
+    assert!(!confirm_ledger(&mut cluster, 0));
+    let reasons = cluster.get_status(0).wait_reasons;
+    let reason = reasons.iter().find(|reason| reason.contains("has forgotten a recovery")).unwrap();
+    assert!(reason.contains("propose recover") && !reason.contains("propose remove"), "{reason}");
+
+    let voters = cluster.nodes[..3].iter().map(|node| node.identity).collect();
+    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters });
+    assert!(confirm_ledger(&mut cluster, 0));
+}
