@@ -7,5 +7,5 @@
   the saved step's. They copy no shard of these.
 - **Failed attempt:** Keeping only the saved step's dataset open. A change without `--from-step` replaces it in the ledger too.
 - **Limit:** If no member has either manifest, the ledger has no digest that could verify a tokenizer, so the joiner refuses requests until
-  the dataset arrives. The other gateways answer.
+  the dataset arrives. The other gateways answer. This [stays open](joiner-without-any-manifest.md).
 - **Test:** `scheduled_changes::gateway_without_any_dataset_serves_while_training_data_is_missing`.

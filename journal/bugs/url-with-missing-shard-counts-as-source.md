@@ -8,6 +8,6 @@
   repeats the batch, and a missing shard restarts the count. A local file counts only with its expected size.
 - **Cost:** One request for each 8 MiB of the dataset after every start. By arithmetic, 5 TB take half an hour at 50 ms a request. If no
   other member has finished that scan, a leaver hands over its vote but exits with 1.
-- **Limit:** Wrong bytes of the right size are found only by a read, because a check would download the dataset.
+- **Limit:** [Wrong bytes of the right size](corrupt-shard-counts-as-source.md) in a store are found only by a read, because a check would download the dataset.
 - **Tests:** `large_datasets::url_that_lacks_one_shard_is_no_source` and
   `dataset::tests::truncated_shard_is_replaced_before_the_copy_counts_as_whole`.

@@ -67,6 +67,11 @@ pub(crate) fn estimate_working_bytes(config: &RunConfig, stage_index: usize) -> 
     BASE_BYTES + config.count_stage_parameters(stage_index) * DISK_BYTES_PER_PARAMETER
 }
 
+/// Returns the free disk space without which a replica of the stage cannot write its next snapshot and ledger entries.
+pub(crate) fn estimate_min_free_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+    BASE_BYTES / 4 + config.count_stage_parameters(stage_index) * MAX_SNAPSHOT_BYTES_PER_PARAMETER
+}
+
 fn check_resource(
     resource: &'static str,
     required_bytes: u64,

@@ -10,7 +10,7 @@ use shapeshift_protocol::ledger::Ledger;
 use shapeshift_storage::{OsFileSystem, Store};
 use tokio::sync::{mpsc, watch};
 
-use crate::capacity::{estimate_disk_bytes, estimate_working_bytes};
+use crate::capacity::{estimate_disk_bytes, estimate_min_free_bytes, estimate_working_bytes};
 use crate::consensus::start_consensus;
 use crate::dataset::{CopyBudget, DatasetLocations, DatasetTracker, HttpSource};
 use crate::driver::Driver;
@@ -53,7 +53,8 @@ impl StageZero {
                 &driver.directory.get_dataset_path(),
                 settings.limits.disk_bytes.map(|it| it.saturating_sub(estimate_disk_bytes(&genesis.config, 0))),
             )
-            .with_min_free_bytes(estimate_working_bytes(&genesis.config, 0)),
+            .with_min_free_bytes(estimate_min_free_bytes(&genesis.config, 0))
+            .with_working_space(&driver.directory.0, estimate_working_bytes(&genesis.config, 0)),
         };
         let datasets = DatasetTracker::start(driver, locations, dataset_peers.subscribe(), incoming);
         let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);

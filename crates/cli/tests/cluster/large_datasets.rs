@@ -332,3 +332,13 @@ fn member_without_shards_is_no_holder_while_its_store_fails() {
     std::fs::remove_file(workspace.get_path("store")).unwrap();
     wait_until("the withdrawal of every report", || count_dataset_holders(&workspace) == 0);
 }
+
+#[test]
+fn member_is_no_holder_once_its_shards_are_deleted() {
+    let workspace = Workspace::new();
+    let (directory, manifest) = prepare_large_dataset(&workspace);
+    let _nodes = start_run_with_one_source(&workspace, "--max-disk 69MB");
+    wait_until("one source", || count_dataset_holders(&workspace) == 1);
+    manifest.list_files().iter().for_each(|file| std::fs::remove_file(directory.join(&file.name)).unwrap());
+    wait_until("the withdrawal of its report", || count_dataset_holders(&workspace) == 0);
+}

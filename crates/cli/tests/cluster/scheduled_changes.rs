@@ -1,12 +1,13 @@
 //! Mid-run changes that the nodes cannot follow, and their correction.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use shapeshift_data::DatasetManifest;
 
 use crate::checkpoints::propose_action;
-use crate::harness::{NodeEntry, Workspace, send_signal, wait_for, wait_until};
+use crate::harness::{NodeEntry, Workspace, copy_directory, send_signal, wait_for, wait_until};
 use crate::restarts::{get_saved_step, kill_nodes};
 
 fn wait_for_text(workspace: &Workspace, directory: &str, field: &str, text: &str) {
@@ -194,4 +195,44 @@ fn gateway_without_any_dataset_serves_while_training_data_is_missing() {
     let _restarted = workspace.restart_node(&voter);
     let command = format!("generate --data-dir {} abc --max-tokens 4", voter.data_dir);
     wait_until("an answer", || workspace.run_command(&command).status.success());
+}
+
+#[test]
+#[should_panic(expected = "known issue: the ledger names no dataset from which a joiner can obtain the tokenizer")]
+fn known_issue_gateway_without_any_dataset_serves_while_the_first_and_the_present_one_are_missing() {
+    let workspace = Workspace::new();
+    ["second", "third"].into_iter().for_each(|name| prepare_named_dataset(&workspace, name));
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    let voters = workspace.read_stage_nodes(0);
+    propose_action(&workspace, "dataset second");
+    propose_action(&workspace, "extend --steps 10");
+    for voter in &voters {
+        let path = locate_copy(&workspace, voter, "second").join(DatasetManifest::FILE_NAME);
+        wait_until("the manifest of the second dataset", || path.exists());
+        workspace.wait_for_status(&voter.data_dir, |status| get_saved_step(status) == 10);
+    }
+    copy_directory(&workspace.get_path("cluster/dataset"), &workspace.get_path("first"));
+    // Nodes that have joined after the first change have no manifest of the first dataset.
+    for directory in voters.iter().map(|voter| voter.data_dir.as_str()).chain(["cluster"]) {
+        std::fs::remove_file(workspace.get_path(directory).join("dataset").join(DatasetManifest::FILE_NAME)).unwrap();
+    }
+    propose_action(&workspace, "dataset third --uploaded --first-dataset first");
+    propose_action(&workspace, "extend --steps 20");
+    voters.iter().for_each(|voter| wait_for_text(&workspace, &voter.data_dir, "wait_reasons", "/manifest.json"));
+
+    kill_nodes(&voters[..1]);
+    std::fs::remove_dir_all(workspace.get_path(&voters[0].data_dir).join("dataset")).unwrap();
+    let _restarted = workspace.restart_node(&voters[0]);
+    wait_for_text(&workspace, &voters[0].data_dir, "wait_reasons", "/manifest.json");
+    let can_generate = |voter: &NodeEntry| {
+        workspace.run_command(&format!("generate --data-dir {} abc --max-tokens 4", voter.data_dir)).status.success()
+    };
+    wait_until("an answer of another gateway", || can_generate(&voters[1]));
+    let deadline = Instant::now() + Duration::from_secs(20);
+    wait_until("an answer or the deadline", || can_generate(&voters[0]) || Instant::now() >= deadline);
+    assert!(
+        can_generate(&voters[0]),
+        "known issue: the ledger names no dataset from which a joiner can obtain the tokenizer"
+    );
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use reqwest::header::{CONTENT_RANGE, RANGE};
@@ -22,6 +22,10 @@ const MIN_BYTES_PER_SECOND: u64 = 4 << 10;
 
 /// The number of concurrent requests of a [`ShardScan`].
 const SCAN_BATCH_SIZE: usize = 16;
+/// The delay before the first repetition of a failed request of a [`ShardScan`]. Each further one doubles it.
+const SCAN_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// No repetition is scheduled once a [`ShardScan`] has found no shard for this long.
+const SCAN_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The store has answered, but without the file. A reader would report `NotFound` under the path of its local store.
 pub(super) const MISSING_OBJECT_ERROR: io::ErrorKind = io::ErrorKind::InvalidInput;
@@ -121,6 +125,8 @@ pub(super) struct ShardScan {
     next_index: usize,
     /// The shards that were found since the store last lacked one.
     found_count: usize,
+    /// Whether the store has served any shard of the last batch.
+    pub has_found_shard: bool,
 }
 
 impl ShardScan {
@@ -140,8 +146,25 @@ impl ShardScan {
             batch_length += 1;
         }
         let files = files.into_iter().map(|(hash, token_count)| manifest.get_shard_file(&Shard { hash, token_count }));
-        let results = join_all(files.map(|file| store.check_file(name_prefix, file))).await;
+        let mut deadline = Instant::now() + SCAN_RETRY_TIMEOUT;
+        let files = Vec::from_iter(files);
+        let mut results = join_all(files.iter().map(|file| store.check_file(name_prefix, file.clone()))).await;
+        if results.iter().any(Result::is_ok) {
+            deadline = Instant::now() + SCAN_RETRY_TIMEOUT;
+        }
         let is_missing = |error: &io::Error| error.kind() == MISSING_OBJECT_ERROR;
+        // A store with a rate limit refuses a part of every batch, so those requests are repeated one at a time.
+        for (file, result) in files.iter().zip(&mut results) {
+            let mut delay = SCAN_RETRY_DELAY;
+            while result.as_ref().is_err_and(|error| !is_missing(error)) && Instant::now() < deadline {
+                tokio::time::sleep(delay).await;
+                (*result, delay) = (store.check_file(name_prefix, file.clone()).await, 2 * delay);
+                if result.is_ok() {
+                    deadline = Instant::now() + SCAN_RETRY_TIMEOUT;
+                }
+            }
+        }
+        self.has_found_shard = results.iter().any(Result::is_ok);
         if let Some(error) = results.into_iter().filter_map(Result::err).max_by_key(is_missing) {
             if is_missing(&error) {
                 self.found_count = 0;

@@ -1,6 +1,6 @@
 //! Copies the files that a node lacks to its own directory, and replaces those that turn out to be corrupt.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shapeshift_data::{DatasetFile, DatasetManifest, VerifiedReader};
 use shapeshift_protocol::status::DownloadProgress;
+use shapeshift_storage::ARCHIVE_SUFFIX;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use walkdir::WalkDir;
@@ -26,6 +27,8 @@ const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval is at least this multiple of the last listing's duration.
 const LISTING_INTERVAL_FACTOR: u32 = 100;
+/// The number of distinct local shards that are hashed between two checks for failed reads.
+const VERIFICATION_BATCH_SIZE: usize = 16;
 
 pub(crate) struct Replication {
     locations: DatasetLocations,
@@ -37,9 +40,11 @@ pub(crate) struct Replication {
     keeps_whole_copy: bool,
     /// Whether this node has every file, or an object store that serves this dataset.
     pub(super) is_source: watch::Sender<bool>,
-    /// Whether the object store has served the last batch of `shard_scan`.
+    /// Whether the object store has served any shard of the last batch of `shard_scan`.
     pub(super) has_shard_in_store: watch::Sender<bool>,
     shard_scan: ShardScan,
+    /// The leading shards of the manifest whose local copies have been hashed, or queued for replacement.
+    verified_shard_count: usize,
     /// Peers can read the dataset for as long as its copy is maintained.
     _served_files: Arc<ServedFiles>,
 }
@@ -50,6 +55,8 @@ pub(crate) struct CopyBudget {
     spare_bytes: Arc<Mutex<u64>>,
     directory: PathBuf,
     min_free_bytes: u64,
+    /// The node's data directory, and the size that its files other than datasets and checkpoints can reach.
+    working_space: Option<(PathBuf, u64)>,
 }
 
 fn measure_free_bytes(directory: &Path) -> u64 {
@@ -64,7 +71,7 @@ impl CopyBudget {
             WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
         let spare_bytes = max_byte_count.map_or(u64::MAX, |byte_count| byte_count.saturating_sub(file_sizes.sum()));
         let spare_bytes = Arc::new(Mutex::new(spare_bytes.min(free_bytes / 2)));
-        Self { spare_bytes, directory: directory.to_owned(), min_free_bytes: 0 }
+        Self { spare_bytes, directory: directory.to_owned(), min_free_bytes: 0, working_space: None }
     }
 
     /// Makes the copies of all datasets, including small ones, leave `min_free_bytes` of the disk to the stage.
@@ -72,8 +79,24 @@ impl CopyBudget {
         Self { min_free_bytes, ..self }
     }
 
+    /// Makes large datasets also leave the part of `working_bytes` that the files in `data_directory` do not occupy yet.
+    pub fn with_working_space(self, data_directory: &Path, working_bytes: u64) -> Self {
+        Self { working_space: Some((data_directory.to_owned(), working_bytes)), ..self }
+    }
+
+    pub(super) fn measure_reserved_bytes(&self) -> u64 {
+        let Some((data_directory, working_bytes)) = &self.working_space else { return self.min_free_bytes };
+        let entries = WalkDir::new(data_directory).into_iter().filter_entry(|entry| {
+            let is_dataset = entry.file_type().is_dir()
+                && (entry.path() == self.directory || entry.path().join(DatasetManifest::FILE_NAME).exists());
+            !is_dataset && !entry.file_name().to_string_lossy().ends_with(ARCHIVE_SUFFIX)
+        });
+        let files = entries.filter_map(|entry| entry.ok()?.metadata().ok()).filter(|metadata| metadata.is_file());
+        working_bytes.saturating_sub(files.map(|metadata| metadata.len()).sum()).max(self.min_free_bytes)
+    }
+
     fn has_disk_space(&self, byte_count: u64) -> bool {
-        measure_free_bytes(&self.directory).saturating_sub(self.min_free_bytes) >= byte_count
+        measure_free_bytes(&self.directory).saturating_sub(self.measure_reserved_bytes()) >= byte_count
     }
 }
 
@@ -97,7 +120,7 @@ pub(super) fn list_files_to_copy(
         _ if locations.object_store.is_some() => 0,
         _ => (free_bytes / 2).min(*spare_bytes),
     };
-    let max_bytes = max_bytes.min(free_bytes.saturating_sub(budget.min_free_bytes));
+    let max_bytes = max_bytes.min(free_bytes.saturating_sub(budget.measure_reserved_bytes()));
     let mut byte_count = 0_u64;
     let count_file = |file: DatasetFile| {
         byte_count = byte_count.saturating_add(file.byte_count);
@@ -111,12 +134,14 @@ pub(super) fn list_files_to_copy(
 
 impl Replication {
     pub(super) async fn plan(
-        locations: DatasetLocations,
+        mut locations: DatasetLocations,
         manifest: Arc<DatasetManifest>,
         reader: Arc<VerifiedReader>,
         status: watch::Sender<DatasetStatus>,
         served_files: Arc<ServedFiles>,
     ) -> Self {
+        // Pinned checkpoints can occupy a part of the working space, and a run relies on every copy of a small dataset.
+        locations.copy_budget.working_space.take_if(|_| manifest.count_token_bytes() <= MAX_EAGER_BYTES);
         let mut replication = Self {
             locations,
             manifest,
@@ -127,6 +152,7 @@ impl Replication {
             is_source: watch::Sender::default(),
             has_shard_in_store: watch::Sender::default(),
             shard_scan: ShardScan::default(),
+            verified_shard_count: 0,
             _served_files: served_files,
         };
         replication.queue_absent_files().await;
@@ -149,6 +175,29 @@ impl Replication {
 
     pub(super) fn is_complete(&self) -> bool {
         self.keeps_whole_copy && self.pending_files.is_empty()
+    }
+
+    fn has_unverified_shards(&self) -> bool {
+        self.verified_shard_count < self.manifest.training.len() + self.manifest.validation.len()
+    }
+
+    /// Hashes the next batch of local shards, and returns those that no directory has intact.
+    async fn verify_next_shards(&mut self) -> Vec<DatasetFile> {
+        let (locations, manifest, mut count) =
+            (self.locations.clone(), self.manifest.clone(), self.verified_shard_count);
+        let verify_shards = move || {
+            let (mut hashes, mut files) = (BTreeSet::new(), Vec::new());
+            let mut shards = manifest.training.iter().chain(&manifest.validation).skip(count);
+            while let Some(shard) = shards.next().filter(|_| files.len() < VERIFICATION_BATCH_SIZE) {
+                files.extend(hashes.insert(shard.hash).then(|| manifest.get_shard_file(shard)));
+                count += 1;
+            }
+            files.retain(|file| locations.list_directories().all(|directory| file.verify(directory).is_err()));
+            (count, files)
+        };
+        let (count, corrupt_files) = run_blocking(verify_shards).await;
+        self.verified_shard_count = count;
+        corrupt_files
     }
 
     /// Gives up the absent shards if the next one no longer fits, because other files have taken the free space.
@@ -227,7 +276,7 @@ impl Replication {
     /// one, this node copies as if it had no store.
     async fn check_object_store(&mut self, store: &HttpSource) -> (bool, Duration) {
         let result = self.shard_scan.check_next_batch(store, &self.locations.name_prefix, &self.manifest).await;
-        self.has_shard_in_store.send_replace(result.is_ok());
+        self.has_shard_in_store.send_replace(self.shard_scan.has_found_shard);
         let error = match result {
             Ok(true) => return (true, STORE_CHECK_INTERVAL),
             Ok(false) => return (false, Duration::ZERO),
@@ -249,13 +298,25 @@ impl Replication {
             (self.locations.object_store.clone(), Instant::now(), false);
         loop {
             let mut check_delay = POLL_INTERVAL;
-            if let Some(store) =
-                object_store.as_ref().filter(|_| !self.is_complete() && Instant::now() >= next_check_time)
+            if !self.keeps_whole_copy {
+                self.verified_shard_count = 0;
+            } else if self.is_complete() && self.has_unverified_shards() {
+                for file in self.verify_next_shards().await {
+                    report_corruption(format!(
+                        "the dataset's file {} does not match the hash in the manifest",
+                        file.name
+                    ));
+                    self.pending_files.push_back(file);
+                }
+                check_delay = Duration::ZERO;
+            }
+            let has_intact_copy = self.is_complete() && !self.has_unverified_shards();
+            if let Some(store) = object_store.as_ref().filter(|_| !has_intact_copy && Instant::now() >= next_check_time)
             {
                 (is_in_store, check_delay) = self.check_object_store(store).await;
                 next_check_time = Instant::now() + check_delay;
             }
-            let is_source = self.is_complete() || is_in_store;
+            let is_source = has_intact_copy || is_in_store;
             self.is_source.send_if_modified(|previous| std::mem::replace(previous, is_source) != is_source);
             let copied_file = self.pending_files.front().filter(|_| Instant::now() >= next_copy_time).cloned();
             if copied_file.is_none() {

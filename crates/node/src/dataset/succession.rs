@@ -117,7 +117,7 @@ impl TrackedState {
     }
 
     fn record_shard_search(&mut self, handle: &NodeHandle, digest: Digest, is_found: bool) {
-        let Some(tracked) = self.datasets.get_mut(&digest).filter(|it| it.has_shard < Some(is_found)) else { return };
+        let Some(tracked) = self.datasets.get_mut(&digest).filter(|it| it.has_shard != Some(is_found)) else { return };
         tracked.has_shard = Some(is_found);
         self.send_held_datasets(handle);
     }
@@ -147,16 +147,13 @@ async fn wait_for_state(state: &Weak<Mutex<TrackedState>>, condition: impl Fn(&T
     }
 }
 
-/// Polls the directories of `locations` until one has a shard.
-async fn wait_for_local_shard(locations: DatasetLocations, handle: NodeHandle, state: Weak<Mutex<TrackedState>>) {
+/// Polls the directories of `locations` for a shard, which may also be deleted again.
+async fn poll_local_shards(locations: DatasetLocations, handle: NodeHandle, state: Weak<Mutex<TrackedState>>) {
     loop {
         let directories = Vec::from_iter(locations.list_directories().cloned());
         let is_found = run_blocking(move || directories.iter().any(|directory| contains_shard(directory, 1))).await;
         if let Some(state) = state.upgrade() {
             state.lock().record_shard_search(&handle, Digest(locations.digest), is_found);
-        }
-        if is_found {
-            return;
         }
         tokio::time::sleep(SHARD_POLL_INTERVAL).await;
     }
@@ -268,7 +265,7 @@ impl DatasetTracker {
     fn start_loading(&self, digest: Digest) -> TrackedDataset {
         let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
         let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
-        let search = wait_for_local_shard(self.locations.select_dataset(digest), handle.clone(), state.clone());
+        let search = poll_local_shards(self.locations.select_dataset(digest), handle.clone(), state.clone());
         let mut task = spawn_owned_task(async move {
             wait_for_state(&state, |state| state.may_open_dataset(digest)).await;
             let start_serving = |dataset| {

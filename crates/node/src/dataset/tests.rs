@@ -1,4 +1,6 @@
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
@@ -235,4 +237,101 @@ fn background_copies_share_one_disk_limit_with_the_stored_files() {
     let is_copied =
         [1, 2, 3].map(|index| replication::list_files_to_copy(&locations, &create_manifest(index)).is_some());
     assert_eq!(is_copied, [true, true, false]);
+}
+
+/// Writes the built-in sample into `directory`, and inverts one byte of a shard. Returns that shard's path and intact bytes.
+fn prepare_corrupt_dataset(directory: &Path) -> (PathBuf, Vec<u8>) {
+    let manifest = prepare_dataset(&PrepareOptions::default(), directory).unwrap();
+    let path = directory.join(manifest.get_shard_file(&manifest.training[0]).name);
+    let bytes = std::fs::read(&path).unwrap();
+    std::fs::write(&path, [&[!bytes[0]], &bytes[1..]].concat()).unwrap();
+    (path, bytes)
+}
+
+#[tokio::test]
+async fn shard_with_wrong_bytes_is_replaced_before_the_node_is_a_source() {
+    for name in ["client", "given"] {
+        let root = tempfile::tempdir().unwrap();
+        let mut client = connect_to_server(root.path(), true).await;
+        client.locations.given_directory = Some(root.path().join("given"));
+        let (path, expected_bytes) = prepare_corrupt_dataset(&root.path().join(name));
+        let (_, replication) = client.open_dataset(drop).await.unwrap();
+        let mut is_source = replication.is_source.subscribe();
+        tokio::spawn(replication.maintain_copy(drop));
+        tokio::time::timeout(LISTING_TIMEOUT, is_source.wait_for(|is_source| *is_source)).await.unwrap().unwrap();
+        let bytes = std::fs::read(root.path().join("client").join(path.file_name().unwrap())).ok();
+        assert!(bytes == Some(expected_bytes), "the corrupt shard in {name} has not been replaced");
+    }
+}
+
+fn read_range_response(stream: &TcpStream, directory: &Path) -> Option<Vec<u8>> {
+    let lines = Vec::from_iter(BufReader::new(stream).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+    let bytes = std::fs::read(directory.join(lines.first()?.split(' ').nth(1)?.strip_prefix('/')?)).ok()?;
+    let (start, last) = lines.iter().find_map(|line| line.strip_prefix("range: bytes="))?.split_once('-')?;
+    let (start, last) = (start.parse().ok()?, last.parse::<usize>().ok()?.min(bytes.len() - 1));
+    let header = format!("HTTP/1.0 206 OK\r\nContent-Range: bytes {start}-{last}/{}\r\n\r\n", bytes.len());
+    Some([header.as_bytes(), &bytes[start..=last]].concat())
+}
+
+/// Returns whether a node without space for a copy becomes a source through a store of `root/store`, which answers 503
+/// to the requests whose index satisfies `is_refused`.
+async fn becomes_source_with_store(root: &Path, is_refused: fn(usize) -> bool) -> bool {
+    let (listener, directory) = (TcpListener::bind("127.0.0.1:0").unwrap(), root.join("store"));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for (index, mut stream) in listener.incoming().flatten().enumerate() {
+            let response = read_range_response(&stream, &directory).unwrap_or(b"HTTP/1.0 404 Absent\r\n\r\n".into());
+            let _ = stream.write_all(if is_refused(index) { b"HTTP/1.0 503 Busy\r\n\r\n" } else { &response });
+        }
+    });
+    let mut client = connect_to_server(root, true).await;
+    client.locations.copy_budget = CopyBudget::new(root, None).with_min_free_bytes(u64::MAX);
+    client.locations.object_store = Some(Arc::new(HttpSource::new(&url, None).unwrap()));
+    let (_, replication) = client.open_dataset(drop).await.unwrap();
+    let mut is_source = replication.is_source.subscribe();
+    tokio::spawn(replication.maintain_copy(drop));
+    tokio::time::timeout(LISTING_TIMEOUT, is_source.wait_for(|is_source| *is_source)).await.is_ok_and(|it| it.is_ok())
+}
+
+#[tokio::test]
+async fn store_that_refuses_a_part_of_every_batch_is_a_source() {
+    let root = tempfile::tempdir().unwrap();
+    prepare_dataset(&PrepareOptions::default(), &root.path().join("store")).unwrap();
+    assert!(becomes_source_with_store(root.path(), |index| index % 2 == 1).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: only the sizes of a store's shards are checked")]
+async fn known_issue_store_with_wrong_bytes_is_no_source() {
+    let root = tempfile::tempdir().unwrap();
+    prepare_corrupt_dataset(&root.path().join("store"));
+    assert!(
+        !becomes_source_with_store(root.path(), |_| false).await,
+        "known issue: only the sizes of a store's shards are checked"
+    );
+}
+
+#[test]
+fn copies_reserve_only_the_unused_working_space() {
+    let root = tempfile::tempdir().unwrap();
+    let budget = CopyBudget::new(&root.path().join("dataset"), None);
+    let budget = budget.with_min_free_bytes(300).with_working_space(root.path(), 1000);
+    let archive_name = format!("state/checkpoint{}", shapeshift_storage::ARCHIVE_SUFFIX);
+    for (name, expected_bytes) in
+        [("dataset/0.tokens", 1000), (archive_name.as_str(), 1000), ("state/ledger.log", 600), ("node.log", 300)]
+    {
+        let path = root.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, [0; 400]).unwrap();
+        assert_eq!(budget.measure_reserved_bytes(), expected_bytes, "after writing {name}");
+    }
+}
+
+#[tokio::test]
+async fn small_dataset_may_take_a_part_of_the_working_space() {
+    let root = tempfile::tempdir().unwrap();
+    let mut client = connect_to_server(root.path(), true).await;
+    client.locations.copy_budget = CopyBudget::new(root.path(), None).with_working_space(root.path(), u64::MAX);
+    let (_, replication) = client.open_dataset(drop).await.unwrap();
+    assert!(replication.is_complete());
 }

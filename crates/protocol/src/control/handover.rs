@@ -118,7 +118,7 @@ pub(super) fn select_checkpoint_sources(
 }
 
 /// Selects one of `leavers` for each dataset that only they can supply, because an evicted member supplies none. A selected
-/// voter may exit with its vote, so one with a partial copy is selected only if the others keep a majority.
+/// voter may exit with its vote, so one with a partial copy, or a second one, is selected only if the others keep a majority.
 pub(super) fn select_dataset_sources(ledger: &Ledger, leavers: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
     if leavers.is_empty() {
         return BTreeSet::new();
@@ -131,7 +131,20 @@ pub(super) fn select_dataset_sources(ledger: &Ledger, leavers: &BTreeSet<MemberI
         let source = holders.clone().find(|id| ledger.is_dataset_source(**id, digest));
         source.or(holders.next().filter(|_| vote_count >= majority_size)).copied()
     };
-    ledger.list_sourceless_datasets(|id| !leavers.contains(&id)).into_iter().filter_map(select_source).collect()
+    let sourceless_digests = ledger.list_sourceless_datasets(|id| !leavers.contains(&id));
+    let digests = ledger.list_usable_datasets().into_iter().filter(|digest| sourceless_digests.contains(digest));
+    let (mut selected, mut replicas) = (BTreeSet::new(), &ledger.replicas[0] - leavers);
+    for source in digests.filter_map(select_source) {
+        if ledger.is_replica(source) && replicas.insert(source) && !selected.is_disjoint(&replicas) {
+            let (vote_count, majority_size) = ledger.count_votes(&staying, &replicas);
+            if vote_count < majority_size {
+                replicas.remove(&source);
+                continue;
+            }
+        }
+        selected.insert(source);
+    }
+    selected
 }
 
 /// Whether `command` would complete a rollback although a running holder of the saved version has yet to write its

@@ -1,11 +1,15 @@
 //! Any running vetted holder is a source, a last witness and a last copy, whether or not it has a vote.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use shapeshift_data::{Dataset, PrepareOptions, prepare_dataset};
 use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
 use shapeshift_protocol::message::TransferMessage;
+use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::FileSystem;
@@ -463,4 +467,29 @@ fn last_source_of_a_dataset_does_not_leave_a_finished_run() {
     cluster.execute_action(indices[1], FounderAction::EndTraining);
     cluster.handle_input(indices[0], Input::Leave);
     assert_handover_wait(&mut cluster, indices[0], "a whole copy of the dataset");
+}
+
+#[test]
+fn sole_sources_of_two_datasets_leave_a_majority_of_the_voters() {
+    let mut config = create_config(2, 4);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    pause_run(&mut cluster);
+    let (indices, directory) = (cluster.list_replicas(0), tempfile::tempdir().unwrap());
+    let digest = Digest(prepare_dataset(&PrepareOptions::default(), directory.path()).unwrap().get_digest());
+    let mixture = Some(Mixture(vec![(cluster.ledger.list_usable_datasets()[0], 1), (digest, 1)]));
+    let first_step = Some(cluster.ledger.get_saved_step() + 20);
+    cluster.execute_action(
+        0,
+        FounderAction::ScheduleChange(ScheduledChange { first_step, mixture, ..Default::default() }),
+    );
+    withdraw_dataset_sources(&mut cluster, &indices[..2]);
+    cluster.handle_input(indices[3], Input::Datasets(vec![Arc::new(Dataset::open(directory.path()).unwrap())]));
+    cluster.wait_until(|cluster| cluster.ledger.is_dataset_source(cluster.get_member_id(indices[3]).unwrap(), digest));
+
+    indices[2..].iter().for_each(|index| cluster.handle_input(*index, Input::Leave));
+    assert_handover_wait(&mut cluster, indices[2], "a whole copy of the dataset");
+    assert_eq!(cluster.list_replicas(0), indices[..3]);
+    stop_nodes(&mut cluster, &indices[2..]);
+    cluster.execute_action(0, FounderAction::Resume);
 }
