@@ -71,7 +71,8 @@ fn run_with_a_ledger_above_the_message_limit_recovers_admits_and_restarts() {
     let invitation = workspace.run_successfully("invite --data-dir cluster --count 1");
     let _joiner = workspace.spawn_process(&format!("node --data-dir joiner --invite {}", invitation.trim()));
     workspace.wait_for_available_replica("joiner");
-    let byte_count = std::fs::metadata(workspace.get_path("joiner/state/ledger.log")).unwrap().len();
+    let ledger_path = workspace.get_path("joiner/state/ledger.log");
+    let byte_count = crate::harness::wait_for("the joiner's ledger file", || ledger_path.metadata().ok()).len();
     print_phase(&format!("admitted with {byte_count} bytes"));
     assert!(byte_count > 32 << 20);
 
