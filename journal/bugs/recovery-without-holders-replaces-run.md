@@ -7,7 +7,7 @@ When its voter restarted, every member adopted a saved version that nobody held,
 
 **Cause.** Only the survey checked for holders, at the time of the recovery.
 
-**Fix.** A node that would give up a confirmed entry or a later saved step asks the live replicas of the other generation for their ledger index. It
+**Fix.** A node that would give up an entry asks the live replicas of the other generation for their ledger index. It
 follows once one of each stage has answered from that generation, or that generation saves again. A voter proves its recovery to a non-member only
 while it has a coordinator and a live replica in every stage.
 

@@ -43,17 +43,21 @@ impl DeferredRecovery {
     }
 
     pub fn describe_conflict(&self, ledger: &Ledger) -> String {
-        let cause = match self.endorsed.ledger.has_unconfirmed_recovery() {
-            true => "is unconfirmed",
-            false => "has no running holder of some stage",
+        let (cause, alternative) = if self.endorsed.ledger.has_unconfirmed_recovery() {
+            let alternative = format!(
+                ", or `shapeshift propose recover --generation {}` with the voters of this node's history",
+                ledger.get_generation_number() + 1
+            );
+            ("is unconfirmed", alternative)
+        } else {
+            // A second confirmed recovery with the same generation number would be a fork.
+            ("has no running holder of some stage", String::new())
         };
         format!(
             "this node ignores generation {} of {}, which {cause} and lacks entries that may be confirmed; if this \
-             persists, remove that node, or use `shapeshift propose recover --generation {}` with the voters of this \
-             node's history",
+             persists, use `shapeshift propose remove` on that generation's voters{alternative}",
             self.endorsed.ledger.get_generation_number(),
-            self.sender,
-            ledger.get_generation_number() + 1
+            self.sender
         )
     }
 }
@@ -90,16 +94,15 @@ impl Participant {
                 previous.sender == sender
                     && previous.endorsed.ledger.get_saved_position() < recovered.get_saved_position()
             });
-            // A restarted process has confirmed nothing, and a set need not have changed.
-            let has_later_save = ledger.get_saved_step() > recovered.get_saved_step()
-                && lacks_entry(recovered, ledger, ledger.index)
-                && recovered.is_active(Feature::LongRunRules);
+            // A restarted process does not know which entries are confirmed, and a set need not have changed.
+            let has_later_entry =
+                lacks_entry(recovered, ledger, ledger.index) && recovered.is_active(Feature::LongRunRules);
             // The generation may be waiting for this copy.
             let saved_version = recovered.get_saved_version(self.process.stage_index);
             let is_holder = saved_version.is_some_and(|version| self.replica.has_archived_version(version));
             return !has_saved
                 && !is_holder
-                && (has_later_save || self.lacks_confirmed_entry(recovered))
+                && (has_later_entry || self.lacks_confirmed_entry(recovered))
                 && list_replaced_stages(recovered, ledger).next().is_some();
         }
         // The confirmation needs the members that have promised, so a possible loss does not suffice for them.
@@ -141,13 +144,15 @@ impl Participant {
             return;
         }
         answer_times.insert(peer, environment.now);
-        answer_times.retain(|_, time| environment.now - *time < ANSWER_LIFETIME);
+        let ledger = self.process.feed.get_ledger();
+        let is_removed = |peer| ledger.find_member_id(&peer).is_some_and(|id| ledger.admission.is_removed(id));
+        answer_times.retain(|peer, time| environment.now - *time < ANSWER_LIFETIME && !is_removed(*peer));
         let has_holder = |stage_index: usize| {
             let mut holders = recovered.replicas[stage_index].iter().filter(|id| recovered.is_live(**id));
             holders.any(|id| answer_times.contains_key(&recovered.members[id].public_key))
         };
         if !recovered.has_unconfirmed_recovery()
-            && list_replaced_stages(recovered, self.process.feed.get_ledger()).all(has_holder)
+            && list_replaced_stages(recovered, ledger).all(has_holder)
             && let Some(deferred) = self.deferred_recovery.take()
         {
             self.install_ledger(environment, deferred.endorsed);

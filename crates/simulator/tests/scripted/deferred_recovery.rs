@@ -132,8 +132,8 @@ fn last_holders_of_a_stage_follow_a_recovery_from_the_generation_that_they_defer
     }
 }
 
-#[test]
-fn confirmed_recovery_replaces_a_healthy_run_only_once_its_holders_run() {
+/// Returns a paused run in generation 0, and the stopped nodes that have confirmed generation 1.
+fn continue_after_confirmed_recovery() -> (TestCluster, [usize; 2]) {
     let mut cluster = TestCluster::form(create_config(2, 3));
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
@@ -147,6 +147,46 @@ fn confirmed_recovery_replaces_a_healthy_run_only_once_its_holders_run() {
     minority.into_iter().for_each(|index| cluster.stop_node(index));
     cluster.partition.clear();
     (cluster.ledger, cluster.term, cluster.leader, cluster.is_generation_pinned) = (old_ledger, old_term, None, true);
+    (cluster, minority)
+}
+
+/// Like `continue_after_confirmed_recovery`, but generation 0 has saved a later epoch of the same step, has confirmed an
+/// extension, and ignores the restarted `RECOVERY_VOTER`.
+fn defer_confirmed_recovery() -> (TestCluster, [usize; 2]) {
+    let (mut cluster, minority) = continue_after_confirmed_recovery();
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
+    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
+    assert!(confirm_ledger(&mut cluster, 0));
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
+    (cluster, minority)
+}
+
+#[test]
+fn restarted_node_of_a_paused_run_defers_a_recovery_without_holders() {
+    let (mut cluster, _) = defer_confirmed_recovery();
+    [0, 1].into_iter().for_each(|index| cluster.restart_node(index));
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
+    assert_eq!(cluster.get_status(0).total_steps, EXTENDED_STEP_COUNT);
+}
+
+#[test]
+fn removal_that_the_warning_names_ends_a_deferred_recovery_at_once() {
+    let (mut cluster, [_, holder]) = continue_after_confirmed_recovery();
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(20);
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
+    let warnings = cluster.get_status(0).warnings.join("; ");
+    cluster.execute_action(0, FounderAction::RemoveIdentity(cluster.nodes[RECOVERY_VOTER].identity));
+    cluster.restart_node(holder);
+    cluster.run_for(Duration::from_secs(40));
+    assert_eq!(get_generation_number(&cluster, 0), Some(0));
+    assert!(warnings.contains("propose remove") && !warnings.contains("propose recover"), "{warnings}");
+}
+
+#[test]
+fn confirmed_recovery_replaces_a_healthy_run_only_once_its_holders_run() {
+    let (mut cluster, minority) = continue_after_confirmed_recovery();
     cluster.execute_action(0, FounderAction::Resume);
     let newcomer = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(newcomer));
