@@ -10,9 +10,9 @@
   a quorum of its voting replicas, they do not count. While they name two or more, an eviction takes 12 reports.
 - **Measured** with real processes at limits of 0.06, 0.07 and 0.12, which were chosen because each had shown an eviction in its
   one run before the fix: none in 12 runs after it.
-- **Cost:** Two faulty replicas of one stage are evicted after 12 reports each instead of 3. False reports can delay or prevent
-  the eviction of another member that is faulty. Its tensors are still refused.
-- **Limit:** Three aborted attempts within 100 steps that each refuse only the same replica still evict it. The ledger cannot
+- **Cost:** Two faulty replicas of one stage are evicted after 12 reports each instead of 3. The rule was later narrowed, because
+  [false reports prevented an eviction](false-reports-prevent-eviction.md).
+- **Limit:** Three aborted attempts within 100 steps that each refuse only the same replica [still evict it](sole-refused-sender-is-suspended.md). The ledger cannot
   tell that from a faulty machine.
 - **Rejected,** by reading: discarding the reports of every aborted attempt, because a faulty replica's refusals abort attempts
   too. Pausing on the refusals of different steps would stop a run that still trains.

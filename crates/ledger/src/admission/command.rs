@@ -248,6 +248,17 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether, for each of `senders`, two other operators have reported the rest. Otherwise one member's false reports
+    /// could be all that exonerates a faulty sender.
+    fn has_independent_reporters(&self, senders: &BTreeSet<MemberId>) -> bool {
+        senders.iter().all(|sender| {
+            let is_independent = |id: &MemberId| self.get_operator(*id) != self.get_operator(*sender);
+            let peers = senders.iter().copied().filter(|id| self.is_quorum_replica(*id) && is_independent(id));
+            let reporters = peers.flat_map(|id| self.admission.containment.list_reporters(id)).filter(is_independent);
+            BTreeSet::from_iter(reporters.map(|id| self.get_operator(id))).len() > 1
+        })
+    }
+
     /// `ledger_index` is the reporter's, so that the reports of one incident count once.
     pub fn record_invalid_tensor(
         &mut self,
@@ -296,8 +307,8 @@ impl Ledger {
         }
         let reported_count = self.count_quorum_members(&reported_replicas);
         let report_limit = if reported_count > 1 { SHARED_REPORT_LIMIT } else { REPORT_LIMIT };
-        if reported_count >= self.get_quorum_size(stage_index) {
-            reported_replicas.into_iter().for_each(|id| self.admission.containment.reset_incident_count(id));
+        if reported_count >= self.get_quorum_size(stage_index) && self.has_independent_reporters(&reported_replicas) {
+            reported_replicas.into_iter().for_each(|id| self.admission.containment.discard_shared_reports(id));
         } else if incident_count >= report_limit
             && keeps_quorum
             && self.admission.containment.suspend_member(sender, reporter, saved.epoch)

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::MemberId;
+use crate::encoding::is_default;
 
 /// A member is evicted once it has been reported this often.
 pub(super) const REPORT_LIMIT: u32 = 3;
@@ -27,6 +28,15 @@ struct Reports {
     ledger_index: u64,
     suspension_count: u32,
     suspended_until_epoch: u64,
+    /// Whether [`Containment::discard_shared_reports`] has discarded reports that would still be retained.
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_shared_report: bool,
+}
+
+impl Reports {
+    fn clear_incidents(&mut self) {
+        (self.count, self.reporters, self.has_shared_report) = Default::default();
+    }
 }
 
 /// The reports in the ledger.
@@ -47,7 +57,7 @@ impl Containment {
     pub fn add_reporter(&mut self, sender: MemberId, reporter: MemberId, step: u64, ledger_index: u64) -> bool {
         let reports = self.reports.entry(sender).or_default();
         if step > reports.step + REPORT_RETENTION_STEPS {
-            (reports.count, reports.reporters) = Default::default();
+            reports.clear_incidents();
         }
         reports.reporters.insert(reporter);
         ledger_index >= reports.ledger_index
@@ -55,18 +65,24 @@ impl Containment {
 
     /// Forgets the reports that have not led to a suspension.
     pub fn forget_incidents(&mut self) {
-        self.reports.values_mut().for_each(|reports| (reports.count, reports.reporters) = Default::default());
+        self.reports.values_mut().for_each(Reports::clear_incidents);
     }
 
     /// Whether `member_id` has been reported within `REPORT_RETENTION_STEPS` of `step`.
     pub fn has_recent_report(&self, member_id: MemberId, step: u64) -> bool {
-        let reports = self.reports.get(&member_id).filter(|reports| !reports.reporters.is_empty());
+        let reports = self.reports.get(&member_id).filter(|it| it.has_shared_report || !it.reporters.is_empty());
         reports.is_some_and(|reports| step.abs_diff(reports.step) <= REPORT_RETENTION_STEPS)
     }
 
     /// Does not change the result of [`Self::has_recent_report`].
-    pub fn reset_incident_count(&mut self, member_id: MemberId) {
-        self.reports.entry(member_id).and_modify(|reports| reports.count = 0);
+    pub fn discard_shared_reports(&mut self, member_id: MemberId) {
+        let reports = self.reports.entry(member_id).or_default();
+        reports.clear_incidents();
+        reports.has_shared_report = true;
+    }
+
+    pub fn list_reporters(&self, sender: MemberId) -> impl Iterator<Item = MemberId> {
+        self.reports.get(&sender).into_iter().flat_map(|reports| &reports.reporters).copied()
     }
 
     /// Returns the number of incidents of `sender`.
@@ -82,7 +98,7 @@ impl Containment {
         let is_permitted = reports.reporters.len() > 1 || self.sole_reporters.insert(reporter);
         if is_permitted {
             reports.suspended_until_epoch = epoch + (SUSPENSION_EPOCHS << reports.suspension_count.min(16));
-            (reports.count, reports.reporters) = Default::default();
+            reports.clear_incidents();
             reports.suspension_count += 1;
         }
         is_permitted

@@ -103,3 +103,50 @@ fn false_reports_by_one_member_evict_at_most_one_replica() {
     cluster.wait_for_steps(3);
     assert_eq!(cluster.list_replicas(1).len(), 4);
 }
+
+/// The ledger receives the same reports as in `minority_that_keeps_sending_invalid_tensors_is_evicted_with_overlapped_steps`.
+#[test]
+#[should_panic(expected = "known issue: refusals in aborted attempts count against a sole sender")]
+fn known_issue_sole_sender_of_tensors_that_no_peer_has_recomputed_is_not_suspended() {
+    assert_eq!(
+        count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0][..]; 3]),
+        5,
+        "known issue: refusals in aborted attempts count against a sole sender"
+    );
+}
+
+#[test]
+fn false_reports_by_one_member_do_not_prevent_an_eviction() {
+    for replica_count in [3, 5] {
+        let mut config = create_config(3, replica_count);
+        (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 3);
+        let formed_ledger = TestCluster::form(config).ledger.clone();
+        let [reporters, senders, successors] =
+            [0, 1, 2].map(|stage_index| Vec::from_iter(formed_ledger.replicas[stage_index].clone()));
+        let (faulty, honest_senders) = (senders[0], &senders[1..]);
+        for (false_reporter, has_shared_incident) in [(faulty, false), (successors[0], false), (faulty, true)] {
+            let mut ledger = formed_ledger.clone();
+            let mut report_sender = |reporter, sender| {
+                ledger.index += 1;
+                ledger.record_invalid_tensor(reporter, sender, ledger.index, Some(ledger.get_saved_step() + 2));
+                ledger.abort_attempt();
+                ledger.saved.as_mut().unwrap().position.step += 2;
+                ledger.set_availability(sender, ledger.admission.is_active(sender));
+            };
+            if has_shared_incident {
+                for reporter in &reporters[..2] {
+                    honest_senders.iter().for_each(|sender| report_sender(*reporter, *sender));
+                }
+            }
+            // The first report may be attributed to the shared incident.
+            for (index, reporter) in reporters.iter().cycle().take(12 + usize::from(has_shared_incident)).enumerate() {
+                if index % 4 == 0 {
+                    honest_senders.iter().for_each(|sender| report_sender(false_reporter, *sender));
+                }
+                report_sender(*reporter, faulty);
+            }
+            let evicted = Vec::from_iter(senders.iter().copied().filter(|id| !ledger.admission.is_active(*id)));
+            assert_eq!(evicted, [faulty], "{replica_count} replicas, {false_reporter:?}, {has_shared_incident}");
+        }
+    }
+}
