@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::Input;
 use shapeshift_protocol::io::ConsensusEvent;
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::{Input, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
@@ -133,8 +133,8 @@ fn last_holders_of_a_stage_follow_a_recovery_from_the_generation_that_they_defer
 }
 
 /// Returns a paused run in generation 0, and the stopped nodes that have confirmed generation 1.
-fn continue_after_confirmed_recovery() -> (TestCluster, [usize; 2]) {
-    let mut cluster = TestCluster::form(create_config(2, 3));
+fn continue_after_confirmed_recovery(config: RunConfig) -> (TestCluster, [usize; 2]) {
+    let mut cluster = TestCluster::form(config);
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     let (minority, old_ledger) = ([RECOVERY_VOTER, cluster.list_replicas(1)[2]], cluster.ledger.clone());
@@ -150,29 +150,46 @@ fn continue_after_confirmed_recovery() -> (TestCluster, [usize; 2]) {
     (cluster, minority)
 }
 
-/// Like `continue_after_confirmed_recovery`, but generation 0 has saved a later epoch of the same step, has confirmed an
-/// extension, and ignores the restarted `RECOVERY_VOTER`.
-fn defer_confirmed_recovery() -> (TestCluster, [usize; 2]) {
-    let (mut cluster, minority) = continue_after_confirmed_recovery();
-    let newcomer = cluster.invite_node(true);
-    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
-    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
-    assert!(confirm_ledger(&mut cluster, 0));
-    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
-    (cluster, minority)
-}
-
 #[test]
 fn restarted_node_of_a_paused_run_defers_a_recovery_without_holders() {
-    let (mut cluster, _) = defer_confirmed_recovery();
-    [0, 1].into_iter().for_each(|index| cluster.restart_node(index));
+    let mut config = create_config(2, 3);
+    (config.rotation.interval, config.membership.eviction_timeout) =
+        (Duration::from_secs(10), Duration::from_secs(3600));
+    let (mut cluster, _) = continue_after_confirmed_recovery(config);
+    let position = cluster.ledger.get_saved_position();
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_position() > position);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
+    assert!(confirm_ledger(&mut cluster, 0));
+    cluster.restart_node(0);
     assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
-    assert_eq!(cluster.get_status(0).total_steps, EXTENDED_STEP_COUNT);
+    let status = cluster.get_status(0);
+    assert_eq!(status.total_steps, EXTENDED_STEP_COUNT);
+    assert!(status.warnings.join("; ").contains("has no running holder"), "{:?}", status.warnings);
+}
+
+/// A holder's answer shows its generation, but not its data.
+#[test]
+#[should_panic(expected = "known issue: a replica with an empty disk counts as a recovery's holder")]
+fn known_issue_recovery_with_wiped_holders_does_not_replace_a_healthy_run() {
+    let (mut cluster, minority @ [_, holder]) = continue_after_confirmed_recovery(create_config(2, 3));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(20);
+    assert!(confirm_ledger(&mut cluster, 0));
+    cluster.partition = minority.into();
+    cluster.wipe_disk(holder);
+    cluster.restart_node(holder);
+    assert_eq!(restart_recovery_voter(&mut cluster), minority);
+    cluster.partition.clear();
+    cluster.run_for(Duration::from_secs(40));
+    assert!(
+        get_generation_number(&cluster, 0) == Some(0),
+        "known issue: a replica with an empty disk counts as a recovery's holder"
+    );
 }
 
 #[test]
 fn removal_that_the_warning_names_ends_a_deferred_recovery_at_once() {
-    let (mut cluster, [_, holder]) = continue_after_confirmed_recovery();
+    let (mut cluster, [_, holder]) = continue_after_confirmed_recovery(create_config(2, 3));
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
     assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
@@ -186,7 +203,7 @@ fn removal_that_the_warning_names_ends_a_deferred_recovery_at_once() {
 
 #[test]
 fn confirmed_recovery_replaces_a_healthy_run_only_once_its_holders_run() {
-    let (mut cluster, minority) = continue_after_confirmed_recovery();
+    let (mut cluster, minority) = continue_after_confirmed_recovery(create_config(2, 3));
     cluster.execute_action(0, FounderAction::Resume);
     let newcomer = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(newcomer));
