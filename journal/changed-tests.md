@@ -88,6 +88,19 @@ shader cache and nine busy loops a core, finished in 258 s against the limit of 
 but 1 s for the next two steps: the software driver compiles each shader at its first use. Without the loops it takes 29 s, and 20 s with a filled
 cache. Disabling LLVM's optimizations or the driver's threads did not reliably shorten it.
 
+## Changes with protocol version 36
+
+Other models than the authors read these, except the last.
+
+| Change | Verdict |
+| --- | --- |
+| 02d43e1, a0c3cf1, 7f3041a, a81d1ce, bb19b77 | Stricter: expected failures must now pass |
+| c940de2, 8bf6f27 | As strict |
+| 96325ff aims the faults at the planted bug `ReportUnconfirmed` | The seeds and the limit are the same, but no control runs those faults without the planted bug |
+| b40c440 waits for the charges after a second signal | The amount is still exact. That it commits before the reservations are released is no longer checked, and was never promised |
+| d19bcf9 waits for a joiner's ledger file, which was missing in 2 of 16 runs | The test was wrong: nothing promises the file by then. The size limit is the same |
+| `invitation_from_a_stopped_node_*` waits for available voters | It failed once under load, because it accepted the status of a node that had not answered. Why that node was silent was not recorded; if it has exited, the test still fails |
+
 ## Earlier failures and looser limits
 
 | Case | Result |

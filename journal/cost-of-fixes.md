@@ -18,7 +18,7 @@ benchmark, so it would hide a small added latency.
 
 ## Formats and protocol
 
-Protocol versions 34 and 35 change ledger rules and add commands and messages. A data directory gains
+Protocol versions 34 to 36 change ledger rules and add commands and messages. A data directory gains
 [`state/promise.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md) with a copy.
 An update's signed record gains the plan's `revision`.
 The [changelog](../CHANGELOG.md) has the upgrade steps.
@@ -36,3 +36,6 @@ These are the largest costs. Each file in [bugs/](bugs) states its own.
 | [Balances are confirmed](bugs/unconfirmed-balance.md) | A round trip, or a 503 in a run that cannot confirm |
 | [No ACK frequency extension](bugs/ack-frequency-panic.md) | More acknowledgements |
 | [Finer whitening and less overlap](bugs/loss-of-approximations.md) | About twice the reduction's bytes below 300 steps; fewer steps in flight above 32,768 tokens a step |
+| [Finer whitening in long runs](bugs/long-run-whitening-misses-loss-bound.md) | 2.42 instead of 1.87 bits a value without overlap |
+| A replayed answer checks its key in the current ledger | About 250 instead of 6 ms for consecutive replays, and a 503 in an outage |
+| [A dataset's source proves its shards](bugs/corrupt-shard-counts-as-source.md) | After each start, one read of a local dataset, or one request for each 8 MiB at a URL |

@@ -55,7 +55,7 @@ fn voters_that_all_change_their_ports_find_each_other_through_another_stage() {
 fn invitation_from_a_stopped_node_names_the_voters_of_its_stored_ledger() {
     let workspace = Workspace::new();
     let (_, [later_voters, _replicas]) = replace_first_voters(&workspace);
-    let read_identity = |(name, _): &(String, Process)| workspace.wait_for_status(name, |_| true)["identity"].clone();
+    let read_identity = |(name, _): &(String, Process)| workspace.wait_for_available_replica(name)["identity"].clone();
     let identities = Vec::from_iter(later_voters.iter().map(read_identity));
     let name = later_voters[0].0.clone();
     drop(later_voters);
