@@ -165,11 +165,15 @@ def test_progress_of_a_long_step(tmp_path: Path) -> None:
         options: list[object] = ["--stages", 2, "--steps", STEP_COUNT, "--batch-tokens", 16384, "--link", "1mbit,20ms"]
         cluster = LocalCluster(tmp_path / "run", options, stack)
 
-        def is_partly_finished() -> bool:
+        def is_partly_finished(stage_index: int) -> bool:
             forward, backward = (fetch_values(cluster, "stage_step_progress", **{"pass": name}) for name in PASS_NAMES)
-            return len(forward) == 2 and 0 < backward[0] < forward[0] and 0 < forward[1] == backward[1] < 1
+            if len(forward) != 2 or backward[0] >= backward[1]:
+                return False
+            return 0 < backward[0] < forward[0] if stage_index == 0 else 0 < forward[1] == backward[1] < 1
 
-        cluster.wait_until("finished and unfinished passes in both stages", is_partly_finished)
+        # With equal shares, stage 0 gets its first gradient less than one poll before stage 1 has finished.
+        cluster.wait_until("finished and unfinished passes in stage 1", lambda: is_partly_finished(1))
+        cluster.wait_until("finished and unfinished passes in stage 0", lambda: is_partly_finished(0))
 
 
 def test_unwritable_tensorboard_directory_is_refused(cluster: LocalCluster, tmp_path: Path) -> None:
