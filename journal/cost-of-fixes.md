@@ -18,7 +18,7 @@ benchmark, so it would hide a small added latency.
 
 ## Formats and protocol
 
-Protocol versions 34 to 36 change ledger rules and add commands and messages. A data directory gains
+Protocol versions 34 to 37 change ledger rules and add commands and messages. A data directory gains
 [`state/promise.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md) with a copy.
 An update's signed record gains the plan's `revision`.
 The [changelog](../CHANGELOG.md) has the upgrade steps.

@@ -84,6 +84,8 @@ pub enum Feature {
     LongRunRules,
     /// Rules for members that return after a recovery, a removal or a replacement.
     ReturnRules,
+    /// Rules for which replicas count as holders of a version, and which nodes as sources of a dataset.
+    HolderRules,
 }
 
 impl Feature {

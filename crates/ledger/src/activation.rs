@@ -54,7 +54,7 @@ impl Ledger {
             Feature::StepBoundReceipts | Feature::WhitenedReduction | Feature::PlannedOverlap => {}
             Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings | Feature::BlockLayout => {}
             Feature::EmbeddingWidth | Feature::Int8Passes | Feature::Reversals => {}
-            Feature::QueuedRotations | Feature::ScheduledChanges | Feature::ReturnRules => {}
+            Feature::QueuedRotations | Feature::ScheduledChanges | Feature::ReturnRules | Feature::HolderRules => {}
             // A fold, and the stale weights that follow it, must be of one kind on every replica.
             Feature::BoundaryFolds => self.abort_attempt(),
             Feature::SafetyRules => {
