@@ -100,7 +100,8 @@ Other models than the authors read these.
 | b40c440 waits for the charges after a second signal | The amount is still exact. That it commits before the reservations are released is no longer checked, and was never promised |
 | d19bcf9 waits for a joiner's ledger file, which was missing in 2 of 16 runs | The test was wrong: nothing promises the file by then. The size limit is the same |
 | `test_progress_of_a_long_step` waits for each stage in turn | It timed out once, because it needed both stages partly finished in one sample. In five of eight traced steps, no sample fell between the first gradient in stage 0 and the end of stage 1. Each condition is unchanged, and stage 0 must now also be behind stage 1 |
-| `invitation_from_a_stopped_node_*` waits for available voters | It failed once under load, because it accepted the status of a node that had not answered. Why that node was silent was not recorded; if it has exited, the test still fails. The review did not clear the product: `query_nodes` discards its errors, so `status` reports a node that is silent for 10 s as not running |
+| `invitation_from_a_stopped_node_*` waits for available voters | It failed once under load, because it accepted the status of a node that had not answered. [Another test had killed that node](bugs/test-kills-reused-process-ids.md). If a voter has exited, the test still fails |
+| `restarted_nodes_of_a_fork_*` kills the restarted processes | It sent its second SIGKILL to the IDs of the first processes, so the second restart never happened |
 
 ## Earlier failures and looser limits
 

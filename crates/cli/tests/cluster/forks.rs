@@ -148,14 +148,14 @@ fn restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side() {
         nodes.iter().all(|node| Path::new(&node.data_dir).join("state/fork.log").exists())
     });
     kill_nodes(&nodes);
-    let _chosen_nodes = Vec::from_iter(sides[1].iter().map(|node| workspace.restart_node(node)));
+    let chosen_nodes = Vec::from_iter(sides[1].iter().map(|node| workspace.restart_node(node)));
     for node in &sides[1] {
         workspace.wait_for_status(&node.data_dir, |status| status["wait_reasons"].to_string().contains("has forked"));
     }
     recover_side(&workspace, &sides[1], 2);
     sides[1].iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     // This discards the recovery's messages that are still queued for the other side.
-    kill_nodes(&sides[1]);
+    drop(chosen_nodes);
     let _recovered_nodes = Vec::from_iter(sides[1].iter().map(|node| workspace.restart_node(node)));
     sides[1].iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     let _other_nodes = Vec::from_iter(sides[0].iter().map(|node| workspace.restart_node(node)));

@@ -77,10 +77,13 @@ pub fn is_running(process_id: u32) -> bool {
 }
 
 impl NodeEntry {
-    /// Sends SIGKILL, and waits until the process has ended.
+    /// Sends SIGKILL, and waits until the process has ended. If it has already ended, `pid` may name another process,
+    /// which gets no signal.
     pub fn kill_process(&self) {
-        send_signal(self.pid, Signal::KILL);
-        wait_until("the node to end", || !is_running(self.pid));
+        if std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).is_ok_and(|it| it.contains(&self.data_dir)) {
+            send_signal(self.pid, Signal::KILL);
+            wait_until("the node to end", || !is_running(self.pid));
+        }
     }
 
     pub fn read_events(&self) -> Vec<Event> {
@@ -350,4 +353,15 @@ pub fn snapshot_directory(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
         false => vec![(path.clone(), std::fs::read(path).unwrap_or_default())],
     };
     paths.into_iter().flat_map(snapshot_path).collect()
+}
+
+#[test]
+fn kill_process_ignores_a_process_that_has_the_pid_of_an_ended_node() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--steps 1000000 --stages 2");
+    local.wait_for_step(1);
+    let mut node = workspace.read_nodes().remove(0);
+    node.pid = local.get_id();
+    node.kill_process();
+    assert!(is_running(local.get_id()));
 }
