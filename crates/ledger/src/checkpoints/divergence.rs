@@ -102,12 +102,19 @@ impl Ledger {
     }
 
     /// Of the checkpoints on which a step before `first_bad_step` has run, returns the one with the lowest smoothed loss.
+    /// One that some stage has lost comes last, because it can neither answer nor be restored.
     fn find_best_checkpoint(&self, first_bad_step: u64) -> Option<Position> {
         let last_good_step = first_bad_step.saturating_sub(1).min(self.get_saved_step());
         let candidates = (self.checkpoints.list_ancestors())
             .filter(|checkpoint| checkpoint.is_complete && checkpoint.saved.position.step < last_good_step);
         let get_loss = |checkpoint: &Checkpoint| checkpoint.loss_trend.map_or(MAX_LOSS, |trend| trend.smoothed_loss);
-        let best = candidates.rev().min_by(|first, second| get_loss(first).total_cmp(&get_loss(second)));
+        let is_lost = |checkpoint: &Checkpoint| {
+            let lacks_holder = |stage_index| self.get_checkpoint_holders(checkpoint, stage_index).next().is_none();
+            self.is_active(Feature::HolderRules) && (0..self.get_stage_count()).any(lacks_holder)
+        };
+        let best = candidates.rev().min_by(|first, second| {
+            is_lost(first).cmp(&is_lost(second)).then(get_loss(first).total_cmp(&get_loss(second)))
+        });
         best.map(|checkpoint| checkpoint.saved.position)
     }
 
@@ -126,8 +133,11 @@ impl Ledger {
 
     /// The founders accept the saved version, and its loss as the new baseline.
     pub(crate) fn dismiss_divergence(&mut self) {
+        let has_holder_rules = self.is_active(Feature::HolderRules);
         let state = &mut self.checkpoints;
-        state.fallback_position = None;
+        if state.fallback_position.take().is_some() && has_holder_rules {
+            (state.loss_trend, state.pending_sample) = (None, None);
+        }
         if state.divergence.take().is_some() {
             (state.loss_trend, state.pending_sample, state.refusals, state.step_refusals) = Default::default();
         }

@@ -136,6 +136,61 @@ fn checkpoint_answers_from_the_second_consecutive_spike() {
 }
 
 #[test]
+fn resume_before_a_pause_accepts_the_loss_as_the_new_baseline() {
+    for (feature, expected_steps, is_paused) in
+        [(Feature::ReturnRules, [8; 5], true), (Feature::HolderRules, [13, 14, 15, 16, 17], false)]
+    {
+        let mut run = TestRun::new(feature.get_protocol_version(), 3);
+        run.train_until(10);
+        (0..2).for_each(|_| run.save_step(3.5));
+        assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
+        run.execute_action(FounderAction::Resume).unwrap();
+        let answering_steps = [3.5; 5].map(|loss| {
+            if !run.ledger.is_paused {
+                run.save_step(loss);
+            }
+            run.start_answer(MemberId(0)).unwrap().step
+        });
+        assert_eq!((answering_steps, run.ledger.is_paused), (expected_steps, is_paused));
+        if !is_paused {
+            (0..5).for_each(|_| run.save_step(20.0));
+            assert!(run.describe_divergence().contains("diverged at step 18"), "{}", run.describe_divergence());
+        }
+    }
+}
+
+#[test]
+fn resume_without_a_warning_keeps_the_baseline() {
+    let mut run = TestRun::new(Feature::HolderRules.get_protocol_version(), 3);
+    run.train_until(10);
+    run.save_step(3.5);
+    run.execute_action(FounderAction::Resume).unwrap();
+    (0..4).for_each(|_| run.save_step(3.5));
+    assert!(run.describe_divergence().contains("diverged at step 11"), "{}", run.describe_divergence());
+}
+
+#[test]
+fn divergence_prefers_a_checkpoint_that_every_stage_holds() {
+    for (feature, lost_steps, expected_step) in
+        [(Feature::ReturnRules, 8..9, 8), (Feature::HolderRules, 8..9, 4), (Feature::HolderRules, 0..9, 8)]
+    {
+        let mut run = TestRun::new(feature.get_protocol_version(), 3);
+        run.train_until(9);
+        for member_id in (3..6).map(MemberId) {
+            let positions = run.ledger.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position);
+            let positions = positions.filter(|position| !lost_steps.contains(&position.step)).collect();
+            let command =
+                CheckpointCommand::ReportFiles { member_id, incarnation: 0, positions, prepared_attempt: None };
+            run.apply_command(Command::Checkpoint(command)).unwrap();
+        }
+        (0..5).for_each(|_| run.apply_command(Command::Save(run.create_save(Some(9.0)))).unwrap());
+        assert!(run.ledger.is_paused);
+        let served_step = run.ledger.checkpoints.get_served_checkpoint().unwrap().saved.position.step;
+        assert_eq!(served_step, expected_step, "feature={feature:?}, lost_steps={lost_steps:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a version answers before its loss is known")]
 fn known_issue_diverged_version_never_answers() {
     let mut run = TestRun::new(NEW_VERSION, 3);
