@@ -96,7 +96,7 @@ Other models than the authors read these.
 | --- | --- |
 | 02d43e1, a0c3cf1, 7f3041a, a81d1ce, bb19b77 | Stricter: expected failures must now pass |
 | c940de2, 8bf6f27 | As strict |
-| 96325ff aims the faults at the planted bug `ReportUnconfirmed` | The seeds and the limit are the same, but no control runs those faults without the planted bug |
+| 96325ff aims the faults at the planted bug `ReportUnconfirmed` | The seeds and the limit are the same. A [control](bugs/planted-bug-is-seldom-exposed.md) without the planted bug was missing, and has been added |
 | b40c440 waits for the charges after a second signal | The amount is still exact. That it commits before the reservations are released is no longer checked, and was never promised |
 | d19bcf9 waits for a joiner's ledger file, which was missing in 2 of 16 runs | The test was wrong: nothing promises the file by then. The size limit is the same |
 | `test_progress_of_a_long_step` waits for each stage in turn | It timed out once, because it needed both stages partly finished in one sample. In five of eight traced steps, no sample fell between the first gradient in stage 0 and the end of stage 1. Each condition is unchanged, and stage 0 must now also be behind stage 1 |

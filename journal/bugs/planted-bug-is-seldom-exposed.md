@@ -8,3 +8,6 @@ shift of the seeds could fail the test.
 
 **Fix.** Runs with this planted bug get no independent faults, always the worst case of the sequence, and a first phase of at least 5 s. The
 test's seeds and limit, the checker and all other runs are unchanged.
+
+**Control.** Independent testing of bb19b77 noted that these faults never ran without the planted bug, so they could have caused the violations themselves.
+`keep_every_promise_when_a_restart_loses_unconfirmed_entries` runs them on the same 40 seeds, and finds none.

@@ -32,6 +32,9 @@ struct Arguments {
     /// Crashes a voter of a recovery in every seed, and lets the lost voters return.
     #[arg(long)]
     recovery_crashes: bool,
+    /// Injects the faults of `--planted-bug ReportUnconfirmed` without that defect.
+    #[arg(long)]
+    unconfirmed_entries: bool,
     /// Plants a defect, such as `SkipSync`, to measure on how many seeds a checker detects it.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         operator_machines,
         rare_faults,
         recovery_crashes,
+        unconfirmed_entries,
         planted_bug,
     } = Arguments::parse();
     let (seeds, options) = (
@@ -58,6 +62,7 @@ fn main() -> ExitCode {
             overlaps_steps: overlap_steps,
             favors_rare_faults: rare_faults,
             crashes_recovery_voters: recovery_crashes,
+            loses_unconfirmed_entries: unconfirmed_entries,
             adds_operator_machines: operator_machines,
         },
     );

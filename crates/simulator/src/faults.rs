@@ -146,8 +146,8 @@ impl World {
     }
 
     fn inject_fault(&mut self, index: MachineIndex) {
-        // Only a complete `Rollback` exposes this bug, and one more fault takes the bare majority that it needs.
-        if self.options.planted_bug == Some(crate::PlantedBug::ReportUnconfirmed) {
+        // Only a complete `Rollback` loses entries, and one more fault takes the bare majority that it needs.
+        if self.options.targets_unconfirmed_entries() {
             return;
         }
         let (fault, _) = *FAULT_WEIGHTS.choose_weighted(&mut self.rng, |entry| entry.1).expect("weights are positive");

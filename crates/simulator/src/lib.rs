@@ -71,6 +71,15 @@ pub struct Options {
     pub favors_rare_faults: bool,
     /// Ends every run with the loss of stage 0's majority, a recovery, a crash of its voter and the lost voters' return.
     pub crashes_recovery_voters: bool,
+    /// Replaces the independent faults by restarts with an old disk after entries that no witness has received.
+    pub loses_unconfirmed_entries: bool,
+}
+
+impl Options {
+    /// `ReportUnconfirmed` implies `loses_unconfirmed_entries`, because no other faults expose it.
+    fn targets_unconfirmed_entries(&self) -> bool {
+        self.loses_unconfirmed_entries || self.planted_bug == Some(PlantedBug::ReportUnconfirmed)
+    }
 }
 
 /// What happened in one or more runs, to show that the faults had something to disturb.

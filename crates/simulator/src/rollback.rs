@@ -37,9 +37,9 @@ pub(crate) struct Rollback {
 impl World {
     /// Starts a sequence only if `may_start`.
     pub(crate) fn advance_rollback(&mut self, may_start: bool) {
-        let has_planted_bug =
-            matches!(self.options.planted_bug, Some(PlantedBug::TrustBareMajority | PlantedBug::ReportUnconfirmed));
-        let is_frequent = has_planted_bug || self.options.favors_rare_faults;
+        let is_frequent = self.options.planted_bug == Some(PlantedBug::TrustBareMajority)
+            || self.options.targets_unconfirmed_entries()
+            || self.options.favors_rare_faults;
         let start_probability = START_PROBABILITY * if is_frequent { 20.0 } else { 1.0 };
         if let Some(rollback) = self.rollback.take_if(|rollback| self.now >= rollback.phase_end_time) {
             if let Some((restored_machines, holders)) = rollback.next_phase {
@@ -62,7 +62,7 @@ impl World {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         // A planted bug gets the kind of sequence that can expose it.
         let (stops_witnesses, is_worst_case) = match self.options.planted_bug {
-            Some(PlantedBug::ReportUnconfirmed) => (true, true),
+            _ if self.options.targets_unconfirmed_entries() => (true, true),
             Some(PlantedBug::TrustBareMajority) => (false, true),
             _ if self.rng.random_bool(0.25) => (true, false),
             _ => (false, self.rng.random_bool(WORST_CASE_PROBABILITY)),
@@ -84,7 +84,7 @@ impl World {
             self.machines[*index].backup = Some(self.machines[*index].create_backup());
         }
         // The remaining voters may need an election before they commit an entry that the restart can lose.
-        let min_duration_ms = if self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed) { 5000 } else { 1000 };
+        let min_duration_ms = if self.options.targets_unconfirmed_entries() { 5000 } else { 1000 };
         let phase_end_time = self.now + draw_milliseconds(&mut self.rng, min_duration_ms..7000);
         self.rollback = Some(Rollback {
             absent_machines,

@@ -75,6 +75,14 @@ fn catch_a_rollback_by_a_bare_majority() {
     }
 }
 
+/// The control for `ReportUnconfirmed` in `catch_a_rollback_by_a_bare_majority`, with the same seeds and faults.
+#[test]
+fn keep_every_promise_when_a_restart_loses_unconfirmed_entries() {
+    let (totals, failures) = simulate_seeds(0..40, Options { loses_unconfirmed_entries: true, ..Options::default() });
+    assert_eq!(failures, [], "replay with the example `simulate --unconfirmed-entries --trace --first-seed N`");
+    assert!(totals.unreported_loss_count >= 3, "too few restarts lost entries: {totals:?}");
+}
+
 #[test]
 fn catch_a_previous_generation_that_confirms_while_the_voter_of_a_recovery_is_down() {
     let options = Options { crashes_recovery_voters: true, ..Options::default() };
