@@ -67,3 +67,16 @@ impl S3Location {
         Ok((bucket.map_err(|error| describe_error(&error))?, credentials))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_prefix_is_percent_decoded_once() {
+        for (path, expected_prefix) in [("a b", "a b/"), ("a%20b", "a b/"), ("a%2520b", "a%20b/")] {
+            let url = Url::parse(&format!("s3://bucket/{path}")).unwrap();
+            assert_eq!(S3Location::new(&url, Path::new("s3.toml")).unwrap().key_prefix, expected_prefix);
+        }
+    }
+}

@@ -96,3 +96,12 @@ fn one_entry_saves_every_step_that_is_ready() {
     cluster.wait_for_steps(18);
     assert_eq!(max_save_count.get(), 6);
 }
+
+#[test]
+fn coordinator_with_a_timeout_margin_survives_the_longest_eviction_timeout() {
+    let mut config = create_config(2, 3);
+    config.membership.eviction_timeout = Duration::from_secs(u64::MAX);
+    let mut cluster = TestCluster::form(config);
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_timeout_margin(index, Duration::from_secs(2)));
+    cluster.wait_for_steps(10);
+}
