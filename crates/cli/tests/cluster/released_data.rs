@@ -157,6 +157,21 @@ fn cluster_of_version_33_with_a_skip_boundary_opens_whole() {
 }
 
 #[test]
+fn finished_cluster_of_version_37_opens_whole() {
+    open_fixture("v37/finished", "extend --steps 40");
+}
+
+#[test]
+fn crashed_cluster_of_version_37_opens_whole() {
+    open_fixture("v37/crashed", "resume");
+}
+
+#[test]
+fn cluster_of_version_37_with_a_skip_boundary_opens_whole() {
+    open_fixture("v37/narrow", "extend --steps 40");
+}
+
+#[test]
 fn file_of_an_unknown_version_is_refused_and_kept() {
     let (_lock, workspace) = extract_fixture("v1/finished");
     let (node, local) = ("node --data-dir cluster/node-000", "local --data-dir cluster");
