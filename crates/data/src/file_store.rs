@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use crate::manifest::DatasetFile;
+
 /// A location that may hold any of a dataset's files. Nothing that it returns is trusted.
 pub trait FileStore: Send + Sync {
     /// Reads `range` of the file `name`. It blocks.
@@ -19,6 +21,9 @@ pub trait FileStore: Send + Sync {
 
     /// Called when the store has lacked a range or returned wrong bytes.
     fn record_failure(&self) {}
+
+    /// Called when the store has returned wrong bytes within `range` of `file`.
+    fn record_mismatch(&self, _file: &DatasetFile, _range: Range<u64>) {}
 }
 
 /// A local directory.

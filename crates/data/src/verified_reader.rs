@@ -55,7 +55,8 @@ fn read_hashes(store: &dyn FileStore, file: &DatasetFile) -> Option<BlockHashes>
     BlockHashes::decode(file, &store.read_range(&get_hash_file_name(&file.hash), range).ok()?)
 }
 
-fn create_mismatch_error(store: &dyn FileStore, file: &DatasetFile, Range { start, end }: Range<u64>) -> DataError {
+fn report_mismatch(store: &dyn FileStore, file: &DatasetFile, Range { start, end }: Range<u64>) -> DataError {
+    store.record_mismatch(file, start..end);
     let reason = format!("bytes {start} to {end} do not match the hash in the manifest");
     DataError::from_invalid_file(&store.get_path(&file.name), reason)
 }
@@ -136,7 +137,8 @@ impl VerifiedReader {
         Err(errors.into_iter().min_by_key(is_absent).expect("there is a local store"))
     }
 
-    fn read_from_store(
+    /// Reads `range`, which must lie within `file`, from `store` only.
+    pub fn read_from_store(
         &self,
         store: &dyn FileStore,
         file: &DatasetFile,
@@ -148,7 +150,7 @@ impl VerifiedReader {
         let hashes = self.load_hashes(store, file, (blocks == (0..file.byte_count)).then_some(&bytes))?;
         let mut indexed_blocks = (first_block_index..).zip(bytes.chunks(BLOCK_BYTES as usize));
         if !indexed_blocks.all(|(index, block)| hashes.verify_block(index, block)) {
-            return Err(create_mismatch_error(store, file, blocks));
+            return Err(report_mismatch(store, file, blocks));
         }
         bytes.truncate((range.end - blocks.start) as usize);
         bytes.drain(..(range.start - blocks.start) as usize);
@@ -176,7 +178,7 @@ impl VerifiedReader {
                     None => encode_block_hashes(&read_exact_range(store, &file.name, 0..file.byte_count)?),
                 };
                 let hashes = BlockHashes::decode(file, &encoded);
-                let hashes = hashes.ok_or_else(|| create_mismatch_error(store, file, 0..file.byte_count))?;
+                let hashes = hashes.ok_or_else(|| report_mismatch(store, file, 0..file.byte_count))?;
                 self.local_stores[0].cache_hashes(&get_hash_file_name(&file.hash), &encoded);
                 hashes
             }

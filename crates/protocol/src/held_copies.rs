@@ -50,7 +50,7 @@ pub(crate) fn count_checkpoint_holders(
 
 pub(crate) fn describe_sourceless_dataset(digest: Digest) -> String {
     format!(
-        "no reachable member of stage 0 has a whole copy of the dataset {} or its --dataset-url",
+        "no reachable member of stage 0 has verified a whole copy of the dataset {} on its disk or at its --dataset-url",
         hex::encode(digest.0)
     )
 }

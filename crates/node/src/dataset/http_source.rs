@@ -125,7 +125,7 @@ pub(super) struct ShardScan {
     next_index: usize,
     /// The shards that were found since the store last lacked one.
     found_count: usize,
-    /// Whether the store has served any shard of the last batch.
+    /// Whether the store has served any shard of the last batch, or the shard before it.
     pub has_found_shard: bool,
 }
 
@@ -139,9 +139,12 @@ impl ShardScan {
     ) -> io::Result<bool> {
         let DatasetManifest { training, validation, .. } = manifest;
         let (shard_count, mut batch_length, mut files) = (training.len() + validation.len(), 0, BTreeSet::new());
+        let get_shard = |index: usize| {
+            let index = index % shard_count;
+            training.get(index).unwrap_or_else(|| &validation[index - training.len()])
+        };
         while files.len() < SCAN_BATCH_SIZE && batch_length < shard_count {
-            let index = (self.next_index + batch_length) % shard_count;
-            let shard = training.get(index).unwrap_or_else(|| &validation[index - training.len()]);
+            let shard = get_shard(self.next_index + batch_length);
             files.insert((shard.hash, shard.token_count));
             batch_length += 1;
         }
@@ -168,6 +171,10 @@ impl ShardScan {
         if let Some(error) = results.into_iter().filter_map(Result::err).max_by_key(is_missing) {
             if is_missing(&error) {
                 self.found_count = 0;
+                // The scan stays at this batch, which may lie within a sequence of missing shards.
+                let previous_file = manifest.get_shard_file(get_shard(self.next_index + shard_count - 1));
+                self.has_found_shard =
+                    self.has_found_shard || store.check_file(name_prefix, previous_file).await.is_ok();
             }
             return Err(error);
         }

@@ -158,12 +158,19 @@ impl DatasetLoader {
         start_serving: impl FnOnce(Arc<Dataset>),
     ) -> Result<(Arc<Dataset>, Replication), NodeError> {
         let manifest = Arc::new(self.obtain_manifest().await?);
-        let list_object_stores = Box::new(move || self.sources.list_object_stores());
+        let sources = self.sources.clone();
+        let list_object_stores = Box::new(move || sources.list_object_stores());
         let served_files = Arc::new(ServedFiles::new(manifest.clone(), self.reader.clone(), list_object_stores));
         self.exchange.served_datasets.lock().insert(self.locations.name_prefix.clone(), Arc::downgrade(&served_files));
-        let mut replication =
-            Replication::plan(self.locations, manifest.clone(), self.reader.clone(), self.status.clone(), served_files)
-                .await;
+        let mut replication = Replication::plan(
+            self.locations,
+            manifest.clone(),
+            self.reader.clone(),
+            self.sources,
+            self.status.clone(),
+            served_files,
+        )
+        .await;
         let mut dataset = loop {
             let (manifest, reader) = (manifest.clone(), self.reader.clone());
             match run_blocking(move || Dataset::from_reader(manifest, &reader)).await {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use shapeshift_data::{DatasetManifest, FileStore, is_hash_file_name};
+use shapeshift_data::{DataError, DatasetFile, DatasetManifest, FileStore, VerifiedReader, is_hash_file_name};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::status::DownloadProgress;
 use tokio::runtime::Handle;
@@ -22,6 +22,7 @@ use super::{DatasetStatus, PeerClient, run_blocking};
 const DEMOTION_DURATION: Duration = Duration::from_secs(60);
 /// A larger manifest is fetched in parts, and `status` shows its progress.
 const MANIFEST_PART_BYTES: u64 = 8 << 20;
+const MAX_UNVERIFIED_RANGE_COUNT: usize = 1024;
 
 /// The part of a requested range that lies within its file.
 #[derive(Default)]
@@ -38,6 +39,8 @@ pub(super) struct RemoteSources {
     name_prefix: String,
     /// By [`Source::get_peer`].
     failure_times: Mutex<BTreeMap<Option<PublicKey>, Instant>>,
+    /// The ranges that `http` must serve intact before it counts as a source.
+    unverified_ranges: Mutex<BTreeMap<DatasetFile, Range<u64>>>,
 }
 
 #[derive(Clone)]
@@ -60,7 +63,34 @@ impl Source {
 
 impl RemoteSources {
     pub fn new(http: Option<Arc<HttpSource>>, client: Arc<PeerClient>, name_prefix: String) -> Self {
-        Self { runtime: Handle::current(), http, client, name_prefix, failure_times: Mutex::default() }
+        Self {
+            runtime: Handle::current(),
+            http,
+            client,
+            name_prefix,
+            failure_times: Mutex::default(),
+            unverified_ranges: Mutex::default(),
+        }
+    }
+
+    /// Requires the object store to serve all bytes of the shards of `manifest`.
+    pub fn queue_shards_for_verification(&self, manifest: &DatasetManifest) {
+        let files = manifest.training.iter().chain(&manifest.validation).map(|shard| manifest.get_shard_file(shard));
+        self.unverified_ranges.lock().extend(files.map(|file| (file.clone(), 0..file.byte_count)));
+    }
+
+    pub fn has_unverified_ranges(&self) -> bool {
+        !self.unverified_ranges.lock().is_empty()
+    }
+
+    /// Reads one of `unverified_ranges` from the object store, and removes it if it is intact. It blocks.
+    pub fn verify_next_range(self: &Arc<Self>, reader: &VerifiedReader) -> Result<(), DataError> {
+        let entry = self.unverified_ranges.lock().first_key_value().map(|(file, range)| (file.clone(), range.clone()));
+        if let Some(((file, range), store)) = entry.zip(self.list_object_stores().pop()) {
+            reader.read_from_store(&*store, &file, range)?;
+            self.unverified_ranges.lock().remove(&file);
+        }
+        Ok(())
     }
 
     /// Prefers the object store, which spares the peers' uplinks, and then available replicas in random order.
@@ -179,5 +209,12 @@ impl FileStore for RemoteStore {
 
     fn record_failure(&self) {
         self.sources.failure_times.lock().insert(self.source.get_peer(), Instant::now());
+    }
+
+    fn record_mismatch(&self, file: &DatasetFile, range: Range<u64>) {
+        let mut ranges = self.sources.unverified_ranges.lock();
+        if matches!(self.source, Source::Http(_)) && ranges.len() < MAX_UNVERIFIED_RANGE_COUNT {
+            ranges.entry(file.clone()).or_insert(range);
+        }
     }
 }

@@ -1,12 +1,14 @@
 //! Copies the files that a node lacks to its own directory, and replaces those that turn out to be corrupt.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shapeshift_data::{DatasetFile, DatasetManifest, VerifiedReader};
+use shapeshift_data::{DataError, DatasetFile, DatasetManifest, VerifiedReader};
 use shapeshift_protocol::status::DownloadProgress;
 use shapeshift_storage::ARCHIVE_SUFFIX;
 use tokio::sync::watch;
@@ -14,6 +16,7 @@ use tokio::time::Instant;
 use walkdir::WalkDir;
 
 use super::http_source::{HttpSource, MISSING_OBJECT_ERROR, ShardScan};
+use super::remote::RemoteSources;
 use super::server::ServedFiles;
 use super::{DatasetLocations, DatasetStatus, MAX_EAGER_BYTES, report_error, run_blocking};
 use crate::file_transfer::RETRY_DELAY;
@@ -29,22 +32,41 @@ const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(10);
 const LISTING_INTERVAL_FACTOR: u32 = 100;
 /// The number of distinct local shards that are hashed between two checks for failed reads.
 const VERIFICATION_BATCH_SIZE: usize = 16;
+/// One batch of local shards is hashed again after this time, because a disk fault changes no timestamp.
+pub(super) const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
+
+type TimestampReader = fn(&Path) -> Option<[i64; 4]>;
 
 pub(crate) struct Replication {
-    locations: DatasetLocations,
+    pub(super) locations: DatasetLocations,
     manifest: Arc<DatasetManifest>,
     reader: Arc<VerifiedReader>,
+    sources: Arc<RemoteSources>,
     status: watch::Sender<DatasetStatus>,
     pending_files: VecDeque<DatasetFile>,
+    /// The part of the `CopyBudget` that was taken for `pending_files` and has not been written.
+    reserved_bytes: u64,
     /// Otherwise absent files are only ever read remotely.
     keeps_whole_copy: bool,
     /// Whether this node has every file, or an object store that serves this dataset.
     pub(super) is_source: watch::Sender<bool>,
-    /// Whether the object store has served any shard of the last batch of `shard_scan`.
+    /// See `ShardScan::has_found_shard`.
     pub(super) has_shard_in_store: watch::Sender<bool>,
     shard_scan: ShardScan,
     /// The leading shards of the manifest whose local copies have been hashed, or queued for replacement.
     verified_shard_count: usize,
+    /// The result of `hash_timestamps` before each batch was hashed, by the index of its first shard.
+    timestamp_hashes: BTreeMap<usize, u64>,
+    /// Returns a file's modification and change times. Tests replace it to simulate a disk fault.
+    pub(super) read_timestamps: TimestampReader,
+    /// The keys of `timestamp_hashes` whose batches must be hashed again.
+    stale_batches: BTreeSet<usize>,
+    /// The key of `timestamp_hashes` that `queue_scrub` has selected last.
+    scrubbed_index: usize,
+    /// The time of the next attempt after a failure of `verify_store_range`, and the delay before it.
+    store_retry: Option<(Instant, Duration)>,
+    /// Whether wrong bytes have been reported since `verify_store_range` last succeeded.
+    has_reported_mismatch: bool,
     /// Peers can read the dataset for as long as its copy is maintained.
     _served_files: Arc<ServedFiles>,
 }
@@ -52,7 +74,8 @@ pub(crate) struct Replication {
 /// The disk space that is left for the background copies of all datasets.
 #[derive(Clone)]
 pub(crate) struct CopyBudget {
-    spare_bytes: Arc<Mutex<u64>>,
+    /// Negative if small datasets, which are copied regardless, have exceeded it.
+    spare_bytes: Arc<Mutex<i128>>,
     directory: PathBuf,
     min_free_bytes: u64,
     /// The node's data directory, and the size that its files other than datasets and checkpoints can reach.
@@ -70,7 +93,7 @@ impl CopyBudget {
         let file_sizes =
             WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
         let spare_bytes = max_byte_count.map_or(u64::MAX, |byte_count| byte_count.saturating_sub(file_sizes.sum()));
-        let spare_bytes = Arc::new(Mutex::new(spare_bytes.min(free_bytes / 2)));
+        let spare_bytes = Arc::new(Mutex::new(spare_bytes.min(free_bytes / 2).into()));
         Self { spare_bytes, directory: directory.to_owned(), min_free_bytes: 0, working_space: None }
     }
 
@@ -118,7 +141,7 @@ pub(super) fn list_files_to_copy(
     let max_bytes = match manifest.count_token_bytes() {
         ..=MAX_EAGER_BYTES => u64::MAX,
         _ if locations.object_store.is_some() => 0,
-        _ => (free_bytes / 2).min(*spare_bytes),
+        _ => (free_bytes / 2).min(u64::try_from(*spare_bytes).unwrap_or(0)),
     };
     let max_bytes = max_bytes.min(free_bytes.saturating_sub(budget.measure_reserved_bytes()));
     let mut byte_count = 0_u64;
@@ -128,8 +151,32 @@ pub(super) fn list_files_to_copy(
     };
     let files =
         manifest.iterate_files().filter(|file| is_absent(locations, file)).map(count_file).collect::<Option<_>>()?;
-    *spare_bytes = spare_bytes.saturating_sub(byte_count);
+    *spare_bytes -= i128::from(byte_count);
     Some(files)
+}
+
+/// Returns the distinct files of the batch of shards at `start_index`, and the index of the next batch.
+fn list_batch_files(manifest: &DatasetManifest, start_index: usize) -> (Vec<DatasetFile>, usize) {
+    let (mut hashes, mut files, mut end_index) = (BTreeSet::new(), Vec::new(), start_index);
+    let mut shards = manifest.training.iter().chain(&manifest.validation).skip(start_index);
+    while let Some(shard) = shards.next().filter(|_| files.len() < VERIFICATION_BATCH_SIZE) {
+        files.extend(hashes.insert(shard.hash).then(|| manifest.get_shard_file(shard)));
+        end_index += 1;
+    }
+    (files, end_index)
+}
+
+fn read_timestamps(path: &Path) -> Option<[i64; 4]> {
+    path.metadata().ok().map(|it| [it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()])
+}
+
+/// Returns a value that changes when a local copy of one of `files` is written, replaced or deleted.
+fn hash_timestamps(locations: &DatasetLocations, files: &[DatasetFile], read_timestamps: TimestampReader) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    for directory in locations.list_directories() {
+        files.iter().for_each(|file| read_timestamps(&directory.join(&file.name)).hash(&mut hasher));
+    }
+    hasher.finish()
 }
 
 impl Replication {
@@ -137,22 +184,34 @@ impl Replication {
         mut locations: DatasetLocations,
         manifest: Arc<DatasetManifest>,
         reader: Arc<VerifiedReader>,
+        sources: Arc<RemoteSources>,
         status: watch::Sender<DatasetStatus>,
         served_files: Arc<ServedFiles>,
     ) -> Self {
         // Pinned checkpoints can occupy a part of the working space, and a run relies on every copy of a small dataset.
         locations.copy_budget.working_space.take_if(|_| manifest.count_token_bytes() <= MAX_EAGER_BYTES);
+        if manifest.count_token_bytes() <= MAX_EAGER_BYTES {
+            sources.queue_shards_for_verification(&manifest);
+        }
         let mut replication = Self {
             locations,
             manifest,
             reader,
+            sources,
             status,
             pending_files: VecDeque::new(),
+            reserved_bytes: 0,
             keeps_whole_copy: false,
             is_source: watch::Sender::default(),
             has_shard_in_store: watch::Sender::default(),
             shard_scan: ShardScan::default(),
             verified_shard_count: 0,
+            timestamp_hashes: BTreeMap::new(),
+            read_timestamps,
+            stale_batches: BTreeSet::new(),
+            scrubbed_index: 0,
+            store_retry: None,
+            has_reported_mismatch: false,
             _served_files: served_files,
         };
         replication.queue_absent_files().await;
@@ -171,6 +230,8 @@ impl Replication {
             None => (false, manifest.get_tokenizer_file().into_iter().filter(|it| is_absent(&locations, it)).collect()),
         };
         (self.keeps_whole_copy, self.pending_files) = run_blocking(list_files).await;
+        let reserved_files = self.pending_files.iter().filter(|_| self.keeps_whole_copy);
+        self.reserved_bytes = reserved_files.map(|file| file.byte_count).sum();
     }
 
     pub(super) fn is_complete(&self) -> bool {
@@ -179,45 +240,68 @@ impl Replication {
 
     fn has_unverified_shards(&self) -> bool {
         self.verified_shard_count < self.manifest.training.len() + self.manifest.validation.len()
+            || !self.stale_batches.is_empty()
     }
 
     /// Hashes the next batch of local shards, and returns those that no directory has intact.
     async fn verify_next_shards(&mut self) -> Vec<DatasetFile> {
-        let (locations, manifest, mut count) =
-            (self.locations.clone(), self.manifest.clone(), self.verified_shard_count);
+        let (locations, manifest, read_timestamps) =
+            (self.locations.clone(), self.manifest.clone(), self.read_timestamps);
+        let start_index = self.stale_batches.pop_first().unwrap_or(self.verified_shard_count);
         let verify_shards = move || {
-            let (mut hashes, mut files) = (BTreeSet::new(), Vec::new());
-            let mut shards = manifest.training.iter().chain(&manifest.validation).skip(count);
-            while let Some(shard) = shards.next().filter(|_| files.len() < VERIFICATION_BATCH_SIZE) {
-                files.extend(hashes.insert(shard.hash).then(|| manifest.get_shard_file(shard)));
-                count += 1;
-            }
+            let (mut files, end_index) = list_batch_files(&manifest, start_index);
+            let timestamp_hash = hash_timestamps(&locations, &files, read_timestamps);
             files.retain(|file| locations.list_directories().all(|directory| file.verify(directory).is_err()));
-            (count, files)
+            (end_index, timestamp_hash, files)
         };
-        let (count, corrupt_files) = run_blocking(verify_shards).await;
-        self.verified_shard_count = count;
+        let (end_index, timestamp_hash, corrupt_files) = run_blocking(verify_shards).await;
+        self.verified_shard_count = self.verified_shard_count.max(end_index);
+        self.timestamp_hashes.insert(start_index, timestamp_hash);
         corrupt_files
+    }
+
+    /// Queues the batches with a file that has changed since it was hashed.
+    async fn queue_modified_batches(&mut self) {
+        let (locations, manifest, read_timestamps) =
+            (self.locations.clone(), self.manifest.clone(), self.read_timestamps);
+        let mut hashes = self.timestamp_hashes.clone();
+        let list_batches = move || {
+            hashes.retain(|index, hash| {
+                *hash != hash_timestamps(&locations, &list_batch_files(&manifest, *index).0, read_timestamps)
+            });
+            hashes.into_keys()
+        };
+        self.stale_batches.extend(run_blocking(list_batches).await);
+    }
+
+    /// Queues the next of the hashed batches, cyclically.
+    fn queue_scrub(&mut self) {
+        let mut batches = self.timestamp_hashes.range(self.scrubbed_index + 1..).chain(&self.timestamp_hashes);
+        if let Some((index, _)) = batches.next() {
+            self.scrubbed_index = *index;
+            self.stale_batches.insert(*index);
+        }
     }
 
     /// Gives up the absent shards if the next one no longer fits, because other files have taken the free space.
     async fn cancel_copy_without_space(&mut self) {
         let (locations, tokenizer_file) = (self.locations.clone(), self.manifest.get_tokenizer_file());
         let mut files = std::mem::take(&mut self.pending_files);
-        let file_count = files.len();
+        let (file_count, reserved_bytes) = (files.len(), self.reserved_bytes);
         let retain_files = move || {
             let is_optional = |file: &DatasetFile| Some(file) != tokenizer_file.as_ref() && is_absent(&locations, file);
             let budget = &locations.copy_budget;
             if files.front().is_some_and(|file| is_optional(file) && !budget.has_disk_space(file.byte_count)) {
                 let cancelled: VecDeque<_>;
                 (cancelled, files) = files.into_iter().partition(is_optional);
-                *budget.spare_bytes.lock() += cancelled.iter().map(|file| file.byte_count).sum::<u64>();
+                let cancelled_bytes = cancelled.iter().map(|file| file.byte_count).sum();
+                *budget.spare_bytes.lock() += i128::from(reserved_bytes.min(cancelled_bytes));
             }
             files
         };
         self.pending_files = run_blocking(retain_files).await;
         if self.pending_files.len() < file_count {
-            self.keeps_whole_copy = false;
+            (self.keeps_whole_copy, self.reserved_bytes) = (false, 0);
             tracing::warn!(
                 digest = hex::encode(self.locations.digest),
                 "the disk is too full for a copy of the dataset"
@@ -232,7 +316,10 @@ impl Replication {
         let (reader, directory, copied_file) =
             (self.reader.clone(), self.locations.own_directory.clone(), file.clone());
         match run_blocking(move || copied_file.store(&directory, &reader.read_file(&copied_file)?)).await {
-            Ok(()) => Ok(file.byte_count),
+            Ok(()) => {
+                self.reserved_bytes = self.reserved_bytes.saturating_sub(file.byte_count);
+                Ok(file.byte_count)
+            }
             Err(error) => {
                 self.pending_files.push_back(file);
                 Err(error.to_string())
@@ -291,15 +378,40 @@ impl Replication {
         (false, COPY_RETRY_INTERVAL)
     }
 
+    /// Verifies the next range that the object store must serve intact, if one is due. Returns whether it was intact.
+    async fn verify_store_range(&mut self, report_corruption: impl Fn(String)) -> bool {
+        if !self.sources.has_unverified_ranges() || self.store_retry.is_some_and(|(time, _)| Instant::now() < time) {
+            return false;
+        }
+        let (sources, reader) = (self.sources.clone(), self.reader.clone());
+        let Err(error) = run_blocking(move || sources.verify_next_range(&reader)).await else {
+            (self.store_retry, self.has_reported_mismatch) = (None, false);
+            return true;
+        };
+        if !matches!(error, DataError::Io { .. }) && !std::mem::replace(&mut self.has_reported_mismatch, true) {
+            report_corruption(error.to_string());
+        }
+        let delay = self.store_retry.map_or(RETRY_DELAY, |(_, delay)| COPY_RETRY_INTERVAL.min(2 * delay));
+        self.store_retry = Some((Instant::now() + delay, delay));
+        false
+    }
+
     /// Runs until the node stops. Passes do not wait for it, because they read a missing range remotely.
     pub async fn maintain_copy(mut self, report_corruption: impl Fn(String)) {
         let (mut next_copy_time, mut next_listing_time) = (Instant::now(), Instant::now() + MIN_LISTING_INTERVAL);
         let (object_store, mut next_check_time, mut is_in_store) =
             (self.locations.object_store.clone(), Instant::now(), false);
+        let mut next_scrub_time = Instant::now() + SCRUB_INTERVAL;
         loop {
             let mut check_delay = POLL_INTERVAL;
+            if Instant::now() >= next_scrub_time && !self.has_unverified_shards() {
+                self.queue_scrub();
+                next_scrub_time = Instant::now() + SCRUB_INTERVAL;
+            }
             if !self.keeps_whole_copy {
                 self.verified_shard_count = 0;
+                self.timestamp_hashes.clear();
+                self.stale_batches.clear();
             } else if self.is_complete() && self.has_unverified_shards() {
                 for file in self.verify_next_shards().await {
                     report_corruption(format!(
@@ -316,7 +428,10 @@ impl Replication {
                 (is_in_store, check_delay) = self.check_object_store(store).await;
                 next_check_time = Instant::now() + check_delay;
             }
-            let is_source = has_intact_copy || is_in_store;
+            if is_in_store && !self.is_complete() && self.verify_store_range(&report_corruption).await {
+                check_delay = Duration::ZERO;
+            }
+            let is_source = has_intact_copy || (is_in_store && !self.sources.has_unverified_ranges());
             self.is_source.send_if_modified(|previous| std::mem::replace(previous, is_source) != is_source);
             let copied_file = self.pending_files.front().filter(|_| Instant::now() >= next_copy_time).cloned();
             if copied_file.is_none() {
@@ -331,6 +446,7 @@ impl Replication {
                 || (self.pending_files.is_empty() && start_time >= next_listing_time)
             {
                 self.queue_absent_files().await;
+                self.queue_modified_batches().await;
                 next_listing_time =
                     start_time + MIN_LISTING_INTERVAL.max(LISTING_INTERVAL_FACTOR * start_time.elapsed());
                 if let Some(file) = self.pending_files.front().filter(|_| was_complete) {

@@ -273,9 +273,9 @@ fn read_range_response(stream: &TcpStream, directory: &Path) -> Option<Vec<u8>> 
     Some([header.as_bytes(), &bytes[start..=last]].concat())
 }
 
-/// Returns whether a node without space for a copy becomes a source through a store of `root/store`, which answers 503
-/// to the requests whose index satisfies `is_refused`.
-async fn becomes_source_with_store(root: &Path, is_refused: fn(usize) -> bool) -> bool {
+/// Opens the dataset of `root/store` on a node without space for a copy. Its store answers 503 to the requests whose
+/// index satisfies `is_refused`.
+async fn open_with_store(root: &Path, is_refused: fn(usize) -> bool) -> (Arc<VerifiedReader>, Replication) {
     let (listener, directory) = (TcpListener::bind("127.0.0.1:0").unwrap(), root.join("store"));
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -285,30 +285,164 @@ async fn becomes_source_with_store(root: &Path, is_refused: fn(usize) -> bool) -
         }
     });
     let mut client = connect_to_server(root, true).await;
+    client.locations.digest = DatasetManifest::read(&root.join("store")).unwrap().get_digest();
     client.locations.copy_budget = CopyBudget::new(root, None).with_min_free_bytes(u64::MAX);
     client.locations.object_store = Some(Arc::new(HttpSource::new(&url, None).unwrap()));
-    let (_, replication) = client.open_dataset(drop).await.unwrap();
-    let mut is_source = replication.is_source.subscribe();
-    tokio::spawn(replication.maintain_copy(drop));
-    tokio::time::timeout(LISTING_TIMEOUT, is_source.wait_for(|is_source| *is_source)).await.is_ok_and(|it| it.is_ok())
+    let client = DatasetLoader::new(client.locations, client.exchange);
+    (client.reader.clone(), client.open_dataset(drop).await.unwrap().1)
+}
+
+/// The outputs of a running `Replication::maintain_copy`.
+struct ReplicationOutputs {
+    is_source: watch::Receiver<bool>,
+    corruption_reasons: mpsc::UnboundedReceiver<String>,
+}
+
+fn start_replication(replication: Replication) -> ReplicationOutputs {
+    let (is_source, (sender, corruption_reasons)) = (replication.is_source.subscribe(), mpsc::unbounded_channel());
+    tokio::spawn(replication.maintain_copy(move |reason| drop(sender.send(reason))));
+    ReplicationOutputs { is_source, corruption_reasons }
+}
+
+async fn wait_for_value(receiver: &mut watch::Receiver<bool>, expected: bool) {
+    let result = tokio::time::timeout(LISTING_TIMEOUT, receiver.wait_for(|value| *value == expected)).await;
+    assert!(result.is_ok_and(|result| result.is_ok()), "the value has not become {expected}");
+}
+
+impl ReplicationOutputs {
+    /// Returns the first reported corruption, or `None` if the node becomes a source before it.
+    async fn wait_for_corruption(&mut self) -> Option<String> {
+        tokio::select! {
+            biased;
+            () = wait_for_value(&mut self.is_source, true) => None,
+            reason = self.corruption_reasons.recv() => Some(reason.unwrap()),
+        }
+    }
+}
+
+/// Repeats the first shard of the dataset in `directory` until it exceeds `MAX_EAGER_BYTES`.
+fn enlarge_dataset(directory: &Path) -> DatasetManifest {
+    let mut manifest = DatasetManifest::read(directory).unwrap();
+    let shard_count = 2 * MAX_EAGER_BYTES / manifest.get_shard_file(&manifest.training[0]).byte_count;
+    manifest.training.resize(shard_count as usize, manifest.training[0].clone());
+    manifest.write(directory).unwrap();
+    manifest
 }
 
 #[tokio::test]
 async fn store_that_refuses_a_part_of_every_batch_is_a_source() {
     let root = tempfile::tempdir().unwrap();
     prepare_dataset(&PrepareOptions::default(), &root.path().join("store")).unwrap();
-    assert!(becomes_source_with_store(root.path(), |index| index % 2 == 1).await);
+    let (_, replication) = open_with_store(root.path(), |index| index % 2 == 1).await;
+    wait_for_value(&mut start_replication(replication).is_source, true).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: only the sizes of a store's shards are checked")]
-async fn known_issue_store_with_wrong_bytes_is_no_source() {
+async fn store_with_wrong_bytes_is_no_source_until_it_is_repaired() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, intact_bytes) = prepare_corrupt_dataset(&root.path().join("store"));
+    let mut outputs = start_replication(open_with_store(root.path(), |_| false).await.1);
+    let reason = outputs.wait_for_corruption().await.expect("the corrupt store counts as a source");
+    assert!(reason.contains(path.file_name().unwrap().to_str().unwrap()) && !*outputs.is_source.borrow(), "{reason}");
+    std::fs::write(path, intact_bytes).unwrap();
+    wait_for_value(&mut outputs.is_source, true).await;
+}
+
+#[tokio::test]
+async fn store_of_a_large_dataset_is_no_source_once_a_read_has_found_wrong_bytes() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("store");
+    prepare_dataset(&PrepareOptions::default(), &directory).unwrap();
+    let file = enlarge_dataset(&directory).iterate_files().next().unwrap();
+    let (reader, replication) = open_with_store(root.path(), |_| false).await;
+    let (mut outputs, path) = (start_replication(replication), directory.join(&file.name));
+    wait_for_value(&mut outputs.is_source, true).await;
+    std::fs::write(&path, vec![0; file.byte_count as usize]).unwrap();
+    let intact_bytes = run_blocking(move || reader.read_file(&file)).await.unwrap();
+    wait_for_value(&mut outputs.is_source, false).await;
+    std::fs::write(path, intact_bytes).unwrap();
+    wait_for_value(&mut outputs.is_source, true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: only the sizes of a large dataset's unread shards are checked")]
+async fn known_issue_store_with_wrong_bytes_in_an_unread_shard_of_a_large_dataset_is_no_source() {
     let root = tempfile::tempdir().unwrap();
     prepare_corrupt_dataset(&root.path().join("store"));
+    enlarge_dataset(&root.path().join("store"));
+    let mut outputs = start_replication(open_with_store(root.path(), |_| false).await.1);
     assert!(
-        !becomes_source_with_store(root.path(), |_| false).await,
-        "known issue: only the sizes of a store's shards are checked"
+        outputs.wait_for_corruption().await.is_some(),
+        "known issue: only the sizes of a large dataset's unread shards are checked"
     );
+}
+
+#[tokio::test]
+async fn store_that_lacks_some_shards_still_holds_the_others() {
+    for missing_shard_count in [1, 40] {
+        let root = tempfile::tempdir().unwrap();
+        let mut manifest = prepare_dataset(&PrepareOptions::default(), &root.path().join("store")).unwrap();
+        let create_shard = |index| shapeshift_data::Shard { hash: [index; 32], token_count: 1000 };
+        manifest.training.splice(0..0, (0..missing_shard_count).map(create_shard));
+        manifest.write(&root.path().join("store")).unwrap();
+        let (_, replication) = open_with_store(root.path(), |_| false).await;
+        let mut has_shard_in_store = replication.has_shard_in_store.subscribe();
+        let outputs = start_replication(replication);
+        tokio::time::timeout(LISTING_TIMEOUT, has_shard_in_store.changed()).await.unwrap().unwrap();
+        assert!(
+            *has_shard_in_store.borrow() && !*outputs.is_source.borrow(),
+            "missing_shard_count={missing_shard_count}"
+        );
+    }
+}
+
+/// Returns the replication of a whole copy in `root/client` that no peer can repair, and the path of its first shard.
+async fn open_only_copy(root: &Path) -> (Replication, PathBuf) {
+    let manifest = prepare_dataset(&PrepareOptions::default(), &root.join("client")).unwrap();
+    let (_, replication) = connect_to_server(root, false).await.open_dataset(drop).await.unwrap();
+    let file = manifest.get_shard_file(&manifest.training[0]);
+    (replication, root.join("client").join(file.name))
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_that_is_overwritten_after_it_was_hashed_is_found_without_a_read() {
+    let root = tempfile::tempdir().unwrap();
+    let (replication, path) = open_only_copy(root.path()).await;
+    let (mut outputs, intact_bytes) = (start_replication(replication), std::fs::read(&path).unwrap());
+    wait_for_value(&mut outputs.is_source, true).await;
+    let start_time = tokio::time::Instant::now();
+    std::fs::write(&path, vec![0; intact_bytes.len()]).unwrap();
+    // Two writes within the file system's timestamp resolution would have the same modification time.
+    std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    wait_for_value(&mut outputs.is_source, false).await;
+    assert!(start_time.elapsed() < replication::SCRUB_INTERVAL / 2, "the listing has not detected the write");
+    std::fs::write(path, intact_bytes).unwrap();
+    wait_for_value(&mut outputs.is_source, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn scrub_finds_a_corrupt_shard_whose_timestamps_are_unchanged() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut replication, path) = open_only_copy(root.path()).await;
+    replication.read_timestamps = |_| None;
+    let mut outputs = start_replication(replication);
+    wait_for_value(&mut outputs.is_source, true).await;
+    std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    wait_for_value(&mut outputs.is_source, false).await;
+}
+
+#[tokio::test]
+async fn cancelled_copy_of_a_small_dataset_does_not_raise_the_disk_limit() {
+    let root = tempfile::tempdir().unwrap();
+    let DatasetLoader { mut locations, reader, sources, status, .. } = connect_to_server(root.path(), true).await;
+    locations.copy_budget = CopyBudget::new(root.path(), Some(0));
+    let manifest = Arc::new(DatasetManifest::read(&root.path().join("server")).unwrap());
+    let served_files = Arc::new(ServedFiles::new(manifest.clone(), reader.clone(), Box::new(Vec::new)));
+    let mut replication = Replication::plan(locations.clone(), manifest, reader, sources, status, served_files).await;
+    replication.locations.copy_budget = locations.copy_budget.clone().with_min_free_bytes(u64::MAX);
+    replication.copy_required_files(true).await;
+    assert!(!replication.is_complete());
+    assert_eq!(replication::list_files_to_copy(&locations, &enlarge_dataset(&root.path().join("server"))), None);
 }
 
 #[test]
