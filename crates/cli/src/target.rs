@@ -1,11 +1,12 @@
 //! Resolves `--data-dir`, which is a node's directory or a local cluster's, to a running node.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use shapeshift_node::control::{ControlClient, ControlRequest};
-use shapeshift_node::{NodeDirectory, NodeStatus, StoppedNode};
+use shapeshift_node::{NodeDirectory, NodeError, NodeStatus, StoppedNode};
 use shapeshift_protocol::status::Status;
 use shapeshift_testbed::cluster::{ClusterDirectory, rank_status};
 use tokio::task::JoinSet;
@@ -41,22 +42,32 @@ pub fn list_node_directories(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 /// Returns the directory of the node to ask. In a cluster that is the running node with the newest ledger, preferring
-/// stage 0. `None` means that no node answers.
+/// stage 0. `None` means that no node is running. It fails if some are running and none answers.
 pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBuf>> {
     let directories = list_node_directories(directory)?;
     let (first_voters, others) =
         directories.split_at(directories.len().min(shapeshift_protocol::ledger::admission::MINIMUM_VOTER_COUNT));
-    let mut replies = query_nodes(first_voters).await;
+    let mut errors = Vec::new();
+    let mut replies = query_nodes(first_voters, &mut errors).await;
     // A coordinator that was paused or cut off still claims the role, so every first voter must confirm it.
     let is_confirmed = |claimant: &NodeStatus| {
         let confirmations = replies.iter().filter(|(_, reply)| reply.status.coordinator == Some(claimant.identity));
         claimant.status.is_coordinator && confirmations.count() == first_voters.len()
     };
     if !replies.iter().any(|(_, reply)| is_confirmed(reply)) {
-        replies.extend(query_nodes(others).await);
+        replies.extend(query_nodes(others, &mut errors).await);
+    }
+    if let Some(error) = errors.into_iter().find(is_from_running_node).filter(|_| replies.is_empty()) {
+        bail!("a node is running, but does not answer: {error}");
     }
     let best = replies.into_iter().max_by_key(|(_, reply)| rank_ledger(&reply.status));
     Ok(best.map(|(directory, _)| directory))
+}
+
+/// Whether a process still listens on the control socket. `WouldBlock` means that its backlog is full.
+fn is_from_running_node(error: &NodeError) -> bool {
+    let kinds = [ErrorKind::TimedOut, ErrorKind::WouldBlock, ErrorKind::InvalidData];
+    matches!(error, NodeError::Io { error, .. } if kinds.contains(&error.kind()))
 }
 
 fn rank_ledger(status: &Status) -> impl Ord + use<> {
@@ -76,10 +87,20 @@ pub fn read_newest_stopped_node(directory: &Path) -> anyhow::Result<Option<(Node
     Ok(StoppedNode::read(&node_directory)?.map(|node| (node_directory, node)))
 }
 
+/// The error of [`find_node`] for a directory whose nodes have all stopped.
+#[derive(Debug)]
+pub struct NoRunningNode(PathBuf);
+
+impl std::fmt::Display for NoRunningNode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "no running node answers in --data-dir {}", self.0.display())
+    }
+}
+
 /// Like [`find_running_node`], but fails if no node answers.
 pub async fn find_node(directory: &Path) -> anyhow::Result<PathBuf> {
     let node_directory = find_running_node(directory).await?;
-    node_directory.with_context(|| format!("no running node answers in --data-dir {}", directory.display()))
+    node_directory.with_context(|| NoRunningNode(directory.to_owned()))
 }
 
 /// Sends `request` to the node that [`find_node`] selects.
@@ -99,23 +120,24 @@ pub async fn wait_for_charges(directory: &Path) {
     let _ = tokio::time::timeout(CHARGE_TIMEOUT, queries.join_all()).await;
 }
 
-async fn query_nodes(directories: &[PathBuf]) -> Vec<(PathBuf, NodeStatus)> {
+/// Appends the failures that precede the first reply to `errors`.
+async fn query_nodes(directories: &[PathBuf], errors: &mut Vec<NodeError>) -> Vec<(PathBuf, NodeStatus)> {
     let mut queries = JoinSet::new();
     for directory in directories.iter().cloned() {
         queries.spawn(async move {
             let reply = ControlClient::query_node(&directory, &ControlRequest::GetBriefStatus).await;
-            reply.ok().map(|reply| (directory, reply))
+            reply.map(|reply| (directory, reply))
         });
     }
     let mut replies = Vec::new();
     while replies.is_empty()
         && let Some(reply) = queries.join_next().await
     {
-        replies.extend(reply.ok().flatten());
+        replies.extend(reply.ok().and_then(|reply| reply.map_err(|error| errors.push(error)).ok()));
     }
     let deadline = Instant::now() + STRAGGLER_TIMEOUT;
     while let Ok(Some(reply)) = tokio::time::timeout_at(deadline, queries.join_next()).await {
-        replies.extend(reply.ok().flatten());
+        replies.extend(reply.ok().and_then(Result::ok));
     }
     replies
 }

@@ -104,8 +104,12 @@ pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
     let (ledger, notice, status, node_directory) = match result {
         Ok(reply) => reply,
         Err(error) => {
-            let ledger = read_stored()?.ok_or(error)?;
-            eprintln!("No node is running in {}; this is the last stored state.", directory.display());
+            let Some(ledger) = read_stored()? else { return Err(error) };
+            if error.is::<crate::target::NoRunningNode>() {
+                eprintln!("No node is running in {}; this is the last stored state.", directory.display());
+            } else {
+                eprintln!("Warning: {error:#}; this is the last stored state, which may be outdated.");
+            }
             return Ok(ledger);
         }
     };

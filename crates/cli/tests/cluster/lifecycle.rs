@@ -98,3 +98,28 @@ fn second_signal_to_a_gateway_reports_the_missing_handover() {
     assert_eq!(gateway.wait_for_exit().code(), Some(1));
     assert!(gateway.read_output().contains("stopped before it had handed over"), "{}", gateway.read_output());
 }
+
+#[test]
+fn suspended_node_is_not_reported_as_stopped() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(LONG_RUN);
+    local.wait_for_step(2);
+    let nodes = workspace.read_nodes();
+    nodes.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    let commands = [("status --json", false), ("probe", false), ("usage", true)];
+    let processes = [nodes[0].data_dir.as_str(), "cluster"].map(|directory| {
+        commands.map(|(command, is_successful)| {
+            (workspace.spawn_process(&format!("{command} --data-dir {directory}")), is_successful)
+        })
+    });
+    for (mut process, is_successful) in processes.into_iter().flatten() {
+        let (exit_status, output) = (process.wait_for_exit(), process.read_output());
+        assert!(
+            exit_status.success() == is_successful && output.contains("is running, but"),
+            "{exit_status}: {output}"
+        );
+    }
+
+    send_signal(local.get_id(), Signal::KILL);
+    workspace.wait_for_status("cluster", |status| status["is_running"] == false);
+}
