@@ -28,15 +28,34 @@ pub enum DecodeError {
     #[error("field {0} is unknown to this build; upgrade shapeshift")]
     UnknownField(String),
     #[error("the data is malformed or was written by a newer build: {0}")]
-    Malformed(#[from] rmp_serde::decode::Error),
+    Malformed(rmp_serde::decode::Error),
     #[error("the data of format version 1 is malformed: {0}")]
-    MalformedVersion1(#[from] postcard::Error),
+    MalformedVersion1(postcard::Error),
     #[error("the data is malformed: {0}")]
-    Unreadable(#[from] io::Error),
+    Unreadable(io::Error),
     #[error("the {0} is inconsistent")]
     Inconsistent(&'static str),
     #[error("{byte_count} bytes exceed the limit of {max_byte_count}")]
     Oversized { byte_count: usize, max_byte_count: usize },
+}
+
+// The message includes the cause, so `#[from]` would repeat it in an error chain.
+impl From<rmp_serde::decode::Error> for DecodeError {
+    fn from(error: rmp_serde::decode::Error) -> Self {
+        Self::Malformed(error)
+    }
+}
+
+impl From<postcard::Error> for DecodeError {
+    fn from(error: postcard::Error) -> Self {
+        Self::MalformedVersion1(error)
+    }
+}
+
+impl From<io::Error> for DecodeError {
+    fn from(error: io::Error) -> Self {
+        Self::Unreadable(error)
+    }
 }
 
 impl DecodeError {

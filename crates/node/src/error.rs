@@ -80,3 +80,18 @@ impl NodeError {
         move |error| Self::Io { operation, path, error }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::error::Error;
+
+    use super::*;
+
+    #[test]
+    fn error_chain_names_the_cause_of_an_unreadable_ledger_once() {
+        let error = NodeError::from(StartError::from(DecodeError::from(io::Error::other("root cause"))));
+        let chain = std::iter::successors(Some(&error as &dyn Error), |error| (*error).source());
+        let text = Vec::from_iter(chain.map(ToString::to_string)).join(": ");
+        assert_eq!(text, "the stored ledger is unreadable: the data is malformed: root cause");
+    }
+}

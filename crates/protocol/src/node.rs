@@ -35,7 +35,7 @@ use crate::version::{Digest, Version};
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("the stored ledger is unreadable: {0}")]
-    StoredLedger(#[from] DecodeError),
+    StoredLedger(DecodeError),
     #[error(transparent)]
     StoredRecord(#[from] RecordError),
     #[error(transparent)]
@@ -46,6 +46,13 @@ pub enum StartError {
     WrongRun { invitation_run_id: String, run_id: String },
     #[error("identity {0} is not one of the run's first voters, so it needs an invitation")]
     MissingInvitation(PublicKey),
+}
+
+// The message includes the cause, so `#[from]` would repeat it in an error chain.
+impl From<DecodeError> for StartError {
+    fn from(error: DecodeError) -> Self {
+        Self::StoredLedger(error)
+    }
 }
 
 /// Decodes the logs that the roles read later, so that an unreadable record stops the node before it writes anything.

@@ -59,7 +59,14 @@ pub enum CertificateError {
     #[error("voter set {0} does not follow from the genesis in this node's ledger")]
     UnknownVoterSet(usize),
     #[error("the assignment lacks a majority of voters: {0}")]
-    Unsigned(#[from] QuorumError),
+    Unsigned(QuorumError),
+}
+
+// The message includes the cause, so `#[from]` would repeat it in an error chain.
+impl From<QuorumError> for CertificateError {
+    fn from(error: QuorumError) -> Self {
+        Self::Unsigned(error)
+    }
 }
 
 impl Assignment {

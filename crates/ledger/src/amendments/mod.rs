@@ -57,7 +57,7 @@ pub enum AmendmentRefusal {
     #[error("the proposal does not replace a founder")]
     OtherAction,
     #[error("the replacement of a founder has {0}")]
-    Unsigned(#[from] QuorumError),
+    Unsigned(QuorumError),
     #[error("key {0} is not a founder")]
     UnknownFounder(PublicKey),
     #[error("key {0} is or was a founder")]
@@ -68,6 +68,13 @@ pub enum AmendmentRefusal {
     ExceededAllowance { billing_key: PublicKey, amount: u64, allowance: u64 },
     #[error("key {0} is not a billing key, or its allowance is used up")]
     UnknownBillingKey(PublicKey),
+}
+
+// The message includes the cause, so `#[from]` would repeat it in an error chain.
+impl From<QuorumError> for AmendmentRefusal {
+    fn from(error: QuorumError) -> Self {
+        Self::Unsigned(error)
+    }
 }
 
 impl AmendmentRefusal {
