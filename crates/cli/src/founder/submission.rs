@@ -1,10 +1,11 @@
 //! Submits proposals through a running node. The outcome is committed, refused or unknown.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
+use shapeshift_node::NodeError;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::Ledger;
@@ -205,38 +206,38 @@ fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str
     ledger.find_cancellation(proposal).map_or(Ok(()), |cancellation| bail!("{cancellation}"))
 }
 
-/// Returns a confirmed ledger that has executed the ID of `proposal`.
+/// Returns a confirmed ledger that has executed the ID of `proposal`. In a local cluster it continues with another node
+/// if the selected one fails, as one does that `proposal` removes.
 async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<Ledger> {
     let max_duration = if proposal.get_recovery_voters().is_some() { RECOVERY_TIMEOUT } else { SUBMISSION_TIMEOUT };
     let deadline = Instant::now() + max_duration;
     let mut poll_interval = MIN_POLL_INTERVAL;
     let mut submission_time: Option<Instant> = None;
     let mut printed_warnings = BTreeSet::new();
-    loop {
-        let node_directory = find_node(directory).await?;
-        let ledger = ControlClient::get_ledger(&node_directory).await?;
+    let mut poll_node = async |node_directory: &Path| {
+        let ledger = ControlClient::get_ledger(node_directory).await?;
         if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
-            let reasons = ControlClient::get_status(&node_directory).await?.status.wait_reasons;
+            let reasons = ControlClient::get_status(node_directory).await?.status.wait_reasons;
             let timeout = format!("some stage has not prepared the checkpoint within {max_duration:?}");
             ensure!(Instant::now() < deadline, "{}", [vec![timeout], reasons].concat().join("; "));
             tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
-            continue;
+            return Ok(None);
         }
         if ledger.has_executed_proposal(proposal) {
-            let (is_confirmed, status) = confirm_ledger(&node_directory, &ledger).await?;
+            let (is_confirmed, status) = confirm_ledger(node_directory, &ledger).await?;
             if is_confirmed {
                 if matches!(proposal.terms.action, FounderAction::ReplaceFounder { .. }) {
                     write_founder_changes(&ledger, directory)?;
                 }
-                return Ok(ledger);
+                return Ok(Some(ledger));
             }
             let timeout = format!("too few replicas have confirmed its entry within {max_duration:?}");
             ensure!(Instant::now() < deadline, "{}", [vec![timeout], status.wait_reasons].concat().join("; "));
-            continue;
+            return Ok(None);
         }
         ledger.check_proposal(proposal, get_unix_time())?;
         if submission_time.is_none_or(|time| time.elapsed() >= MAX_POLL_INTERVAL) {
-            let status = ControlClient::get_status(&node_directory).await?.status;
+            let status = ControlClient::get_status(node_directory).await?.status;
             if let Some(notice) = status.expiry_notice.filter(|notice| notice.proposal_id == proposal.terms.id) {
                 let result = ledger.check_proposal(proposal, notice.unix_time);
                 result.context("the coordinator's clock is ahead of this machine's")?;
@@ -252,11 +253,28 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
                 bail!("{}", [vec![timeout], status.wait_reasons].concat().join("; "));
             }
             let request = ControlRequest::SubmitProposal(proposal.to_string());
-            ControlClient::query_node::<()>(&node_directory, &request).await?;
+            ControlClient::query_node::<()>(node_directory, &request).await?;
             submission_time = Some(Instant::now());
         }
         tokio::time::sleep(poll_interval).await;
         poll_interval = (poll_interval * 2).min(MAX_POLL_INTERVAL);
+        Ok(None)
+    };
+    let mut failure: Option<(PathBuf, anyhow::Error)> = None;
+    loop {
+        let node_directory = match (find_node(directory).await, failure.take()) {
+            (result, None) => result?,
+            (Ok(node_directory), Some((failed_directory, _))) if node_directory != failed_directory => node_directory,
+            (_, Some((_, error))) => return Err(error),
+        };
+        match poll_node(&node_directory).await {
+            Ok(Some(ledger)) => return Ok(ledger),
+            Ok(None) => {}
+            Err(error) if error.is::<NodeError>() && Instant::now() < deadline => {
+                failure = Some((node_directory, error))
+            }
+            Err(error) => return Err(error),
+        }
     }
 }
 

@@ -1,18 +1,21 @@
 //! The outcomes that the founders' commands report, against a mock node that injects a fault into each submission.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use serde_json::json;
 use shapeshift_node::control::{Connection, ControlRequest, Listener};
 use shapeshift_node::{NodeMetrics, NodeStatus};
 use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, Proposal};
 use shapeshift_protocol::ledger::{Command, Ledger};
 use shapeshift_protocol::status::Status;
+use shapeshift_testbed::cluster::FORMAT_VERSION;
 
 use crate::founders::generate_genesis_keys;
 use crate::harness::Workspace;
@@ -30,6 +33,8 @@ enum Fault {
     Collision(Box<Proposal>),
     /// It commits, and a longer history without it replaces the ledger before the confirmation.
     Fork,
+    /// It commits, and the connection fails. From then on only the second node of this cluster directory answers.
+    NodeExit(PathBuf),
 }
 
 #[derive(Clone)]
@@ -70,12 +75,16 @@ impl MockNode {
             None | Some(Fault::LostReply) => self.history.append_entry(1, Some(proposal)),
             Some(Fault::LostRequest) => {}
             Some(Fault::Collision(other)) => self.history.append_entry(1, Some(*other)),
+            Some(Fault::NodeExit(directory)) => {
+                self.history.append_entry(1, Some(proposal));
+                std::fs::rename(directory.join("node-000"), directory.join("node-001")).unwrap();
+            }
             Some(Fault::Fork) => {
                 self.prepare_fork();
                 self.history.append_entry(1, Some(proposal));
             }
         }
-        !matches!(fault, Some(Fault::LostReply | Fault::LostRequest))
+        !matches!(fault, Some(Fault::LostReply | Fault::LostRequest | Fault::NodeExit(_)))
     }
 
     /// An election takes an index, so the winning history's first entry skips one.
@@ -276,6 +285,19 @@ fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
 #[should_panic(expected = "has_collision=true")]
 fn model_detects_colliding_ids_of_the_previous_protocol_version() {
     check_random_proposals(&MockRun::start_with_version(Feature::SafetyRules.get_protocol_version() - 1));
+}
+
+#[test]
+fn proposal_to_a_local_cluster_continues_after_the_selected_node_exits() {
+    let run = MockRun::start();
+    let node = json!({"port": 0, "is_vetted": true, "profile_index": 0, "has_departed": false});
+    let manifest = json!({"format_version": FORMAT_VERSION, "host": "127.0.0.1", "nodes": vec![node; 3]});
+    run.workspace.write_file("cluster/cluster.json", &manifest.to_string());
+    std::os::unix::fs::symlink("../node", run.workspace.get_path("cluster/node-000")).unwrap();
+    let (proposal, expected_count) = (run.sign_offline("account alice --deposit 5"), run.get_execution_count() + 1);
+    run.inject_faults([Fault::NodeExit(run.workspace.get_path("cluster"))]);
+    run.workspace.assert_exit_code(&format!("submit --data-dir cluster {proposal}"), &[0], "Committed: ");
+    assert_eq!(run.get_execution_count(), expected_count);
 }
 
 #[test]
