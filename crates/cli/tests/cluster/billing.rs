@@ -1,7 +1,7 @@
 //! Accounts, deposits, revenue shares, statements and payouts.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::process::Signal;
@@ -10,12 +10,13 @@ use shapeshift_network::LinkConditions;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 
 use crate::harness::{
-    NodeEntry, Process, Workspace, copy_directory, is_running, send_signal, snapshot_directory, wait_for, wait_until,
+    NodeEntry, Process, Workspace, allocate_address, copy_directory, is_running, send_signal, snapshot_directory,
+    wait_for, wait_until,
 };
 use crate::released_data::{extract_fixture, request_completion, send_http_request};
 
 fn spawn_serving_cluster(workspace: &Workspace, options: &str) -> (Process, SocketAddr) {
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = allocate_address();
     let local = workspace.spawn_process(&format!("local --data-dir cluster --keep-running --http {address} {options}"));
     wait_until("the API key", || workspace.get_path("cluster/api-key").exists());
     workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));

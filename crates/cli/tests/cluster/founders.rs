@@ -1,12 +1,12 @@
 //! The founders' commands, with one key per invocation as on separate machines.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Process, Workspace, send_signal, snapshot_directory};
+use crate::harness::{Process, Workspace, allocate_address, send_signal, snapshot_directory};
 
 fn generate_key(workspace: &Workspace, name: &str) -> String {
     workspace.run_successfully(&format!("keygen --output {name}.key")).trim().to_owned()
@@ -21,10 +21,7 @@ fn sign_by_majority(workspace: &Workspace, command: &str) -> String {
 /// Returns the options of `init` that name three founders and three voters, and the voters' keys and addresses.
 pub fn generate_genesis_keys(workspace: &Workspace) -> (String, [(String, SocketAddr); 3]) {
     let founders = (0..3).map(|index| format!("--founder {} ", generate_key(workspace, &format!("founder-{index}"))));
-    let voters = [0, 1, 2].map(|index| {
-        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        (generate_key(workspace, &format!("voter-{index}")), address)
-    });
+    let voters = [0, 1, 2].map(|index| (generate_key(workspace, &format!("voter-{index}")), allocate_address()));
     let voter_options = voters.iter().map(|(key, address)| format!("--voter {key}@{address} "));
     (founders.chain(voter_options).collect(), voters)
 }

@@ -1,8 +1,11 @@
 //! Starts `shapeshift` processes in a temporary directory, and observes them.
 
 use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal};
@@ -66,6 +69,15 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     wait_for(description, || condition().then_some(()));
 }
 
+/// Returns a loopback address for a process that binds it later. Its port is below the ephemeral range and differs in
+/// each call, so that no parallel test takes it meanwhile.
+pub fn allocate_address() -> SocketAddr {
+    static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));
+    std::iter::repeat_with(|| SocketAddr::from((Ipv4Addr::LOCALHOST, NEXT_PORT.fetch_add(1, Ordering::Relaxed))))
+        .find(|address| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok())
+        .unwrap()
+}
+
 pub fn send_signal(process_id: u32, signal: Signal) {
     let _ = rustix::process::kill_process(Pid::from_raw(process_id as i32).unwrap(), signal);
 }
@@ -80,8 +92,13 @@ impl NodeEntry {
     /// Sends SIGKILL, and waits until the process has ended. If it has already ended, `pid` may name another process,
     /// which gets no signal.
     pub fn kill_process(&self) {
-        if std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).is_ok_and(|it| it.contains(&self.data_dir)) {
+        let Ok(command_line) = std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid)) else { return };
+        let is_node = command_line.contains(&self.data_dir);
+        if is_node {
             send_signal(self.pid, Signal::KILL);
+        }
+        // An exiting process loses its command line before it releases its sockets and locks.
+        if is_node || command_line.is_empty() {
             wait_until("the node to end", || !is_running(self.pid));
         }
     }
