@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{NodeEntry, Workspace, is_running, send_signal, wait_for, wait_until};
+use crate::harness::{NodeEntry, Workspace, is_running, wait_for, wait_until};
 
 const AUDIT_COMMAND: &str = "audit --data-dir audit --config config.toml --steps 60 --report report.json";
 
@@ -47,15 +47,15 @@ fn controls_wait_for_joiners_that_hold_their_stages_in_different_epochs() {
             !is_running(early.pid) || get_epoch().is_some_and(has_rotated)
         });
     };
-    send_signal(late.pid, Signal::STOP);
+    late.send_signal(Signal::STOP);
     wait_for_rotations(8);
     // The first two joiners have stages 0 and 1. Stage 2 must stay the smallest, so that `late` gets it.
     let paused = [early, nodes.iter().find(|node| node.stage_index == Some(2)).unwrap()];
-    paused.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    paused.iter().for_each(|node| node.send_signal(Signal::STOP));
     wait_for_rotations(4);
-    send_signal(late.pid, Signal::CONT);
+    late.send_signal(Signal::CONT);
     wait_for_rotations(16);
-    paused.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
+    paused.iter().for_each(|node| node.send_signal(Signal::CONT));
     audit.wait_for_success();
 }
 

@@ -89,18 +89,23 @@ pub fn is_running(process_id: u32) -> bool {
 }
 
 impl NodeEntry {
-    /// Sends SIGKILL, and waits until the process has ended. If it has already ended, `pid` may name another process,
-    /// which gets no signal.
+    fn read_command_line(&self) -> Option<String> {
+        std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).ok()
+    }
+
+    /// If the node has ended, `pid` may name another process, which gets no signal.
+    pub fn send_signal(&self, signal: Signal) {
+        if self.read_command_line().is_some_and(|line| line.contains(&self.data_dir)) {
+            send_signal(self.pid, signal);
+        }
+    }
+
+    /// Sends SIGKILL, and waits until the process has ended.
     pub fn kill_process(&self) {
-        let Ok(command_line) = std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid)) else { return };
-        let is_node = command_line.contains(&self.data_dir);
-        if is_node {
-            send_signal(self.pid, Signal::KILL);
-        }
+        self.send_signal(Signal::KILL);
         // An exiting process loses its command line before it releases its sockets and locks.
-        if is_node || command_line.is_empty() {
-            wait_until("the node to end", || !is_running(self.pid));
-        }
+        let may_be_node = |line: String| line.is_empty() || line.contains(&self.data_dir);
+        wait_until("the node to end", || !(self.read_command_line().is_some_and(may_be_node) && is_running(self.pid)));
     }
 
     pub fn read_events(&self) -> Vec<Event> {
