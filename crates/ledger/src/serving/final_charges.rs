@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::leases::apply_settlement;
-use super::{ServingLedger, Settlement};
+use super::{Lease, ServingLedger, Settlement};
 use crate::encoding::encode_versioned;
 use crate::feature::Feature;
 use crate::identity::{Signature, Signer};
@@ -17,7 +17,9 @@ use crate::{Ledger, MemberId, Refusal};
 
 const SIGNATURE_DOMAIN: &str = "shapeshift final charges v1";
 /// After a crash nobody settles a process's reservations, so the ledger deletes them after this many entries.
-pub(super) const RETENTION_ENTRY_COUNT: u64 = 1 << 16;
+const RETENTION_ENTRY_COUNT: u64 = 1 << 16;
+/// Bounds `Lease::older_processes` for a gateway that crashes repeatedly.
+const MAX_OLDER_PROCESS_COUNT: usize = 7;
 
 /// The reservations that the first lease update of a newer process, or the expiry of a departed one, has released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,12 +30,48 @@ pub(super) struct ReplacedProcess {
     pub reservations: BTreeMap<u64, Reservation>,
 }
 
+impl Lease {
+    /// Whether only `FinalCharges` can still settle `request_id` of the process `incarnation`.
+    pub fn has_replaced_reservation(&self, incarnation: u64, request_id: u64) -> bool {
+        let mut processes = self.older_processes.iter().chain(&self.replaced_process);
+        processes.any(|process| process.incarnation == incarnation && process.reservations.contains_key(&request_id))
+    }
+
+    /// Whether `request_id` of the process `incarnation` has a reservation that is not settled.
+    pub fn has_unsettled_reservation(&self, incarnation: u64, request_id: u64) -> bool {
+        (self.incarnation == incarnation && self.find_reservation(request_id).is_some())
+            || self.has_replaced_reservation(incarnation, request_id)
+    }
+
+    pub(super) fn add_replaced_process(
+        &mut self,
+        run: RunView,
+        incarnation: u64,
+        reservations: BTreeMap<u64, Reservation>,
+    ) {
+        let process = ReplacedProcess { incarnation, release_index: run.ledger_index, reservations };
+        let previous = self.replaced_process.replace(process);
+        self.older_processes.extend(previous.filter(|_| run.is_active(Feature::HolderRules)));
+        self.older_processes.retain(|process| !process.reservations.is_empty());
+        if self.older_processes.len() > MAX_OLDER_PROCESS_COUNT {
+            self.older_processes.remove(0);
+        }
+    }
+
+    pub(super) fn remove_expired_processes(&mut self, ledger_index: u64) {
+        let is_expired =
+            |process: &ReplacedProcess| ledger_index.saturating_sub(process.release_index) > RETENTION_ENTRY_COUNT;
+        self.replaced_process.take_if(|process| is_expired(process));
+        self.older_processes.retain(|process| !is_expired(process));
+    }
+}
+
 /// Settlements that need no lease number: each reservation is settled once, so a repetition charges nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinalCharges {
     gateway: MemberId,
-    incarnation: u64,
-    /// An index at which the ledger had granted the reservations.
+    pub incarnation: u64,
+    /// The signer's ledger index. Unless it has restarted and not registered, the reservations were granted by then.
     ledger_index: u64,
     pub settlements: Vec<Settlement>,
     signature: Signature,
@@ -66,11 +104,7 @@ impl FinalCharges {
     /// Whether `ledger` still has a reservation that these charges settle.
     pub fn is_pending(&self, ledger: &Ledger) -> bool {
         let Some(lease) = ledger.serving.leases.get(&self.gateway) else { return false };
-        let replaced = lease.replaced_process.as_ref().filter(|process| process.incarnation == self.incarnation);
-        self.settlements.iter().any(|Settlement { request_id, .. }| {
-            (lease.incarnation == self.incarnation && lease.find_reservation(*request_id).is_some())
-                || replaced.is_some_and(|process| process.reservations.contains_key(request_id))
-        })
+        self.settlements.iter().any(|charge| lease.has_unsettled_reservation(self.incarnation, charge.request_id))
     }
 }
 
@@ -89,16 +123,17 @@ impl ServingLedger {
         let is_authorized = run.admission.is_active(charges.gateway) || run.admission.is_removed(charges.gateway);
         let lease = self.leases.get_mut(&charges.gateway).filter(|_| is_authorized);
         let lease = lease.ok_or(Refusal::UnknownMember(charges.gateway))?;
-        let mut replaced = lease.replaced_process.as_mut().filter(|process| process.incarnation == charges.incarnation);
+        let processes = lease.older_processes.iter_mut().chain(&mut lease.replaced_process);
+        let mut replaced = Vec::from_iter(processes.filter(|process| process.incarnation == charges.incarnation));
         let is_current = lease.incarnation == charges.incarnation;
-        if !is_current && replaced.is_none() {
+        if !is_current && replaced.is_empty() {
             return Err(Refusal::UnknownMember(charges.gateway));
         }
         for settlement in &charges.settlements {
             if is_current {
                 apply_settlement(run, metering, &mut lease.reservations, &mut lease.expired_reservations, settlement);
             }
-            if let Some(process) = &mut replaced {
+            for process in &mut replaced {
                 apply_settlement(run, metering, &mut BTreeMap::new(), &mut process.reservations, settlement);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::final_charges::{RETENTION_ENTRY_COUNT, ReplacedProcess};
+use super::final_charges::ReplacedProcess;
 use crate::feature::Feature;
 use crate::metering::{AvailableVersions, Metering, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
@@ -58,6 +58,9 @@ pub struct Lease {
     /// The last process that had reservations when it was replaced or had departed. Needs `Feature::ReturnRules`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) replaced_process: Option<ReplacedProcess>,
+    /// The previous values of `replaced_process`, oldest first. Needs `Feature::HolderRules`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) older_processes: Vec<ReplacedProcess>,
 }
 
 impl Lease {
@@ -212,8 +215,7 @@ impl ServingLedger {
                 let mut reservations = std::mem::take(&mut lease.expired_reservations);
                 reservations.extend(lease.reservations.clone());
                 if run.is_active(Feature::ReturnRules) && !reservations.is_empty() {
-                    lease.replaced_process =
-                        Some(ReplacedProcess { incarnation, release_index: run.ledger_index, reservations });
+                    lease.add_replaced_process(run, incarnation, reservations);
                 }
                 lease.release_holdings(metering);
             }
@@ -238,17 +240,12 @@ impl ServingLedger {
         for (_, lease) in departed_leases {
             let (incarnation, mut reservations) = (lease.incarnation, std::mem::take(&mut lease.expired_reservations));
             if run.is_active(Feature::ReturnRules) && !reservations.is_empty() {
-                let previous = lease.replaced_process.take().filter(|process| process.incarnation == incarnation);
+                let previous = lease.replaced_process.take_if(|process| process.incarnation == incarnation);
                 reservations.extend(previous.into_iter().flat_map(|process| process.reservations));
-                lease.replaced_process =
-                    Some(ReplacedProcess { incarnation, release_index: run.ledger_index, reservations });
+                lease.add_replaced_process(run, incarnation, reservations);
             }
         }
-        for lease in leases.values_mut() {
-            lease
-                .replaced_process
-                .take_if(|it| run.ledger_index.saturating_sub(it.release_index) > RETENTION_ENTRY_COUNT);
-        }
+        leases.values_mut().for_each(|lease| lease.remove_expired_processes(run.ledger_index));
         versions.retain(|position, _| leases.values().flat_map(|lease| &lease.pins).any(|pin| pin.1 == *position));
         Ok(())
     }

@@ -43,9 +43,16 @@ impl ChargeSubmission {
     /// `config` is that of the node's own network.
     pub async fn submit_charges(self, mut config: NetworkConfig) {
         let answer_count: usize = self.parts.iter().map(|part| part.settlements.len()).sum();
-        config.secret_key = rand::random();
         config.listen.set_port(0);
-        match tokio::time::timeout(SUBMISSION_TIMEOUT, self.send_parts(config)).await {
+        // A reply names only a request ID, which is unique within one incarnation. Each therefore gets its own identity.
+        let send_all_parts = async {
+            for parts in self.parts.chunk_by(|first, second| first.incarnation == second.incarnation) {
+                config.secret_key = rand::random();
+                self.send_parts(config.clone(), parts).await?;
+            }
+            Ok::<_, NetworkError>(())
+        };
+        match tokio::time::timeout(SUBMISSION_TIMEOUT, send_all_parts).await {
             Ok(Ok(())) => tracing::info!(answer_count, "settled the last charges of this process"),
             Ok(Err(error)) => tracing::error!(answer_count, %error, "cannot send the last charges of this process"),
             Err(_) => {
@@ -54,13 +61,13 @@ impl ChargeSubmission {
         }
     }
 
-    async fn send_parts(self, config: NetworkConfig) -> Result<(), NetworkError> {
+    async fn send_parts(&self, config: NetworkConfig, parts: &[FinalCharges]) -> Result<(), NetworkError> {
         let (network, mut incoming) = Network::bind(config).await?;
-        network.trust_addresses(self.trusted_addresses);
+        network.trust_addresses(self.trusted_addresses.clone());
         self.voters.iter().for_each(|voter| network.set_peer_addresses(voter.public_key.0, voter.addresses.clone()));
-        for part in self.parts {
+        for part in parts {
             let expected_id = part.settlements[0].request_id;
-            let bytes = Message::Admission(AdmissionMessage::FinalCharges(Box::new(part))).encode();
+            let bytes = Message::Admission(AdmissionMessage::FinalCharges(Box::new(part.clone()))).encode();
             loop {
                 self.voters.iter().for_each(|voter| network.send(voter.public_key.0, Priority::Control, bytes.clone()));
                 let receive_reply = async {

@@ -75,7 +75,10 @@ impl Gateway {
 
     pub fn count_pending_charges(&self, lease: &Lease) -> usize {
         let settling_requests = self.requests.values().filter(|request| matches!(request.phase, Phase::Settling(_)));
-        settling_requests.count() + self.lease.stored_charges.list_previous_charges(lease).count()
+        let stored_charges = &self.lease.stored_charges;
+        settling_requests.count()
+            + stored_charges.list_previous_charges(lease).count()
+            + stored_charges.list_replaced_charges(lease).count()
     }
 
     pub fn has_unstored_charges(&self, environment: &Environment) -> bool {
@@ -320,6 +323,7 @@ impl Gateway {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.lease.expire_leases(context);
         self.lease.stored_charges.store_charges(context, &self.requests);
+        self.lease.stored_charges.propose_replaced_charges(context);
         self.suspects.remove_expired(context.now);
         self.unpaid_work.remove_expired(context.now);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));

@@ -23,7 +23,7 @@ use crate::ledger::{Command, Ledger, MemberId};
 use crate::metering::MeteringError;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 
-const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after the ledger had no room for a pin.
 const ACQUISITION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
@@ -182,7 +182,12 @@ impl LeaseHolder {
             has_lost_reservation
                 || matches!(request.phase, Phase::Running(position) if !lease.pins.contains(&(purpose, position)))
         });
-        endings.extend(expired_requests.map(|(id, _)| (*id, ServingResponse::Failed(ServingError::LeaseExpired))));
+        for (&request_id, request) in expired_requests {
+            if let Some(charge) = request.create_charge(request_id) {
+                self.stored_charges.retain_replaced_charge(lease, context.incarnation, charge);
+            }
+            endings.push((request_id, ServingResponse::Failed(ServingError::LeaseExpired)));
+        }
         endings
     }
 
@@ -219,8 +224,12 @@ impl LeaseHolder {
         }
         let mut update = LeaseUpdate { validation: self.validation, ..idle_update.clone() };
         let (mut waiting_groups, mut used_pins) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
-        let can_acquire =
-            context.ledger.saved.is_some() && self.acquisition_retry_time.is_none_or(|time| context.now >= time);
+        // A new charge would overwrite the stored ones.
+        let has_replaced_charges = context.ledger.admission.is_active(context.member_id)
+            && self.stored_charges.list_replaced_charges(lease).next().is_some();
+        let can_acquire = !has_replaced_charges
+            && context.ledger.saved.is_some()
+            && self.acquisition_retry_time.is_none_or(|time| context.now >= time);
         for (request_id, request) in requests.iter() {
             match request.phase {
                 Phase::AwaitingPin if can_acquire => {

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use super::lease::{PROPOSAL_RETRY_INTERVAL, count_fitting_settlements};
 use super::request::{Phase, Request};
 use crate::context::{Context, Environment};
 use crate::feature::Feature;
 use crate::io::StoredContents;
-use crate::ledger::serving::{Lease, Settlement};
+use crate::ledger::serving::{FinalCharges, Lease, Settlement};
+use crate::ledger::{Command, Ledger, MemberId};
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const CHARGE_LOG_NAME: &str = "charges.log";
@@ -32,14 +34,33 @@ pub(crate) fn read_stored_charges(contents: &StoredContents) -> Result<Vec<Charg
     Ok(records)
 }
 
+/// Signs `charges`, which are grouped by incarnation, in parts that each fit a ledger entry.
+pub(super) fn sign_charges<'a>(
+    ledger: &Ledger,
+    environment: &Environment,
+    gateway: MemberId,
+    charges: impl Iterator<Item = (u64, &'a Settlement)>,
+) -> Vec<FinalCharges> {
+    let mut parts = Vec::new();
+    for group in Vec::from_iter(charges).chunk_by(|first, second| first.0 == second.0) {
+        let mut settlements = Vec::from_iter(group.iter().map(|(_, settlement)| (*settlement).clone()));
+        while !settlements.is_empty() {
+            let part = settlements.drain(..count_fitting_settlements(&settlements)).collect();
+            parts.push(FinalCharges::new(ledger, gateway, group[0].0, part, &environment.signer));
+        }
+    }
+    parts
+}
+
 #[derive(Default)]
 pub(super) struct StoredCharges {
-    /// By incarnation and request ID.
+    /// The charges that have no `Request`, by incarnation and request ID.
     previous_charges: BTreeMap<(u64, u64), Settlement>,
     stored_request_ids: BTreeSet<u64>,
     copied_request_ids: BTreeSet<u64>,
     /// The storage request of the last write, and its time.
     last_write: Option<(u64, Instant)>,
+    proposal_time: Option<Instant>,
 }
 
 impl StoredCharges {
@@ -55,6 +76,39 @@ impl StoredCharges {
         let entries = self.previous_charges.range((lease.incarnation, 0)..=(lease.incarnation, u64::MAX));
         let settlements = entries.map(|(_, settlement)| settlement);
         settlements.filter(|settlement| lease.find_reservation(settlement.request_id).is_some())
+    }
+
+    /// Returns `previous_charges` with their incarnations.
+    pub fn list_charges(&self) -> impl Iterator<Item = (u64, &Settlement)> {
+        self.previous_charges.iter().map(|((incarnation, _), settlement)| (*incarnation, settlement))
+    }
+
+    /// Returns the unsettled charges that no lease update can settle, because of an eviction or a newer process.
+    pub fn list_replaced_charges<'a>(&'a self, lease: &'a Lease) -> impl Iterator<Item = (u64, &'a Settlement)> {
+        self.list_charges()
+            .filter(|(incarnation, charge)| lease.has_replaced_reservation(*incarnation, charge.request_id))
+    }
+
+    /// Keeps the charge of a request that ends, if an eviction has prevented its settlement.
+    pub fn retain_replaced_charge(&mut self, lease: &Lease, incarnation: u64, charge: Settlement) {
+        if lease.has_replaced_reservation(incarnation, charge.request_id) {
+            self.previous_charges.insert((incarnation, charge.request_id), charge);
+        }
+    }
+
+    /// Removes the settled `previous_charges`, and proposes those of `list_replaced_charges`.
+    pub fn propose_replaced_charges(&mut self, context: &mut Context) {
+        let Context { ledger, member_id, now, .. } = *context;
+        let Some(lease) = ledger.serving.leases.get(&member_id).filter(|_| context.is_registered()) else { return };
+        self.previous_charges.retain(|&(incarnation, id), _| lease.has_unsettled_reservation(incarnation, id));
+        let is_due = self.proposal_time.is_none_or(|time| now - time >= PROPOSAL_RETRY_INTERVAL);
+        if is_due && ledger.admission.is_active(member_id) {
+            let parts = sign_charges(ledger, context.environment, member_id, self.list_replaced_charges(lease));
+            if let Some(part) = parts.into_iter().next() {
+                self.proposal_time = Some(now);
+                context.propose(Command::SettleFinalCharges(part));
+            }
+        }
     }
 
     /// Whether `requests` have a charge that is not yet known to be on disk.

@@ -8,9 +8,10 @@ use crate::ledger::serving::FinalCharges;
 use crate::ledger::{Command, Ledger};
 use crate::message::AdmissionMessage;
 use crate::serving::lease::count_fitting_settlements;
+use crate::serving::stored_charges::sign_charges;
 
 impl Gateway {
-    /// Signs the uncommitted charges of the process `incarnation`, in parts that each fit a ledger entry.
+    /// Signs the uncommitted charges of the process `incarnation`, and those that its predecessors have stored.
     pub fn sign_final_charges(
         &self,
         ledger: &Ledger,
@@ -19,14 +20,14 @@ impl Gateway {
     ) -> Vec<FinalCharges> {
         let gateway = ledger.find_member_id(&environment.public_key);
         let Some(gateway) = gateway.filter(|_| ledger.is_active(Feature::ReturnRules)) else { return Vec::new() };
-        let mut settlements =
-            Vec::from_iter(self.requests.iter().filter_map(|(id, request)| request.create_charge(*id)));
-        let mut parts = Vec::new();
-        while !settlements.is_empty() {
-            let part = settlements.drain(..count_fitting_settlements(&settlements)).collect();
-            parts.push(FinalCharges::new(ledger, gateway, incarnation, part, &environment.signer));
-        }
-        parts
+        let charges = Vec::from_iter(self.requests.iter().filter_map(|(id, request)| request.create_charge(*id)));
+        // A restarted process can learn of its removal from a peer, while its ledger predates the reservations.
+        let lease = ledger.serving.leases.get(&gateway).filter(|_| ledger.admission.is_removed(gateway));
+        let stored_charges = self.lease.stored_charges.list_charges().filter(|(incarnation, charge)| {
+            lease.is_none_or(|lease| lease.has_unsettled_reservation(*incarnation, charge.request_id))
+        });
+        let charges = charges.iter().map(|charge| (incarnation, charge)).chain(stored_charges);
+        sign_charges(ledger, environment, gateway, charges)
     }
 }
 

@@ -420,3 +420,61 @@ fn delivered_answer_is_charged_after_a_copy_replaces_the_gateway() {
         }
     }
 }
+
+#[test]
+fn restarted_gateway_settles_stored_charges_after_its_copies_have_crashed() {
+    // The ledger keeps the reservations of 8 processes, and the last copy's are still those of the lease.
+    for (copy_count, expected_tokens) in [(1, 60), (2, 60), (8, 60), (9, 0)] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let request_id = cluster.generate_unsettled_answer(None);
+        let gateway = cluster.list_replicas(0)[1];
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        cluster.run_for(Duration::from_secs(1));
+        let mut charge_logs = cluster.read_disk(gateway).logs;
+        charge_logs.retain(|name, _| name.starts_with("charges"));
+        cluster.edit_disk(1, |disk| disk.logs.retain(|name, _| !charge_logs.contains_key(name)));
+        for _ in 0..copy_count {
+            cluster.restart_node(1);
+            cluster.run_until(|cluster| cluster.is_serving(gateway));
+            cluster.stopped_nodes.clear();
+            cluster.generate_unsettled_answer(None);
+        }
+        assert_eq!(cluster.get_token_counts(), (0, 64));
+        cluster.edit_disk(1, |disk| disk.logs.extend(charge_logs));
+        for _ in 0..2 {
+            cluster.restart_and_resume_settlements();
+            assert_eq!(cluster.get_token_counts(), (expected_tokens, 0), "copy_count={copy_count}");
+            cluster.generate_unsettled_answer(None);
+        }
+    }
+}
+
+#[test]
+fn evicted_gateway_settles_its_charges_after_its_return() {
+    for is_restarted in [true, false] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let request_id = cluster.generate_unsettled_answer(None);
+        cluster.add_spare_voter();
+        let gateway = cluster.list_replicas(0)[1];
+        let member_id = cluster.get_member_id(gateway).unwrap();
+        cluster.partition.insert(gateway);
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        cluster.run_until(|cluster| {
+            !cluster.ledger.admission.is_active(member_id) && cluster.get_token_counts() == (0, 0)
+        });
+        // Any lease update takes the expired reservations out of an evicted gateway's lease.
+        let barrier_id = cluster.submit_request(0, ServingRequest::Synchronize);
+        cluster.wait_for_last_response(barrier_id);
+        assert!(cluster.ledger.serving.leases[&member_id].find_reservation(request_id).is_none());
+        if is_restarted {
+            cluster.restart_node(1);
+        }
+        cluster.partition.clear();
+        cluster.stopped_nodes.clear();
+        cluster.run_until(|cluster| cluster.ledger.is_available(member_id) && cluster.is_serving(gateway));
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.get_token_counts(), (60, 0), "is_restarted={is_restarted}");
+    }
+}
