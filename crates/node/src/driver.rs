@@ -1,6 +1,6 @@
 //! The event loop: feeds the state machine and carries out its outputs.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use shapeshift_model::{Seed, StageState};
@@ -72,6 +72,8 @@ pub(crate) struct Driver {
 pub(crate) struct DriverState {
     pub stage_zero: Option<StageZero>,
     pub failure: Option<NodeError>,
+    /// See `StartedNode::get_exclusion_reason`.
+    pub exclusion_reason: Arc<OnceLock<ExitReason>>,
     pub import_wait_reason: Option<String>,
     pub overview: OverviewState,
     /// The amended genesis that the transport and the memory budget follow.
@@ -91,14 +93,18 @@ impl Driver {
     /// a thread of its own, where a coordinator's work cannot delay consensus messages.
     pub async fn run_to_exit(mut self) -> Result<(), NodeError> {
         let mut result = self.run_loop(true).await;
+        let submission;
+        let (network, network_config) = (self.transport.network.clone(), self.network_config.clone());
         if result.is_ok() {
             let runtime = tokio::runtime::Handle::current();
-            let submission;
-            let (network, network_config) = (self.transport.network.clone(), self.network_config.clone());
             (result, submission) = crate::dataset::run_blocking(move || runtime.block_on(self.run_stage_zero())).await;
-            if let Some(submission) = submission {
-                tokio::join!(network.close(), submission.submit_charges(network_config));
-            }
+        } else {
+            // The stored ledger may already have a gateway's removal.
+            submission = self.handle_exclusion(&result).await;
+            drop(self);
+        }
+        if let Some(submission) = submission {
+            tokio::join!(network.close(), submission.submit_charges(network_config));
         }
         match result {
             Err(NodeError::Exited(ExitReason::Left)) => Ok(()),
@@ -106,11 +112,17 @@ impl Driver {
         }
     }
 
-    /// Also returns the charges that remain if a newer process has replaced this one, or its member was removed.
     async fn run_stage_zero(&mut self) -> (Result<(), NodeError>, Option<ChargeSubmission>) {
         let result = self.run_loop(false).await;
-        let is_excluded = matches!(result, Err(NodeError::Exited(ExitReason::Fenced | ExitReason::Removed)));
-        (result, if is_excluded { self.collect_final_charges().await } else { None })
+        let submission = self.handle_exclusion(&result).await;
+        (result, submission)
+    }
+
+    /// Returns the charges that remain if a newer process has replaced this one, or its member was removed.
+    async fn handle_exclusion(&mut self, result: &Result<(), NodeError>) -> Option<ChargeSubmission> {
+        let Err(NodeError::Exited(reason @ (ExitReason::Fenced | ExitReason::Removed))) = result else { return None };
+        self.state.exclusion_reason.get_or_init(|| reason.clone());
+        if self.state.stage_zero.is_some() { self.collect_final_charges().await } else { None }
     }
 
     async fn run_loop(&mut self, is_on_network_thread: bool) -> Result<(), NodeError> {

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use shapeshift_network::{Incoming, Network, NetworkConfig, NetworkError, is_emulated_address, is_relay_url};
@@ -11,7 +11,7 @@ use shapeshift_protocol::Node;
 use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::SecretKey;
-use shapeshift_protocol::io::NodeOptions;
+use shapeshift_protocol::io::{ExitReason, NodeOptions};
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
@@ -152,6 +152,11 @@ impl StartedNode {
     /// Returns a handle. Its requests are answered once [`Self::run_to_exit`] is running.
     pub fn get_handle(&self) -> NodeHandle {
         self.0.handle.clone()
+    }
+
+    /// Returns a cell that is set once the node is replaced or removed, before a gateway sends its last charges.
+    pub fn get_exclusion_reason(&self) -> Arc<OnceLock<ExitReason>> {
+        self.0.state.exclusion_reason.clone()
     }
 
     /// Returns a future that stops the HTTP server, for a caller that exits before [`Self::run_to_exit`] has ended.

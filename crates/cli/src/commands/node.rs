@@ -314,7 +314,7 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     let is_gateway = options.settings.http.is_some();
     let node = StartedNode::start(options).await?;
     let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
-    let leave_run = node.prepare_departure();
+    let (leave_run, exclusion_reason) = (node.prepare_departure(), node.get_exclusion_reason());
     let leave_on_signal = async {
         signals.wait_for_signal().await;
         tracing::info!("leaving");
@@ -334,6 +334,10 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     let mut failure = if is_driver_running { find_handover_failure(&handle).await } else { None };
     if is_driver_running && is_gateway && !confirm_stored_charges(&handle, node_task, &mut signals).await? {
         failure.get_or_insert_with(|| "its last charges are neither committed nor stored".to_owned());
+    }
+    // After exit code 1 the service would restart this node, which would replace the newer process.
+    if let Some(reason) = exclusion_reason.get() {
+        bail!(NodeError::Exited(reason.clone()));
     }
     if let Some(reason) = failure {
         tracing::error!(reason, "stopped without a handover");

@@ -24,10 +24,8 @@ fn set_partition(gateway: &NodeEntry, is_partitioned: bool) {
     runtime.block_on(ControlClient::query_node::<()>(gateway.data_dir.as_ref(), &request)).unwrap();
 }
 
-/// Returns the `local` process, a gateway and its HTTP address. The gateway has one charge that it can neither commit,
-/// because it is partitioned, nor store, because a directory has the path of `charges.log`. The workspace's `copy` is
-/// its data directory before that charge.
-fn start_gateway_with_unstored_charge(workspace: &Workspace) -> (Process, NodeEntry, SocketAddr) {
+/// Returns the `local` process, a gateway and its HTTP address.
+fn start_gateway(workspace: &Workspace) -> (Process, NodeEntry, SocketAddr) {
     let model = "[model]\nstage_count = 3\nwidth = 16\nffn_width = 32\nhead_count = 2\nsequence_length = 4096";
     workspace.write_file("config.toml", &format!("{model}\n[training]\nbatch_tokens = 4096\n"));
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
@@ -36,9 +34,14 @@ fn start_gateway_with_unstored_charge(workspace: &Workspace) -> (Process, NodeEn
     wait_until("the API key", || workspace.get_path("cluster/api-key").exists());
     workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     workspace.wait_for_status("cluster", |status| status["saved_step"] == 1);
-    let gateway = workspace.read_nodes().remove(0);
+    (local, workspace.read_nodes().remove(0), address)
+}
+
+/// Gives `gateway` one charge that it can neither commit, because it is partitioned, nor store, because a directory has
+/// the path of `charges.log`. The workspace's `copy` is its data directory before that charge.
+fn create_unstored_charge(workspace: &Workspace, gateway: &NodeEntry, address: SocketAddr) {
     copy_directory(gateway.data_dir.as_ref(), &workspace.get_path("copy"));
-    std::fs::create_dir(get_charge_log_path(&gateway)).unwrap();
+    std::fs::create_dir(get_charge_log_path(gateway)).unwrap();
 
     let api_key = std::fs::read_to_string(workspace.get_path("cluster/api-key")).unwrap();
     let body = r#"{"prompt": "The ", "max_tokens": 4000, "temperature": 0, "stream": true}"#;
@@ -46,11 +49,16 @@ fn start_gateway_with_unstored_charge(workspace: &Workspace) -> (Process, NodeEn
     let mut stream = TcpStream::connect(address).unwrap();
     write!(stream, "POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
     assert!(BufReader::new(&stream).lines().any(|line| line.unwrap().contains("\"choices\"")));
-    set_partition(&gateway, true);
+    set_partition(gateway, true);
     // A cancelled answer is charged for its delivered tokens.
     drop(stream);
-    let copy_path = get_charge_log_path(&gateway).with_file_name("charges-copy.log");
+    let copy_path = get_charge_log_path(gateway).with_file_name("charges-copy.log");
     wait_until("the copy of the charge", || std::fs::remove_file(&copy_path).is_ok());
+}
+
+fn start_gateway_with_unstored_charge(workspace: &Workspace) -> (Process, NodeEntry, SocketAddr) {
+    let (local, gateway, address) = start_gateway(workspace);
+    create_unstored_charge(workspace, &gateway, address);
     (local, gateway, address)
 }
 
@@ -107,5 +115,45 @@ fn second_signal_waits_for_the_last_charges_of_a_replaced_gateway() {
     other_voters.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
     wait_until("the gateway to exit", || !is_running(gateway.pid));
     assert!(read_stderr(&gateway).contains("error: a newer process"), "{}", read_stderr(&gateway));
+    wait_for_charge(&workspace);
+}
+
+#[test]
+fn replaced_gateway_exits_with_10_after_a_third_signal() {
+    let workspace = Workspace::new();
+    let (_local, gateway, address) = start_gateway(&workspace);
+    // Only the parent of a process gets its exit code.
+    gateway.kill_process();
+    let mut process = workspace.restart_node(&gateway);
+    workspace.wait_for_status(&gateway.data_dir, |status| status["is_registered"] == true);
+    workspace.wait_for_available_replica(&gateway.data_dir);
+    create_unstored_charge(&workspace, &gateway, address);
+    let mut other_voters = workspace.read_stage_nodes(0);
+    other_voters.retain(|node| node.data_dir != gateway.data_dir);
+    let _copy = workspace.spawn_process("node --data-dir copy --listen 127.0.0.1:0 --http 127.0.0.1:0");
+    workspace.wait_for_status("copy", |status| status["is_registered"] == true);
+    other_voters.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    set_partition(&gateway, false);
+    wait_until("the replaced gateway to close its HTTP port", || TcpStream::connect(address).is_err());
+    [Signal::INT, Signal::TERM].into_iter().for_each(|signal| send_signal(process.get_id(), signal));
+    process.wait_for_output("to store uncommitted charges");
+    send_signal(process.get_id(), Signal::INT);
+    let exit_code = process.wait_for_exit().code();
+    other_voters.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
+    let output = process.read_output();
+    assert!(output.contains("before another SIGINT"), "{output}");
+    assert_eq!(exit_code, Some(10), "{output}");
+}
+
+#[test]
+fn gateway_that_is_removed_after_a_crash_sends_its_stored_charges() {
+    let workspace = Workspace::new();
+    let (_local, gateway, _) = start_gateway_with_unstored_charge(&workspace);
+    std::fs::remove_dir(get_charge_log_path(&gateway)).unwrap();
+    wait_until("the write of the charge", || get_charge_log_path(&gateway).is_file());
+    gateway.kill_process();
+    workspace.run_successfully(&format!("propose remove {} --data-dir cluster", gateway.identity));
+    let mut process = workspace.restart_node(&gateway);
+    assert_eq!(process.wait_for_exit().code(), Some(11), "{}", process.read_output());
     wait_for_charge(&workspace);
 }
