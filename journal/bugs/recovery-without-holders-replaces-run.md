@@ -18,7 +18,6 @@ archived, neither generation continued. A node with that file now follows at onc
 a stage, the earlier one keeps confirming, with a warning in `status`. If a holder returns, it still
 [replaces those entries](recovery-from-minorities.md), unless the founders have removed its voters.
 
-**Limit.** An answer shows a replica's generation, not its data. A wiped replica that has rejoined the recovered generation counts as a holder until
-that ledger marks it unavailable.
+**Later find.** An index shows a replica's generation, not its data, so a holder now [attests the version](wiped-replicas-count-as-holders.md).
 
 **Test.** The scripted `deferred_recovery::confirmed_recovery_replaces_a_healthy_run_only_once_its_holders_run`.

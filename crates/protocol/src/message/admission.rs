@@ -104,6 +104,13 @@ pub enum AdmissionMessage {
     FinalChargesSettled {
         first_request_id: u64,
     },
+    /// From a node that defers a recovery, to a replica of that generation. Needs `Feature::HolderRules` there.
+    HolderRequest(Version),
+    /// The sender has an intact copy of `version`, which is the requested one or its ledger's saved one.
+    HolderReply {
+        ledger_index: u64,
+        version: Version,
+    },
 }
 
 /// A message between voters. Pledges also go to witnesses.

@@ -20,10 +20,11 @@ use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::message::AdmissionMessage;
+use crate::version::Version;
 
 /// A deferred ledger is dropped this long after a peer has last sent it.
 const RETENTION_DURATION: Duration = Duration::from_secs(60);
-/// The number of each stage's replicas that are asked for their generation at each receipt of a deferred ledger.
+/// The number of each stage's replicas that are asked for the saved version at each receipt of a deferred ledger.
 const HOLDER_REQUEST_COUNT: usize = 2;
 /// A holder counts as running for this long after its answer.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(15);
@@ -33,8 +34,8 @@ pub(super) struct DeferredRecovery {
     endorsed: EndorsedLedger,
     sender: PublicKey,
     receipt_time: Instant,
-    /// When each member of `endorsed` has last reported its generation.
-    answer_times: BTreeMap<PublicKey, Instant>,
+    /// When each member of `endorsed` has last answered from its generation, and the version that it has attested.
+    answers: BTreeMap<PublicKey, (Instant, Option<Version>)>,
 }
 
 impl DeferredRecovery {
@@ -121,6 +122,9 @@ impl Participant {
         let (ledger, recovered) = (self.process.feed.get_ledger(), &endorsed.ledger);
         self.admission.exclude_from_survey(ledger, &sender);
         for stage_index in list_replaced_stages(recovered, ledger).filter(|_| !recovered.has_unconfirmed_recovery()) {
+            let version =
+                recovered.get_saved_version(stage_index).filter(|_| recovered.is_active(Feature::HolderRules));
+            let request = version.map_or(AdmissionMessage::LedgerIndexRequest, AdmissionMessage::HolderRequest);
             let holders = recovered.replicas[stage_index].iter().filter(|id| recovered.is_live(**id));
             for member_id in holders.choose_multiple(&mut environment.rng, HOLDER_REQUEST_COUNT) {
                 let member = &recovered.members[member_id];
@@ -128,28 +132,60 @@ impl Participant {
                 if own_record.is_none_or(|own| own.registration_count < member.registration_count) {
                     environment.outbox.set_addresses(member.public_key, member.addresses.clone());
                 }
-                environment.send_public_message(member.public_key, AdmissionMessage::LedgerIndexRequest);
+                environment.send_public_message(member.public_key, request.clone());
             }
         }
-        let answer_times = self.deferred_recovery.take().map(|previous| previous.answer_times).unwrap_or_default();
-        self.deferred_recovery =
-            Some(DeferredRecovery { endorsed, sender, receipt_time: environment.now, answer_times });
+        let answers = self.deferred_recovery.take().map(|previous| previous.answers).unwrap_or_default();
+        self.deferred_recovery = Some(DeferredRecovery { endorsed, sender, receipt_time: environment.now, answers });
     }
 
-    /// Installs a deferred ledger whose recovery is confirmed, once a holder of each stage has reported its generation.
-    pub(super) fn record_holder_index(&mut self, environment: &mut Environment, peer: PublicKey, index: u64) {
-        let Some(DeferredRecovery { endorsed, answer_times, .. }) = &mut self.deferred_recovery else { return };
+    /// Attests `requested_version`, or the saved version if that is later.
+    pub(super) fn answer_holder_request(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        requested_version: Version,
+    ) {
+        let context = &mut self.process.get_context(environment);
+        let ledger = context.ledger;
+        let Some(requester) = ledger.find_member_id(&peer) else { return };
+        let saved_version = ledger.get_saved_version(context.stage_index);
+        let version =
+            saved_version.filter(|saved| saved.position > requested_version.position).unwrap_or(requested_version);
+        if self.replica.verify_held_version(context, version) {
+            context.send(requester, AdmissionMessage::HolderReply { ledger_index: ledger.index, version }.into());
+        }
+    }
+
+    /// Installs a deferred ledger whose recovery is confirmed, once a holder of each stage has attested its saved
+    /// version or a later one. Before `Feature::HolderRules`, holders report only `index`.
+    pub(super) fn record_holder_index(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        index: u64,
+        version: Option<Version>,
+    ) {
+        let Some(DeferredRecovery { endorsed, answers, .. }) = &mut self.deferred_recovery else { return };
         let recovered = &endorsed.ledger;
-        if recovered.find_member_id(&peer).is_none() || recovered.compare_generation(index).is_ne() {
+        if recovered.find_member_id(&peer).is_none()
+            || recovered.compare_generation(index).is_ne()
+            || (version.is_none() && recovered.is_active(Feature::HolderRules))
+        {
             return;
         }
-        answer_times.insert(peer, environment.now);
+        answers.insert(peer, (environment.now, version));
         let ledger = self.process.feed.get_ledger();
         let is_removed = |peer| ledger.find_member_id(&peer).is_some_and(|id| ledger.admission.is_removed(id));
-        answer_times.retain(|peer, time| environment.now - *time < ANSWER_LIFETIME && !is_removed(*peer));
+        answers.retain(|peer, (time, _)| environment.now - *time < ANSWER_LIFETIME && !is_removed(*peer));
         let has_holder = |stage_index: usize| {
-            let mut holders = recovered.replicas[stage_index].iter().filter(|id| recovered.is_live(**id));
-            holders.any(|id| answer_times.contains_key(&recovered.members[id].public_key))
+            let holders = recovered.replicas[stage_index].iter().filter(|id| recovered.is_live(**id));
+            holders.filter_map(|id| answers.get(&recovered.members[id].public_key)).any(|(_, version)| {
+                match version.zip(recovered.get_saved_version(stage_index)) {
+                    Some((held, saved)) => held == saved || held.position > saved.position,
+                    None => !recovered.is_active(Feature::HolderRules),
+                }
+            })
         };
         if !recovered.has_unconfirmed_recovery()
             && list_replaced_stages(recovered, ledger).all(has_holder)

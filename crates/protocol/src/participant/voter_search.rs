@@ -122,7 +122,7 @@ impl Participant {
         message: Message,
     ) -> Option<Message> {
         if let Message::Admission(AdmissionMessage::LedgerIndex(index)) = message {
-            self.record_holder_index(environment, peer, index);
+            self.record_holder_index(environment, peer, index, None);
             if self.has_exited {
                 return None;
             }
@@ -157,6 +157,12 @@ impl Participant {
                 if search.round_time.is_none() {
                     send_recovery_proof(context, peer)
                 }
+            }
+            Message::Admission(AdmissionMessage::HolderRequest(version)) => {
+                self.answer_holder_request(environment, peer, version)
+            }
+            Message::Admission(AdmissionMessage::HolderReply { ledger_index, version }) => {
+                self.record_holder_index(environment, peer, ledger_index, Some(version))
             }
             Message::Admission(AdmissionMessage::RecoveryProof { proof, is_member }) => {
                 self.handle_recovery_proof(environment, peer, &proof, is_member)

@@ -37,6 +37,19 @@ impl Replica {
         self.archive.find_file(version.digest).is_some()
     }
 
+    /// Returns whether this process has an intact copy of `version`. An unregistered process has restored none, so it
+    /// starts to load its file. The caller polls.
+    pub fn verify_held_version(&mut self, context: &mut Context, version: Version) -> bool {
+        let is_in_memory = self.find_state(version).is_some();
+        if is_in_memory || context.is_registered() {
+            return is_in_memory;
+        }
+        if self.archive.last_loaded_digest == Some(version.digest) {
+            return true;
+        }
+        self.acquire_stored_state(context, version).is_some()
+    }
+
     /// Also runs in an unregistered process, which is all that a recovery may find.
     pub(super) fn update_archive(&mut self, context: &mut Context) {
         let generation_number = context.ledger.get_generation_number();
@@ -72,13 +85,21 @@ impl Replica {
         let version = key.version;
         let held =
             self.chain.find(version).map(|held| ArchivedState { state: held.state.clone(), bases: held.bases.clone() });
-        if let Some(state) = held.or_else(|| self.archive.acquire_state(context, version.digest)) {
+        if let Some(state) = held.or_else(|| self.acquire_stored_state(context, version)) {
             self.archive.store_state(key, state);
-        } else if self.archive.can_load(context.now)
+        }
+    }
+
+    /// Returns `version` if the archive has loaded it, and otherwise starts to load it from a file or a segment.
+    fn acquire_stored_state(&mut self, context: &mut Context, version: Version) -> Option<ArchivedState> {
+        let state = self.archive.acquire_state(context, version.digest);
+        if state.is_none()
+            && self.archive.can_load(context.now)
             && let Some(stored) = self.persistence.find_stored_state(context, version)
         {
             self.archive.load_state(context, version.digest, stored);
         }
+        state
     }
 
     /// Anchors the chain with the archive's copy of the saved version. Returns whether that copy is still being read.

@@ -167,24 +167,45 @@ fn restarted_node_of_a_paused_run_defers_a_recovery_without_holders() {
     assert!(status.warnings.join("; ").contains("has no running holder"), "{:?}", status.warnings);
 }
 
-/// A holder's answer shows its generation, but not its data.
-#[test]
-#[should_panic(expected = "known issue: a replica with an empty disk counts as a recovery's holder")]
-fn known_issue_recovery_with_wiped_holders_does_not_replace_a_healthy_run() {
+/// Restarts the nodes of a confirmed recovery behind a partition, and returns the run 40 s after that has healed.
+fn restart_recovery_holder(change_disk: impl FnOnce(&mut TestCluster, usize)) -> TestCluster {
     let (mut cluster, minority @ [_, holder]) = continue_after_confirmed_recovery(create_config(2, 3));
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
     assert!(confirm_ledger(&mut cluster, 0));
     cluster.partition = minority.into();
-    cluster.wipe_disk(holder);
+    change_disk(&mut cluster, holder);
     cluster.restart_node(holder);
     assert_eq!(restart_recovery_voter(&mut cluster), minority);
     cluster.partition.clear();
     cluster.run_for(Duration::from_secs(40));
-    assert!(
-        get_generation_number(&cluster, 0) == Some(0),
-        "known issue: a replica with an empty disk counts as a recovery's holder"
-    );
+    cluster
+}
+
+#[test]
+fn recovery_with_wiped_holders_does_not_replace_a_healthy_run() {
+    let cluster = restart_recovery_holder(TestCluster::wipe_disk);
+    assert_eq!(get_generation_number(&cluster, 0), Some(0));
+}
+
+#[test]
+fn recovery_with_corrupt_copies_does_not_replace_a_healthy_run() {
+    let cluster = restart_recovery_holder(|cluster, holder| {
+        cluster.edit_disk(holder, |disk| {
+            for bytes in disk.files.values_mut() {
+                let mut corrupt_bytes = bytes.to_vec();
+                corrupt_bytes[bytes.len() * 3 / 4] ^= 1;
+                *bytes = corrupt_bytes.into();
+            }
+        })
+    });
+    assert_eq!(get_generation_number(&cluster, 0), Some(0));
+}
+
+#[test]
+fn unregistered_holders_attest_the_saved_version_of_a_recovery() {
+    let cluster = restart_recovery_holder(|cluster, holder| cluster.edit_disk(holder, |_| {}));
+    assert_eq!(get_generation_number(&cluster, 0), Some(1));
 }
 
 #[test]
