@@ -33,8 +33,7 @@ recovery can follow that voter.
 
 **Limit.** A recovery that does get confirmed still [gives up what only the silent nodes have confirmed](recovery-from-minorities.md). That includes
 one whose voter restarts before its promised members have reached the old generation. It does so only while [its holders run](recovery-without-holders-replaces-run.md).
-Until it is evicted, a promised replica also forgets a confirmation at its restart, and follows the voter if that answers first
-(`known_issue_promised_replica_defers_a_recovery_after_a_restart_behind_a_partition`). No fix was attempted.
+A promised replica [stores what it has seen confirmed](promised-replica-forgets-confirmation.md).
 
 **Later finds.** Independent testing of 1ece698 found two more bugs:
 

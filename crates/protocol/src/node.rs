@@ -11,7 +11,7 @@ use crate::admission::{
     read_stored_promise, store_invitation,
 };
 use crate::context::Environment;
-use crate::control::read_stored_announcement;
+use crate::control::{read_stored_announcement, read_stored_quorum_index};
 use crate::encoding::DecodeError;
 use crate::feature::UnsupportedProtocolVersion;
 use crate::feed::{SnapshotDownloads, SnapshotUploads, read_endorsed_ledger};
@@ -63,6 +63,7 @@ fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;
     read_stored_promise(contents)?;
+    read_stored_quorum_index(contents)?;
     check_download_records(contents)?;
     check_update_records(contents)
 }

@@ -146,6 +146,7 @@ impl Participant {
             superseded_history: None,
             serving: Serving::new(&contents),
             departure: Departure::new(&contents),
+            confirmer: LedgerConfirmer::new(process.feed.get_ledger(), &contents),
             history_id: incarnation as u32,
             replica: Replica::new(contents),
             process,
@@ -165,7 +166,6 @@ impl Participant {
             witnessed_index: 0,
             witness_survey: None,
             pending_reports: PendingReports::default(),
-            confirmer: LedgerConfirmer::default(),
             delivered_history: DeliveredHistory::EMPTY,
             contact_time: environment.now,
             last_rotation: (None, environment.now),
@@ -299,6 +299,7 @@ impl Participant {
         if !self.has_exited {
             let context = &mut self.process.get_context(environment);
             self.confirmer.send_requests(context);
+            self.confirmer.store_quorum_index(context.environment);
             let max_index = self.pending_reports.get_confirmable_index(context);
             let is_sync_requested = !self.admission.is_generation_suspended(context.ledger, context.now)
                 && max_index.is_some_and(|index| self.confirmer.answer_requests(context, &self.process.feed, index));

@@ -15,13 +15,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::context::{Confirmation, Context};
+use crate::context::{Confirmation, Context, Environment};
+use crate::encoding::decode_versioned;
 use crate::feature::Feature;
 use crate::feed::{LedgerFeed, MAX_UNSYNCED_ENTRY_COUNT};
+use crate::io::StoredContents;
 use crate::ledger::{Command, ConfirmationQuorum, Ledger, MemberId, SetSelection, WitnessSets};
 use crate::message::{FeedMessage, LedgerStateId, Message};
+use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::Position;
 
+const QUORUM_INDEX_LOG_NAME: &str = "confirmation.log";
 /// The status explains an unretired set, or a quorum that cannot rule out a recovery, after this long.
 const WAIT_REASON_DELAY: Duration = Duration::from_secs(5);
 /// After this long the requests are repeated, and twice as many stages are asked.
@@ -30,6 +34,10 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const BACKGROUND_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// After this many attempts, the next round starts from the newest ledger, which even a restarted peer recognizes.
 const MAX_ATTEMPT_COUNT: u32 = 10;
+
+pub(crate) fn read_stored_quorum_index(contents: &StoredContents) -> Result<Option<u64>, RecordError> {
+    Ok(contents.decode_records(QUORUM_INDEX_LOG_NAME, decode_versioned::<u64>)?.pop())
+}
 
 struct Round {
     state: LedgerStateId,
@@ -53,6 +61,8 @@ pub(crate) struct LedgerConfirmer {
     has_promised: bool,
     /// The last index that a quorum has confirmed to this process, even if that is unregistered and may not report it.
     pub quorum_index: u64,
+    /// The last `quorum_index` that was passed to the store.
+    stored_quorum_index: u64,
     /// Since when quorums have answered that cannot rule out a recovery.
     unverified_quorum_time: Option<Instant>,
     /// Without `Feature::SafetyRules`, the sets that this process has seen since its registration.
@@ -68,6 +78,24 @@ pub(crate) struct LedgerConfirmer {
 }
 
 impl LedgerConfirmer {
+    pub fn new(ledger: &Ledger, contents: &StoredContents) -> Self {
+        let stored_index = read_stored_quorum_index(contents).expect(CHECKED_AT_START);
+        let quorum_index = stored_index.filter(|index| ledger.compare_generation(*index).is_eq()).unwrap_or(0);
+        let generation_number = ledger.get_generation_number();
+        Self { generation_number, quorum_index, stored_quorum_index: quorum_index, ..Self::default() }
+    }
+
+    /// Only `quorum_index` keeps a promised member from following an unconfirmed recovery, so it must outlive a restart.
+    pub fn store_quorum_index(&mut self, environment: &mut Environment) {
+        if environment.promised_generation >= Some(self.generation_number)
+            && self.stored_quorum_index != self.quorum_index
+        {
+            self.stored_quorum_index = self.quorum_index;
+            environment.ledger_log.required_index = environment.ledger_log.required_index.max(self.quorum_index);
+            environment.store_record(QUORUM_INDEX_LOG_NAME, &self.quorum_index);
+        }
+    }
+
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
         let (ledger, generation_number) = (context.ledger, context.ledger.get_generation_number());
         if self.generation_number != generation_number {

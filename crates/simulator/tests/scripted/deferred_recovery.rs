@@ -303,18 +303,13 @@ fn known_issue_recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
     );
 }
 
-/// Until its eviction retires a set, only the memory of a promised replica shows that its later entries are confirmed.
+/// Until its eviction retires a set, the ledger of a promised replica does not show that its later entries are confirmed.
 #[test]
-#[should_panic(expected = "known issue: a promised replica forgets a confirmation at its restart")]
-fn known_issue_promised_replica_defers_a_recovery_after_a_restart_behind_a_partition() {
+fn promised_replica_defers_a_recovery_after_a_restart_behind_a_partition() {
     let (mut cluster, witness) = continue_after_unconfirmed_recovery(Duration::from_secs(3600));
     cluster.run_for(Duration::from_secs(15));
     assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
     cluster.partition = [RECOVERY_VOTER, witness].into();
     cluster.restart_node(witness);
-    assert_eq!(
-        restart_recovery_voter(&mut cluster),
-        [RECOVERY_VOTER],
-        "known issue: a promised replica forgets a confirmation at its restart"
-    );
+    assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
 }
