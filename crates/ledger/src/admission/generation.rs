@@ -60,6 +60,16 @@ impl Ledger {
         self.deactivate_member(member_id, AdmissionStatus::Inactive);
     }
 
+    /// Restores the access of a replica that has answered a recovery, unless it is removed or suspended.
+    pub fn activate_returned_replica(&mut self, member_id: MemberId) {
+        let status = self.admission.get_status(member_id);
+        if matches!(status, Some(AdmissionStatus::Inactive | AdmissionStatus::Waiting))
+            && self.get_suspension_end(member_id).is_none()
+        {
+            self.activate_member(member_id);
+        }
+    }
+
     /// Turns this ledger into the first one of `generation`, in which `voters` are the replicas of stage 0.
     pub fn begin_generation(
         &mut self,

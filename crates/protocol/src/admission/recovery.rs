@@ -241,15 +241,17 @@ impl Survey {
         ledger.has_confirmation_quorum(SetSelection::Present, |id| is_possible_holder(id) || old_disks.contains(&id), 0)
     }
 
+    /// Whether the stage has witnesses, of which no majority has answered.
+    fn lacks_majority(&self, ledger: &Ledger, stage_index: usize) -> bool {
+        let witness_count = ledger.get_witnesses(stage_index).count();
+        let answer_count = ledger.get_witnesses(stage_index).filter(|id| self.has_answered(ledger, *id)).count();
+        witness_count > 0 && answer_count < get_majority_size(witness_count)
+    }
+
     /// Without a majority of some stage, one disk that loses its promise lets the previous generation confirm again.
     fn may_lose_entries(&self, ledger: &Ledger) -> bool {
-        let lacks_majority = |stage_index| {
-            let witness_count = ledger.get_witnesses(stage_index).count();
-            let answer_count = ledger.get_witnesses(stage_index).filter(|id| self.has_answered(ledger, *id)).count();
-            witness_count > 0 && answer_count < get_majority_size(witness_count)
-        };
         self.may_lack_confirmed_entry(ledger, TOLERATED_OLD_DISK_COUNT)
-            || (1..ledger.get_stage_count()).any(lacks_majority)
+            || (1..ledger.get_stage_count()).any(|stage_index| self.lacks_majority(ledger, stage_index))
             || self.may_follow_other_recovery(ledger)
     }
 
@@ -301,6 +303,7 @@ impl Survey {
             return None;
         }
         self.deactivate_lost_replicas(ledger, &mut recovered);
+        self.replace_lost_witnesses(ledger, &mut recovered);
         recovered.seal_generation();
         self.announce_generation(context, &recovered);
         Some(recovered)
@@ -376,6 +379,19 @@ impl Survey {
             .filter(|stage_index| self.count_answers(ledger, *stage_index) < ledger.get_quorum_size(*stage_index));
         let replicas = stages.flat_map(|stage_index| ledger.get_quorum_replicas(stage_index));
         replicas.filter(|id| !self.has_answered(ledger, *id)).for_each(|id| recovered.deactivate_lost_replica(id));
+    }
+
+    /// Replicas that an earlier recovery has found lost count toward a stage's quorum, but are no witnesses. Without a
+    /// majority of its witnesses the stage could never confirm `recovered`, so those replicas replace the silent ones.
+    fn replace_lost_witnesses(&self, ledger: &Ledger, recovered: &mut Ledger) {
+        let stages = (1..ledger.get_stage_count()).filter(|stage_index| self.lacks_majority(ledger, *stage_index));
+        for member_id in stages.flat_map(|stage_index| ledger.get_quorum_replicas(stage_index)) {
+            if self.has_answered(ledger, member_id) {
+                recovered.activate_returned_replica(member_id);
+            } else {
+                recovered.deactivate_lost_replica(member_id);
+            }
+        }
     }
 
     /// Says why the recovery cannot be carried out yet.

@@ -294,13 +294,13 @@ fn holders_of_a_checkpoint_follow_a_recovery_from_the_generation_that_they_defer
 }
 
 #[test]
-#[should_panic(expected = "known issue: a recovery whose only witnesses were found lost is not confirmed")]
-fn known_issue_recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
+fn recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
     let mut cluster = recover_from_checkpoint_of_lost_replicas();
-    assert!(
-        confirm_ledger(&mut cluster, RECOVERY_VOTER),
-        "known issue: a recovery whose only witnesses were found lost is not confirmed"
-    );
+    assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
+    cluster.execute_action(RECOVERY_VOTER, FounderAction::RollBack { step: 50, skipped_step_count: 0 });
+    (0..4).for_each(|_| _ = cluster.invite_node(true));
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == 50);
+    assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
 }
 
 /// Until its eviction retires a set, the ledger of a promised replica does not show that its later entries are confirmed.
