@@ -53,7 +53,21 @@ pub(super) fn describe_rollback_wait(ledger: &Ledger) -> Option<String> {
     let (step, stage_index) = (rollback.position.step, ledger.find_unprepared_stage(rollback)?);
     let write = format!(" and to write a checkpoint of step {}", ledger.get_saved_step());
     let write = if ledger.find_unwritten_replaced_checkpoint(stage_index).is_some() { write.as_str() } else { "" };
-    Some(format!("the rollback waits for stage {stage_index} to load step {step}{write}; `propose resume` cancels it"))
+    let (available_count, quorum_size) =
+        (ledger.count_available_quorum_replicas(stage_index), ledger.get_quorum_size(stage_index));
+    // A stage that has lost the saved version continues from a single holder.
+    let needs_quorum = available_count > 0 || ledger.lacks_replaced_checkpoint(stage_index);
+    let shortfall = if needs_quorum && available_count < quorum_size {
+        format!(
+            ", but only {available_count} of the {quorum_size} vetted replicas that this needs are available; restore its \
+             other replicas or invite vetted volunteers"
+        )
+    } else {
+        String::new()
+    };
+    Some(format!(
+        "the rollback waits for stage {stage_index} to load step {step}{write}{shortfall}; `propose resume` cancels it"
+    ))
 }
 
 /// The ledger keeps the last two incomplete periodic checkpoints, so a larger gap before them shows a dropped one.

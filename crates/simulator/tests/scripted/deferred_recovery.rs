@@ -303,6 +303,18 @@ fn recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
     assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
 }
 
+#[test]
+fn rollback_with_a_sole_holder_reports_that_it_needs_volunteers() {
+    let mut cluster = recover_from_checkpoint_of_lost_replicas();
+    cluster.wait_until(|cluster| cluster.is_serving(RECOVERY_VOTER));
+    cluster.execute_action(RECOVERY_VOTER, FounderAction::RollBack { step: 50, skipped_step_count: 0 });
+    cluster.run_for(Duration::from_secs(20));
+    let reason = &cluster.get_status(RECOVERY_VOTER).wait_reasons[0];
+    for expected in ["the rollback waits for stage 0", "only 1 of the 2 vetted replicas", "invite vetted volunteers"] {
+        assert!(reason.contains(expected), "{reason}");
+    }
+}
+
 /// Until its eviction retires a set, the ledger of a promised replica does not show that its later entries are confirmed.
 #[test]
 fn promised_replica_defers_a_recovery_after_a_restart_behind_a_partition() {
