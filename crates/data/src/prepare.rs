@@ -28,7 +28,7 @@ pub struct PrepareOptions {
     pub corpus: Vec<PathBuf>,
     /// Validation files and directories. Empty holds out blocks of the training corpus.
     pub validation_corpus: Vec<PathBuf>,
-    /// A Hugging Face `tokenizer.json` or its directory. `None` selects byte tokens.
+    /// A Hugging Face `tokenizer.json` or its directory. `None`, or a dataset of byte tokens, selects byte tokens.
     pub tokenizer: Option<PathBuf>,
     /// The JSON field or Parquet column that holds each document.
     pub text_field: String,
@@ -137,6 +137,11 @@ fn find_preparation<'a>(
     }
 }
 
+/// Whether `path` is the directory of a dataset of byte tokens, without a `tokenizer.json` that it could refer to instead.
+fn is_byte_dataset(path: &Path) -> bool {
+    !resolve_tokenizer_path(path).exists() && DatasetManifest::read(path).is_ok_and(|it| it.tokenizer.is_none())
+}
+
 struct Preparation<'a> {
     options: &'a PrepareOptions,
     rules: Rules,
@@ -158,7 +163,7 @@ impl<'a> Preparation<'a> {
         stored_manifest: Option<&DatasetManifest>,
         report_progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Self, DataError> {
-        let (tokenizer, tokenizer_definition) = match &options.tokenizer {
+        let (tokenizer, tokenizer_definition) = match options.tokenizer.as_ref().filter(|path| !is_byte_dataset(path)) {
             Some(path) => {
                 let path = resolve_tokenizer_path(path);
                 let is_stored_copy =

@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex};
 
 use common::Fixture;
 use serde_json::{Value, json};
-use shapeshift_data::{ChatMessage, PrepareOptions, StreamDecoder, Tokenizer, prepare_dataset_with_progress};
+use shapeshift_data::{
+    ChatMessage, PrepareOptions, StreamDecoder, Tokenizer, prepare_dataset, prepare_dataset_with_progress,
+};
 
 const BOS_TOKEN: u32 = 256;
 const EOS_TOKEN: u32 = 257;
@@ -147,4 +149,14 @@ proptest::proptest! {
         let streamed = decode_stream(&tokenizer, &tokenizer.encode(&prompt).unwrap(), &tokens);
         proptest::prop_assert_eq!(streamed, String::from_utf8_lossy(&bytes));
     }
+}
+
+#[test]
+fn dataset_of_byte_tokens_is_accepted_as_a_tokenizer() {
+    let root = tempfile::tempdir().unwrap();
+    let expected = prepare_dataset(&PrepareOptions::default(), &root.path().join("first")).unwrap();
+    let options = PrepareOptions { tokenizer: Some(root.path().join("first")), ..PrepareOptions::default() };
+    assert_eq!(prepare_dataset(&options, &root.path().join("second")).unwrap(), expected);
+    let options = PrepareOptions { tokenizer: Some(root.path().to_owned()), ..options };
+    assert!(prepare_dataset(&options, &root.path().join("third")).is_err());
 }
