@@ -46,6 +46,8 @@ pub(crate) struct Replication {
     pending_files: VecDeque<DatasetFile>,
     /// The part of the `CopyBudget` that was taken for `pending_files` and has not been written.
     reserved_bytes: u64,
+    /// The `pending_files` that replace a corrupt copy. `reserved_bytes` excludes them.
+    corrupt_files: BTreeSet<DatasetFile>,
     /// Otherwise absent files are only ever read remotely.
     keeps_whole_copy: bool,
     /// Whether this node has every file, or an object store that serves this dataset.
@@ -121,6 +123,16 @@ impl CopyBudget {
     fn has_disk_space(&self, byte_count: u64) -> bool {
         measure_free_bytes(&self.directory).saturating_sub(self.measure_reserved_bytes()) >= byte_count
     }
+
+    /// Takes `byte_count` if it fits. With `is_small`, it only has to fit on the disk.
+    fn try_reserve_bytes(&self, byte_count: u64, is_small: bool) -> bool {
+        let mut spare_bytes = self.spare_bytes.lock();
+        let has_space = (is_small || *spare_bytes >= byte_count.into()) && self.has_disk_space(byte_count);
+        if has_space {
+            *spare_bytes -= i128::from(byte_count);
+        }
+        has_space
+    }
 }
 
 /// A file of another size counts as absent, because an interrupted copy leaves one.
@@ -153,6 +165,26 @@ pub(super) fn list_files_to_copy(
         manifest.iterate_files().filter(|file| is_absent(locations, file)).map(count_file).collect::<Option<_>>()?;
     *spare_bytes -= i128::from(byte_count);
     Some(files)
+}
+
+/// Replaces the corrupt `file` by calling `copy_file`. A shard needs space, unless it overwrites the node's own copy.
+fn repair_file(
+    locations: &DatasetLocations,
+    manifest: &DatasetManifest,
+    file: &DatasetFile,
+    copy_file: impl FnOnce() -> Result<(), String>,
+) -> Result<(), String> {
+    let has_own_copy = locations.own_directory.join(&file.name).exists();
+    let budget = &locations.copy_budget;
+    if has_own_copy || manifest.get_tokenizer_file().as_ref() == Some(file) {
+        copy_file()
+    } else if budget.try_reserve_bytes(file.byte_count, manifest.count_token_bytes() <= MAX_EAGER_BYTES) {
+        copy_file().inspect_err(|_| *budget.spare_bytes.lock() += i128::from(file.byte_count))
+    } else if locations.list_directories().any(|directory| file.verify(directory).is_ok()) {
+        Ok(())
+    } else {
+        Err(format!("a replacement of the corrupt file {} does not fit in --max-disk or the free disk", file.name))
+    }
 }
 
 /// Returns the distinct files of the batch of shards at `start_index`, and the index of the next batch.
@@ -201,6 +233,7 @@ impl Replication {
             status,
             pending_files: VecDeque::new(),
             reserved_bytes: 0,
+            corrupt_files: BTreeSet::new(),
             keeps_whole_copy: false,
             is_source: watch::Sender::default(),
             has_shard_in_store: watch::Sender::default(),
@@ -230,6 +263,7 @@ impl Replication {
             None => (false, manifest.get_tokenizer_file().into_iter().filter(|it| is_absent(&locations, it)).collect()),
         };
         (self.keeps_whole_copy, self.pending_files) = run_blocking(list_files).await;
+        self.corrupt_files.clear();
         let reserved_files = self.pending_files.iter().filter(|_| self.keeps_whole_copy);
         self.reserved_bytes = reserved_files.map(|file| file.byte_count).sum();
     }
@@ -313,16 +347,27 @@ impl Replication {
     async fn copy_next_file(&mut self) -> Result<u64, String> {
         self.cancel_copy_without_space().await;
         let Some(file) = self.pending_files.pop_front() else { return Ok(0) };
-        let (reader, directory, copied_file) =
-            (self.reader.clone(), self.locations.own_directory.clone(), file.clone());
-        match run_blocking(move || copied_file.store(&directory, &reader.read_file(&copied_file)?)).await {
+        let (reader, locations, manifest) = (self.reader.clone(), self.locations.clone(), self.manifest.clone());
+        let (copied_file, is_repair) = (file.clone(), self.corrupt_files.contains(&file));
+        let store_file = move || {
+            let copy_file = || {
+                let result = reader.read_file(&copied_file);
+                result
+                    .and_then(|bytes| copied_file.store(&locations.own_directory, &bytes))
+                    .map_err(|it| it.to_string())
+            };
+            if is_repair { repair_file(&locations, &manifest, &copied_file, copy_file) } else { copy_file() }
+        };
+        match run_blocking(store_file).await {
             Ok(()) => {
-                self.reserved_bytes = self.reserved_bytes.saturating_sub(file.byte_count);
+                if !self.corrupt_files.remove(&file) {
+                    self.reserved_bytes = self.reserved_bytes.saturating_sub(file.byte_count);
+                }
                 Ok(file.byte_count)
             }
             Err(error) => {
                 self.pending_files.push_back(file);
-                Err(error.to_string())
+                Err(error)
             }
         }
     }
@@ -418,6 +463,7 @@ impl Replication {
                         "the dataset's file {} does not match the hash in the manifest",
                         file.name
                     ));
+                    self.corrupt_files.insert(file.clone());
                     self.pending_files.push_back(file);
                 }
                 check_delay = Duration::ZERO;
@@ -457,6 +503,7 @@ impl Replication {
             for (file, reason) in failures.corrupt_files {
                 if Some(&file) != copied_file.as_ref() && !self.pending_files.contains(&file) {
                     report_corruption(reason);
+                    self.corrupt_files.insert(file.clone());
                     self.pending_files.push_front(file);
                 }
             }

@@ -431,6 +431,24 @@ async fn scrub_finds_a_corrupt_shard_whose_timestamps_are_unchanged() {
     wait_for_value(&mut outputs.is_source, false).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn corrupt_shard_of_the_given_directory_is_replaced_only_within_the_disk_limits() {
+    for (max_byte_count, min_free_bytes, has_space) in [(None, 0, true), (Some(0), 0, false), (None, u64::MAX, false)] {
+        let root = tempfile::tempdir().unwrap();
+        let (mut client, directory) = (connect_to_server(root.path(), true).await, root.path().join("given"));
+        let (path, intact_bytes) = prepare_corrupt_dataset(&directory);
+        client.locations.digest = enlarge_dataset(&directory).get_digest();
+        client.locations.given_directory = Some(directory);
+        client.locations.copy_budget = CopyBudget::new(root.path(), max_byte_count).with_min_free_bytes(min_free_bytes);
+        let mut outputs = start_replication(client.open_dataset(drop).await.unwrap().1);
+        let is_source = tokio::time::timeout(LISTING_TIMEOUT, outputs.is_source.changed()).await.is_ok();
+        assert_eq!(is_source, has_space, "max_byte_count={max_byte_count:?} min_free_bytes={min_free_bytes}");
+        std::fs::write(&path, intact_bytes).unwrap();
+        wait_for_value(&mut outputs.is_source, true).await;
+        assert_eq!(root.path().join("client").join(path.file_name().unwrap()).exists(), has_space);
+    }
+}
+
 #[tokio::test]
 async fn cancelled_copy_of_a_small_dataset_does_not_raise_the_disk_limit() {
     let root = tempfile::tempdir().unwrap();
