@@ -12,6 +12,8 @@ use shapeshift_testbed::report::StepRecord;
 const THROUGHPUT_STEP_COUNT: usize = 10;
 /// The shortest time between two plain lines about waiting.
 const WAIT_LINE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a node waits for one write to its terminal.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct ProgressDisplay {
     bar: Option<ProgressBar>,
@@ -24,6 +26,12 @@ pub struct ProgressDisplay {
 /// Prints a line. A closed pipe must not end a run, so errors are ignored.
 pub fn print_line(line: &str) {
     let _ = writeln!(std::io::stdout(), "{line}");
+}
+
+/// Runs `write_output` on another thread and waits for at most `OUTPUT_TIMEOUT`, so that a blocked terminal stops
+/// neither the runtime nor an exit.
+pub async fn write_with_timeout(write_output: impl FnOnce() + Send + 'static) {
+    let _ = tokio::time::timeout(OUTPUT_TIMEOUT, tokio::task::spawn_blocking(write_output)).await;
 }
 
 /// Returns a one-line display, or `None` if standard output is not a terminal that can redraw it.

@@ -1,14 +1,16 @@
 //! The one line that says what a node is doing or waiting for.
 
 use std::convert::Infallible;
+use std::sync::mpsc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use shapeshift_node::NodeHandle;
+use shapeshift_node::{NodeHandle, NodeStatus};
 use shapeshift_protocol::Input;
 use shapeshift_protocol::status::{DownloadProgress, Status};
 use shapeshift_testbed::units::ByteCount;
 
-use crate::progress::{create_terminal_bar, print_line};
+use crate::progress::{create_terminal_bar, print_line, write_with_timeout};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Without a terminal, a line whose numbers alone have changed is printed this rarely.
@@ -16,32 +18,57 @@ const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(10);
 /// Each confirmation costs a message to every replica of the stage.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Draws the line on a thread of its own, because standard output can block, as after Ctrl-S.
+pub struct StatusDisplay {
+    lines: mpsc::SyncSender<String>,
+    thread: JoinHandle<()>,
+}
+
+impl StatusDisplay {
+    pub fn start_thread() -> std::io::Result<Self> {
+        let (lines, receiver) = mpsc::sync_channel(1);
+        let thread = std::thread::Builder::new().name("status-line".into()).spawn(|| draw_lines(receiver))?;
+        Ok(Self { lines, thread })
+    }
+
+    /// Follows the status of the node. Lines are dropped while standard output blocks.
+    pub async fn show_status_line(&self, handle: &NodeHandle) -> Infallible {
+        let mut confirmation_time = Instant::now();
+        loop {
+            if let Ok(NodeStatus { status, .. }) = handle.get_status().await {
+                if status.is_registered && status.has_unconfirmed_step() && Instant::now() >= confirmation_time {
+                    handle.send_input(Input::ConfirmLedger);
+                    confirmation_time = Instant::now() + CONFIRMATION_INTERVAL;
+                }
+                let _ = self.lines.try_send(format_status_line(&status));
+            }
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+    }
+
+    /// Clears the line on a terminal.
+    pub async fn stop_thread(self) {
+        drop(self.lines);
+        write_with_timeout(move || drop(self.thread.join())).await;
+    }
+}
+
 /// Redraws the line on a terminal, and otherwise prints it when it changes.
-pub async fn show_status_line(handle: &NodeHandle) -> Infallible {
+fn draw_lines(lines: mpsc::Receiver<String>) {
     let bar =
         create_terminal_bar("{spinner} {wide_msg}").map(|bar| bar.with_finish(indicatif::ProgressFinish::AndClear));
     let (mut last_line, mut last_time) = (String::new(), Instant::now());
     let remove_digits = |line: &str| line.replace(|character: char| character.is_ascii_digit(), "");
-    let mut confirmation_time = Instant::now();
-    loop {
-        if let Ok(reply) = handle.get_status().await {
-            if reply.status.is_registered && reply.status.has_unconfirmed_step() && Instant::now() >= confirmation_time
-            {
-                handle.send_input(Input::ConfirmLedger);
-                confirmation_time = Instant::now() + CONFIRMATION_INTERVAL;
-            }
-            let line = format_status_line(&reply.status);
-            if let Some(bar) = &bar {
-                bar.set_message(line);
-                bar.tick();
-            } else if remove_digits(&line) != remove_digits(&last_line)
-                || (line != last_line && last_time.elapsed() >= PLAIN_LINE_INTERVAL)
-            {
-                print_line(&line);
-                (last_line, last_time) = (line, Instant::now());
-            }
+    for line in lines {
+        if let Some(bar) = &bar {
+            bar.set_message(line);
+            bar.tick();
+        } else if remove_digits(&line) != remove_digits(&last_line)
+            || (line != last_line && last_time.elapsed() >= PLAIN_LINE_INTERVAL)
+        {
+            print_line(&line);
+            (last_line, last_time) = (line, Instant::now());
         }
-        tokio::time::sleep(REFRESH_INTERVAL).await;
     }
 }
 

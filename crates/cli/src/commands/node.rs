@@ -20,9 +20,9 @@ use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::device::DeviceOption;
 use crate::exit_code::InvalidOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
-use crate::progress::print_line;
+use crate::progress::{print_line, write_with_timeout};
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
-use crate::status_line::show_status_line;
+use crate::status_line::StatusDisplay;
 
 /// How long a graceful leave may take before the process exits anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -294,7 +294,8 @@ async fn confirm_stored_charges(
 ) -> anyhow::Result<bool> {
     let wait_for_signal = async {
         tokio::time::sleep(CHARGE_NOTICE_DELAY).await;
-        eprintln!("Waiting up to {CHARGE_WRITE_TIMEOUT:?} to store uncommitted charges. Another signal exits at once.");
+        let notice = format!("Waiting up to {CHARGE_WRITE_TIMEOUT:?} to store uncommitted charges.");
+        write_with_timeout(move || eprintln!("{notice} Another signal exits at once.")).await;
         signals.wait_for_signal().await
     };
     let limit = tokio::select! {
@@ -302,7 +303,7 @@ async fn confirm_stored_charges(
         signal = wait_for_signal => format!("before another {signal}"),
         () = tokio::time::sleep(CHARGE_WRITE_TIMEOUT) => format!("within {CHARGE_WRITE_TIMEOUT:?}"),
     };
-    eprintln!("warning: no write of uncommitted charges was confirmed {limit}");
+    write_with_timeout(move || eprintln!("warning: no write of uncommitted charges was confirmed {limit}")).await;
     Ok(false)
 }
 
@@ -310,7 +311,8 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     tokio::spawn(crate::process_tuning::purge_heap_under_pressure());
     let mut signals = StopSignals::register()?;
     let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
-    print_line(&format!("Identity {}", options.secret_key.get_public_key()));
+    let identity = options.secret_key.get_public_key();
+    write_with_timeout(move || print_line(&format!("Identity {identity}"))).await;
     let is_gateway = options.settings.http.is_some();
     let node = StartedNode::start(options).await?;
     let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
@@ -325,11 +327,16 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
         }
     };
     let mut node_task = tokio::spawn(node.run_to_exit());
+    let display = has_status_line.then(StatusDisplay::start_thread).transpose()?;
     let (outcome, is_driver_running) = tokio::select! {
-        result = &mut node_task => (result?.map(|()| "Left the run.".to_owned())?, false),
-        outcome = leave_on_signal => (outcome, true),
-        never = show_status_line(&handle), if has_status_line => match never {},
+        result = &mut node_task => (result?.map(|()| "Left the run.".to_owned()), false),
+        outcome = leave_on_signal => (Ok(outcome), true),
+        Some(never) = async { Some(display.as_ref()?.show_status_line(&handle).await) } => match never {},
     };
+    if let Some(display) = display {
+        display.stop_thread().await;
+    }
+    let outcome = outcome?;
     http_shutdown.await;
     let mut failure = if is_driver_running { find_handover_failure(&handle).await } else { None };
     if is_driver_running && is_gateway && !confirm_stored_charges(&handle, node_task, &mut signals).await? {
@@ -341,13 +348,15 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     }
     if let Some(reason) = failure {
         tracing::error!(reason, "stopped without a handover");
-        eprintln!(
+        let message = format!(
             "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \
              because the run may need this copy."
         );
+        write_with_timeout(move || eprintln!("{message}")).await;
         std::process::exit(1);
     }
-    print_line(&format!("{outcome} Start the node with the same --data-dir to return."));
+    write_with_timeout(move || print_line(&format!("{outcome} Start the node with the same --data-dir to return.")))
+        .await;
     if is_driver_running {
         // The driver's thread would panic on its next timer if the runtime shut down first.
         std::process::exit(0);

@@ -38,3 +38,19 @@ fn joins_within_its_limits_leaves_on_sigint_and_returns_to_its_stage() {
     node.wait_for_success();
     assert!(!node.read_output().contains("panicked"));
 }
+
+#[test]
+fn trains_and_leaves_while_its_standard_output_blocks() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--steps 1000000 --rotation-interval 1s --link 100mbit,40ms");
+    local.wait_for_step(1);
+    let token = workspace.run_successfully("invite --data-dir cluster --count 1");
+    // `dd` fails once the pipe is full, and nothing reads from it.
+    let script = "mkfifo pipe; exec 1<>pipe; dd if=/dev/zero of=pipe oflag=nonblock; exec \"$@\"";
+    let arguments = format!("node --data-dir volunteer --invite {token}");
+    let mut node = workspace.spawn_wrapped_process(&["sh", "-c", script, "sh"], &arguments);
+    workspace.wait_for_available_replica("volunteer");
+    workspace.wait_for_progress("volunteer");
+    send_signal(node.get_id(), Signal::TERM);
+    node.wait_for_success();
+}
