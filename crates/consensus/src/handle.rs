@@ -126,6 +126,12 @@ impl Consensus {
         self.settings.send_modify(|settings| settings.is_candidacy_withdrawn = !is_candidate);
     }
 
+    /// Withdraws the candidacy after `timeout`, until the next call. The member has its own thread, so it would otherwise
+    /// keep leading for a caller that hangs.
+    pub fn renew_candidacy(&self, timeout: Duration) {
+        self.settings.send_modify(|settings| settings.candidacy_deadline = Some(tokio::time::Instant::now() + timeout));
+    }
+
     /// Extends the time for which a follower waits for its leader, and a leader for its quorum.
     pub fn set_timeout_margin(&self, margin: Duration) {
         self.settings.send_modify(|settings| settings.timeout_margin = margin);

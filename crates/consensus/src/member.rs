@@ -37,6 +37,7 @@ pub(crate) struct Settings {
     pub witnessed: Witnessed,
     pub timeout_margin: Duration,
     pub is_candidacy_withdrawn: bool,
+    pub candidacy_deadline: Option<tokio::time::Instant>,
 }
 
 /// Why a member stopped participating.

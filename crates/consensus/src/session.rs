@@ -277,7 +277,9 @@ impl<F: FileSystem> Session<'_, F> {
     }
 
     fn is_candidate(&self) -> bool {
-        !self.member.settings.borrow().is_candidacy_withdrawn
+        let settings = self.member.settings.borrow();
+        !settings.is_candidacy_withdrawn
+            && settings.candidacy_deadline.is_none_or(|deadline| tokio::time::Instant::now() < deadline)
     }
 
     fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {

@@ -42,6 +42,8 @@ use crate::transport::{Transport, decode_protocol_message};
 /// Link statistics and addresses are sampled on the first tick after this interval.
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
 const MARGIN_PER_TICK_DELAY: u32 = 20;
+/// A voter whose event loop has no tick for this long, as on a blocked disk, neither leads nor campaigns.
+const CANDIDACY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Driver {
     pub node: Node,
@@ -210,7 +212,10 @@ impl Driver {
         }
         let timeout_margin = self.node.set_timeout_margin(self.transport.network.get_timeout_margin());
         self.state.tick_delay = timeout_margin / MARGIN_PER_TICK_DELAY;
-        self.state.stage_zero.iter().for_each(|stage_zero| stage_zero.consensus.set_timeout_margin(timeout_margin));
+        if let Some(StageZero { consensus, .. }) = &self.state.stage_zero {
+            consensus.set_timeout_margin(timeout_margin);
+            consensus.renew_candidacy(CANDIDACY_TIMEOUT + timeout_margin);
+        }
         if self
             .state
             .link_sample_time

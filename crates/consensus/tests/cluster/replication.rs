@@ -292,6 +292,20 @@ async fn elect_only_voters_that_are_candidates() {
     assert_eq!(cluster.lock_world().checker.leaders.len(), 4);
 }
 
+#[tokio::test(start_paused = true)]
+async fn replace_a_leader_whose_candidacy_is_not_renewed() {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    let leader = cluster.find_leader().unwrap();
+    cluster.get_handle(leader).unwrap().renew_candidacy(TIMEOUT);
+    assert!(cluster.wait_until(|cluster| cluster.find_leader().is_some_and(|node| node != leader)).await >= TIMEOUT);
+    cluster.wait_for_commit(0..3).await;
+
+    cluster.get_handle(leader).unwrap().renew_candidacy(100 * TIMEOUT);
+    (0..3).for_each(|node| cluster.get_handle(node).unwrap().set_candidacy(node == leader));
+    cluster.wait_until(|cluster| cluster.find_leader() == Some(leader)).await;
+}
+
 #[test]
 fn reject_empty_voter_set() {
     let config = ConsensusConfig::new(get_peer_id(0), Generation::from_genesis([]));
