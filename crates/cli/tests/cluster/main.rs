@@ -37,6 +37,7 @@ mod scheduled_changes;
 mod secrets;
 mod service;
 mod stored_charges;
+mod superseded_gateways;
 mod test_peer;
 mod training;
 mod upgrades;

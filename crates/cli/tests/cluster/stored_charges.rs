@@ -18,14 +18,14 @@ fn read_stderr(gateway: &NodeEntry) -> String {
     std::fs::read_to_string(Path::new(&gateway.data_dir).join("stderr.txt")).unwrap()
 }
 
-fn set_partition(gateway: &NodeEntry, is_partitioned: bool) {
+pub fn set_partition(gateway: &NodeEntry, is_partitioned: bool) {
     let conditions = LinkConditions { partition: is_partitioned.into(), ..LinkConditions::default() };
     let (request, runtime) = (ControlRequest::SetLinkConditions(conditions), tokio::runtime::Runtime::new().unwrap());
     runtime.block_on(ControlClient::query_node::<()>(gateway.data_dir.as_ref(), &request)).unwrap();
 }
 
 /// Returns the `local` process, a gateway and its HTTP address.
-fn start_gateway(workspace: &Workspace) -> (Process, NodeEntry, SocketAddr) {
+pub fn start_gateway(workspace: &Workspace) -> (Process, NodeEntry, SocketAddr) {
     let model = "[model]\nstage_count = 3\nwidth = 16\nffn_width = 32\nhead_count = 2\nsequence_length = 4096";
     workspace.write_file("config.toml", &format!("{model}\n[training]\nbatch_tokens = 4096\n"));
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
@@ -32,14 +33,14 @@ const MODEL_NAME: &str = "shapeshift";
 /// A burst of connections beyond the backlog would wait a second for retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a balance waits for the confirmation of its ledger.
+/// How long a balance or a final refusal waits for the confirmation of its ledger.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 struct ClusterBackend {
     inference: Arc<Inference>,
-    /// Only its holder polls for a confirmation, so that many clients cannot load the event loop.
-    confirmation_lock: tokio::sync::Mutex<()>,
+    /// When the last successful confirmation for an unknown API key began. All requests before that time share it.
+    confirmation_time: tokio::sync::Mutex<Option<Instant>>,
     generations: Mutex<Generations>,
 }
 
@@ -64,6 +65,7 @@ impl Inference {
         };
         let thread = std::thread::Builder::new().name("http".into()).spawn(serve_requests);
         *self.http_thread.lock() = Some(thread.map_err(NodeError::Thread)?);
+        self.has_started_http.store(true, Ordering::Release);
         Ok(())
     }
 
@@ -77,7 +79,7 @@ impl Inference {
 
     /// Like [`Self::stop_http`], and then waits for the lease updates that carry the last charges, as long as they commit.
     pub async fn stop_http_and_settle(self: &Arc<Self>) {
-        if self.http_thread.lock().is_some() {
+        if self.has_started_http.load(Ordering::Acquire) {
             self.stop_http().await;
             let mut barrier = self.submit_request(ServingRequest::Synchronize);
             while let Ok(Ok(ServingResponse::Progress)) =
@@ -90,7 +92,7 @@ impl Inference {
         let (sender, overview) = watch::channel(Overview::default());
         let backend = Arc::new(ClusterBackend {
             inference: self.clone(),
-            confirmation_lock: tokio::sync::Mutex::default(),
+            confirmation_time: tokio::sync::Mutex::default(),
             generations: Mutex::default(),
         });
         let read_state = |driver: &mut Driver| {
@@ -113,9 +115,23 @@ impl Inference {
         let config = GatewayConfig::default();
         shapeshift_gateway::serve(listener, backend.clone(), overview, &curves_path, config, wait_for_exit).await;
     }
-}
 
-impl ClusterBackend {
+    /// Returns `refusal`, unless it is final for an account and the ledger cannot be confirmed. Voters that a recovery
+    /// has superseded still commit, but lack the later keys and deposits.
+    pub(super) async fn confirm_refusal(&self, refusal: Refusal) -> Refusal {
+        if !matches!(refusal, Refusal::InvalidApiKey | Refusal::InsufficientQuota(_)) {
+            return refusal;
+        }
+        apply_confirmation_timeout(self.confirm_present_ledger()).await.err().unwrap_or(refusal)
+    }
+
+    async fn confirm_present_ledger(&self) -> Result<(), Refusal> {
+        let read_state = |driver: &mut Driver| driver.node.get_ledger().map(|it| (it.index, it.get_lineage().clone()));
+        let state = self.handle.call_driver(read_state).await.map_err(|error| Refusal::Unavailable(error.to_string()));
+        let (ledger_index, lineage) = state?.ok_or_else(|| convert_error(ServingError::NotGateway))?;
+        self.confirm_ledger(ledger_index, lineage).await
+    }
+
     /// Waits until the ledger that had `lineage` at `ledger_index` is confirmed. Fails if another history has replaced it.
     async fn confirm_ledger(&self, ledger_index: u64, lineage: Lineage) -> Result<(), Refusal> {
         let _guard = self.confirmation_lock.lock().await;
@@ -127,7 +143,7 @@ impl ClusterBackend {
             Some(driver.node.get_ledger()?.get_lineage().clone())
         };
         loop {
-            let result = self.inference.handle.call_driver(poll_confirmation).await;
+            let result = self.handle.call_driver(poll_confirmation).await;
             match result.map_err(|error| Refusal::Unavailable(error.to_string()))? {
                 None => tokio::time::sleep(CONFIRMATION_POLL_INTERVAL).await,
                 Some(present) if present.contains_history(&lineage) == Some(false) => {
@@ -137,6 +153,27 @@ impl ClusterBackend {
                 Some(_) => return Ok(()),
             }
         }
+    }
+}
+
+async fn apply_confirmation_timeout(confirmation: impl Future<Output = Result<(), Refusal>>) -> Result<(), Refusal> {
+    tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await.map_err(|_| {
+        Refusal::Unavailable(format!(
+            "this gateway's ledger refuses the API key or its account, but was not confirmed within {CONFIRMATION_TIMEOUT:?}"
+        ))
+    })?
+}
+
+impl ClusterBackend {
+    async fn confirm_key_list(&self) -> Result<(), Refusal> {
+        let call_time = Instant::now();
+        let mut confirmation_time = self.confirmation_time.lock().await;
+        if *confirmation_time < Some(call_time) {
+            let start_time = Instant::now();
+            self.inference.confirm_present_ledger().await?;
+            *confirmation_time = Some(start_time);
+        }
+        Ok(())
     }
 }
 
@@ -153,6 +190,9 @@ impl Backend for ClusterBackend {
         Box::pin(async move {
             if !is_known() {
                 self.inference.wait_for_current_ledger("the API key is not in").await?;
+            }
+            if !is_known() {
+                apply_confirmation_timeout(self.confirm_key_list()).await?;
             }
             is_known().then_some(()).ok_or(Refusal::InvalidApiKey)
         })
@@ -181,7 +221,8 @@ impl Backend for ClusterBackend {
             let (status, ledger_index, lineage) =
                 account.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)?;
             if consistency == ReadConsistency::Confirmed {
-                let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.confirm_ledger(ledger_index, lineage));
+                let result =
+                    tokio::time::timeout(CONFIRMATION_TIMEOUT, self.inference.confirm_ledger(ledger_index, lineage));
                 let message = format!("ledger_index={ledger_index} was not confirmed within {CONFIRMATION_TIMEOUT:?}");
                 result.await.map_err(|_| Refusal::Unavailable(message))??;
             }
@@ -285,5 +326,25 @@ pub(super) fn convert_error(error: ServingError) -> Refusal {
         ServingError::Metering(_) => Refusal::InsufficientQuota(message),
         ServingError::MemberLimit { .. } | ServingError::UnpaidWork { .. } => Refusal::RateLimited(message),
         _ => Refusal::Unavailable(message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::handle::NodeHandle;
+
+    #[tokio::test]
+    async fn wait_for_charges_after_another_caller_has_stopped_http() {
+        let (directory, (sender, _commands)) = (tempfile::tempdir().unwrap(), tokio::sync::mpsc::unbounded_channel());
+        let inference = Inference::new(NodeHandle(sender));
+        inference.start_http(([127, 0, 0, 1], 0).into(), directory.path().join("curves")).unwrap();
+        inference.stop_http().await;
+        let mut settlement = Box::pin(inference.stop_http_and_settle());
+        assert!((&mut settlement).now_or_never().is_none(), "the caller did not wait for a barrier");
+        inference.deliver_response(0, ServingResponse::Settled);
+        assert!(settlement.now_or_never().is_some());
     }
 }

@@ -274,13 +274,16 @@ impl Inference {
                     Some(Command::Abort) => return pending.send_last_request(ServingRequest::Abort),
                     None => return,
                 },
-                response = receive_response, if !has_failed => output.send_modify(|output| match response {
-                    Ok(ServingResponse::Tokens { position, tokens, details, .. }) => {
+                response = receive_response, if !has_failed => match response {
+                    Ok(ServingResponse::Tokens { position, tokens, details, .. }) => output.send_modify(|output| {
                         output.tokens.extend(convert_tokens(position, tokens, details).into_iter().map(Arc::new));
+                    }),
+                    Ok(_) => output.send_modify(|_| {}),
+                    Err(error) => {
+                        let (error, is_released) = (self.confirm_refusal(error).await, pending.error.is_some());
+                        output.send_modify(|output| (output.error, output.is_released) = (Some(error), is_released));
                     }
-                    Ok(_) => {}
-                    Err(error) => (output.error, output.is_released) = (Some(error), pending.error.is_some()),
-                }),
+                },
             }
         }
     }

@@ -9,7 +9,7 @@ mod replay;
 mod terminal;
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -47,6 +47,9 @@ pub(crate) struct Inference {
     /// Each uncommitted charge holds a read guard.
     settlement_lock: RwLock<()>,
     read_barrier: ReadBarrier,
+    /// Only its holder polls for a confirmation, so that many clients cannot load the event loop.
+    confirmation_lock: tokio::sync::Mutex<()>,
+    has_started_http: AtomicBool,
     http_shutdown: SetOnce<()>,
     http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
     /// Held while a caller joins `http_thread`, so that concurrent callers also wait for its last charges.
@@ -82,6 +85,8 @@ impl Inference {
             run: OnceLock::new(),
             settlement_lock: RwLock::default(),
             read_barrier: ReadBarrier::default(),
+            confirmation_lock: tokio::sync::Mutex::default(),
+            has_started_http: AtomicBool::new(false),
             http_shutdown: SetOnce::new(),
             http_thread: Mutex::default(),
             http_join_lock: tokio::sync::Mutex::default(),
