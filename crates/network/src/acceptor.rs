@@ -52,7 +52,9 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
             biased;
             incoming = shared.endpoint.wait_for_handshake() => {
                 let Some(incoming) = incoming else { return };
-                if shared.dialed_addresses.contains(&incoming.get_remote_address()) {
+                if incoming.bypasses_required_relay() {
+                    incoming.ignore();
+                } else if shared.dialed_addresses.contains(&incoming.get_remote_address()) {
                     start_handshake(&shared, incoming, &handshake_permits, None);
                 } else {
                     queue.push_back((Instant::now(), incoming));

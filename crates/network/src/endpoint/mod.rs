@@ -11,11 +11,11 @@ mod socket;
 mod tls;
 mod traversing;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 pub(crate) use connection::Connection;
 use direct::DirectEndpoint;
-use iroh::{EndpointAddr, EndpointId, TransportAddr};
+use iroh::{EndpointAddr, EndpointId, TransportAddr, endpoint::ConnectOptions};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -32,6 +32,11 @@ pub(crate) const MAX_STANDARD_DATAGRAM_BYTES: u16 = 1472;
 pub(crate) const MIN_FULL_DATAGRAM_BYTES: usize = 1200;
 /// The same in every protocol version; the version is negotiated in the hello message.
 const ALPN: &[u8] = b"shapeshift";
+/// Offered beside [`ALPN`] by a handshake that may be answered only through a relay. Omitting the UDP addresses would not
+/// suffice, because iroh sends every handshake to all addresses that it has known for the peer.
+const RELAYED_ALPN: &[u8] = b"shapeshift-relayed";
+/// A dial adds a relayed handshake if the first has not finished after this long.
+const RELAYED_HANDSHAKE_DELAY: Duration = Duration::from_millis(500);
 /// A connection that receives nothing for this long is closed.
 const IDLE_TIMEOUT_MILLISECONDS: u32 = 48_000;
 /// For plain connections; iroh's is fixed at 5 s. Home routers keep a UDP mapping for at least 30 s, and
@@ -79,6 +84,17 @@ impl Handshake {
             }
             Self::Traversing(incoming) => incoming.remote_addr().into(),
         }
+    }
+
+    /// Whether this is a copy of a relayed handshake that has arrived over UDP.
+    pub fn bypasses_required_relay(&self) -> bool {
+        let packet = match self {
+            _ if self.get_remote_address().is_relay() => return false,
+            Self::Direct(incoming) => incoming.decrypt(),
+            Self::Traversing(incoming) => incoming.decrypt(),
+        };
+        let alpns = packet.and_then(|packet| packet.alpns());
+        alpns.into_iter().flatten().map_while(Result::ok).any(|alpn| alpn == RELAYED_ALPN)
     }
 
     /// Sends no reply, so that the client retransmits.
@@ -151,7 +167,32 @@ impl Endpoint {
             traversing::bind_endpoint(&config, &self.controller_factory).await
         };
         let target = EndpointAddr::from_parts(EndpointId::from_bytes(&peer)?, addresses.iter().cloned());
-        Ok(Connection::Traversing(self.traversing.get_or_try_init(bind_free_port).await?.connect(target, ALPN).await?))
+        let endpoint = self.traversing.get_or_try_init(bind_free_port).await?;
+        let mut first_handshake = pin!(endpoint.connect(target.clone(), ALPN));
+        if !needs_relay || self.config.is_relay_only {
+            return Ok(Connection::Traversing(first_handshake.await?));
+        }
+        // UDP is faster than the relay, but another node may have the address, or a firewall may drop the reply.
+        let mut relayed_handshake = pin!(async {
+            let options = ConnectOptions::new().with_additional_alpns(vec![RELAYED_ALPN.to_vec()]);
+            Ok::<_, DialError>(endpoint.connect_with_opts(target, ALPN, options).await?.await?)
+        });
+        let delayed_handshake = async {
+            tokio::time::sleep(RELAYED_HANDSHAKE_DELAY).await;
+            relayed_handshake.as_mut().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = &mut first_handshake => result,
+            Ok(connection) = delayed_handshake => Ok(connection),
+        };
+        Ok(Connection::Traversing(match result {
+            Ok(connection) => connection,
+            Err(error) => {
+                tracing::debug!(peer = hex::encode(peer), %error, "handshake failed; continuing through the relay");
+                relayed_handshake.await?
+            }
+        }))
     }
 
     /// Binds an endpoint that has a random key, this node's relay and no UDP socket.

@@ -1,10 +1,11 @@
 //! The self-hosted relay.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use shapeshift_network::{NetworkConfig, Priority, Relay, RelayConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use crate::support::*;
 
@@ -47,8 +48,8 @@ async fn older_relay_only_process_learns_that_it_is_superseded() {
 }
 
 /// Forwards TCP connections to `relay`. Returns its own URL, and the bytes that the relay has sent to its clients,
-/// which WebSocket does not mask.
-async fn start_recording_proxy(relay: &Relay) -> (String, Arc<Mutex<Vec<u8>>>) {
+/// which WebSocket does not mask. Each read from a client is forwarded after `delay`.
+async fn start_recording_proxy(relay: &Relay, delay: Duration) -> (String, Arc<Mutex<Vec<u8>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let relay_address = relay.get_url().trim_start_matches("http://").trim_end_matches('/').to_owned();
     let (url, recording) = (format!("http://{}/", listener.local_addr().unwrap()), Arc::new(Mutex::new(Vec::new())));
@@ -57,7 +58,15 @@ async fn start_recording_proxy(relay: &Relay) -> (String, Arc<Mutex<Vec<u8>>>) {
         while let Ok((client, _)) = listener.accept().await {
             let (mut client_reader, mut client_writer) = client.into_split();
             let (mut relay_reader, mut relay_writer) = TcpStream::connect(&relay_address).await.unwrap().into_split();
-            tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut relay_writer).await });
+            tokio::spawn(async move {
+                let mut buffer = Vec::with_capacity(1 << 16);
+                while client_reader.read_buf(&mut buffer).await? > 0 {
+                    tokio::time::sleep(delay).await;
+                    relay_writer.write_all(&buffer).await?;
+                    buffer.clear();
+                }
+                std::io::Result::Ok(())
+            });
             let recording = shared_recording.clone();
             tokio::spawn(async move {
                 let mut buffer = Vec::new();
@@ -75,7 +84,7 @@ async fn start_recording_proxy(relay: &Relay) -> (String, Arc<Mutex<Vec<u8>>>) {
 #[tokio::test]
 async fn relay_sees_identities_but_no_plaintext() {
     let relay = start_relay().await;
-    let (url, recording) = start_recording_proxy(&relay).await;
+    let (url, recording) = start_recording_proxy(&relay, Duration::ZERO).await;
     let [first, second] =
         [1, 2].map(|key| NetworkConfig { relay: Some(url.clone()), is_relay_only: true, ..build_config(key) });
     let (sender, mut receiver) = Node::start_pair(first, second).await;
@@ -120,4 +129,44 @@ async fn nodes_with_and_without_a_relay_dial_each_other_by_udp_address() {
             assert!(link.round_trip_time.is_some() && !link.is_relayed, "{link:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn dial_uses_the_relay_if_another_node_answers_at_the_udp_address() {
+    for has_neighbor_relay in [true, false] {
+        let relay = start_relay().await;
+        let [first, second] = [1, 2].map(|key| NetworkConfig { relay: Some(relay.get_url()), ..build_config(key) });
+        let neighbor = NetworkConfig { relay: has_neighbor_relay.then(|| relay.get_url()), ..build_config(3) };
+        let (dialer, mut listener, neighbor) =
+            tokio::join!(Node::start(first), Node::start(second), Node::start(neighbor));
+        let (udp_address, url) = (neighbor.network.get_local_addresses().remove(0), start_delaying_proxy(&relay).await);
+        dialer.network.trust_addresses([url.clone()]);
+        dialer.network.set_peer_addresses(listener.id, vec![udp_address, url]);
+        dialer.deliver_text(&mut listener, "request").await;
+    }
+}
+
+#[tokio::test]
+async fn dial_uses_the_relay_if_udp_replies_are_dropped() {
+    let relay = start_relay().await;
+    let [first, second] = [1, 2].map(|key| NetworkConfig { relay: Some(relay.get_url()), ..build_config(key) });
+    let (dialer, mut listener) = tokio::join!(Node::start(first), Node::start(second));
+    let (socket, url) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), start_delaying_proxy(&relay).await);
+    dialer.network.trust_addresses([url.clone()]);
+    dialer.network.set_peer_addresses(listener.id, vec![socket.local_addr().unwrap().to_string(), url]);
+    let listener_address = listener.network.get_local_addresses().remove(0);
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok((byte_count, source)) = socket.recv_from(&mut buffer).await {
+            if source.to_string() != listener_address {
+                socket.send_to(&buffer[..byte_count], &listener_address).await.unwrap();
+            }
+        }
+    });
+    dialer.deliver_text(&mut listener, "request").await;
+}
+
+/// Forwards TCP connections to `relay`, so slowly that UDP arrives first. Returns its own URL.
+async fn start_delaying_proxy(relay: &Relay) -> String {
+    start_recording_proxy(relay, Duration::from_millis(50)).await.0
 }
