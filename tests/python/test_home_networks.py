@@ -3,8 +3,10 @@
 import json
 import os
 import select
+import shlex
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -119,3 +121,30 @@ def test_peer_reconnects_after_sleeping_beyond_the_idle_timeout(echo_peer: str, 
     time.sleep(17)
     deployment.server.send_signal(signal.SIGCONT)
     deployment.wait_for_echoes("direct")
+
+
+def test_relay_name_resolves_after_a_change_of_the_system_configuration(
+    echo_peer: str, exit_stack: ExitStack, tmp_path: Path
+) -> None:
+    internet = create_internet(exit_stack)
+    relay = internet.start_process([echo_peer, "relay", f"{PUBLIC_ADDRESS}:3340"])
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    assert read_line(relay, deadline) == RELAY_URL
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.1 relay.test\n")
+    listener_script = (
+        "import socket; server = socket.create_server(('127.0.0.1', 3340)); "
+        "print('listening'); server.accept(); print('accepted')"
+    )
+    listener = internet.start_process([sys.executable, "-u", "-c", listener_script])
+    assert read_line(listener, deadline) == "listening"
+    commands = [
+        ["mount", "--bind", str(hosts_path), "/etc/hosts"],
+        ["exec", echo_peer, "serve", "http://relay.test:3340"],
+    ]
+    server = internet.start_process(["unshare", "--mount", "sh", "-c", " && ".join(map(shlex.join, commands))])
+    assert read_line(listener, deadline) == "accepted"
+
+    hosts_path.write_text(f"{PUBLIC_ADDRESS} relay.test\n")
+    client = internet.start_process([echo_peer, "ping", RELAY_URL, read_line(server, deadline)])
+    assert read_line(client, deadline) in ("direct", "relayed")

@@ -6,6 +6,7 @@
 mod connection;
 mod direct;
 mod jumbo;
+mod resolver;
 mod runtime;
 mod socket;
 mod tls;

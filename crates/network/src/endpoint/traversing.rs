@@ -8,7 +8,7 @@ use iroh::{
     endpoint::{BindOpts, Builder, NetReportConfig, PortmapperConfig, QuicTransportConfig},
 };
 
-use super::{ALPN, ControllerFactory, apply_transport_settings, tls};
+use super::{ALPN, ControllerFactory, apply_transport_settings, resolver::ReloadingResolver, tls};
 use crate::{NetworkConfig, NetworkError, address, relay};
 
 pub(super) async fn bind_endpoint(
@@ -26,7 +26,7 @@ pub(super) async fn bind_endpoint(
         .alpns(vec![ALPN.to_vec()])
         .portmapper_config(PortmapperConfig::Disabled)
         .net_report_config(report_config)
-        .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
+        .dns_resolver(DnsResolver::custom(ReloadingResolver))
         .ca_tls_config(relay::build_client_tls_config())
         .transport_config(apply_transport_settings!(QuicTransportConfig::builder(), controller_factory).build())
         .clear_ip_transports()
