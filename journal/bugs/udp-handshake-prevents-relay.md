@@ -11,3 +11,6 @@
   with the node's key would displace the first at the relay.
 - **Cost:** A slow or unanswered dial to a peer with a relay sends two handshakes. A neighbor or peer of an earlier release still answers both over UDP.
 - **Tests:** `relay::dial_uses_the_relay_if_another_node_answers_at_the_udp_address` and `relay::dial_uses_the_relay_if_udp_replies_are_dropped`.
+- **An untraced failure:** With this change, `test_peer_reconnects_after_sleeping_beyond_the_idle_timeout` once saw no echo for 90 s, on a machine
+  with a load average of 8 a core. Nothing recorded the state of its server or relay. It then passed 230 of 230 runs, and 220 of 220 without the
+  change, which neither implicates nor clears it.
