@@ -327,6 +327,7 @@ impl Gateway {
         self.suspects.remove_expired(context.now);
         self.unpaid_work.remove_expired(context.now);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));
+        self.pacing.record_tick(context.now);
         let result_timeout = self.pacing.get_result_timeout(context.ledger.get_stage_count());
         let is_overdue = |(request_id, stream_index): &(u64, usize)| {
             let stream = &self.requests[request_id].task.streams[*stream_index];

@@ -11,12 +11,17 @@ const CONGESTED_RATIO: f64 = 1.5;
 /// Shorter queueing delays are ignored, so that jitter on a fast network does not count.
 const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(200);
 const MIN_DRAFT_SCALE: f64 = 1.0 / 32.0;
+/// A longer interval without a tick means that the gateway's process was paused.
+const MAX_TICK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Draft trees trade rows for traversals. That lowers latency while the pipeline is idle, and raises it once rows
 /// queue, so their total size follows the queueing delay like a congestion window.
 #[derive(Default)]
 pub(super) struct Pacing {
     measurements: Option<Measurements>,
+    tick_time: Option<Instant>,
+    /// The first tick after the last pause.
+    resume_time: Option<Instant>,
 }
 
 struct Measurements {
@@ -29,8 +34,20 @@ struct Measurements {
 }
 
 impl Pacing {
+    pub fn record_tick(&mut self, now: Instant) {
+        (self.resume_time, self.tick_time) = (self.get_resume_time(now), Some(now));
+    }
+
+    fn get_resume_time(&self, now: Instant) -> Option<Instant> {
+        self.tick_time.is_some_and(|time| now - time > MAX_TICK_INTERVAL).then_some(now).or(self.resume_time)
+    }
+
     /// Records a traversal. The draft scale changes at most once in the duration of the fastest one.
     pub fn record_traversal(&mut self, duration: Duration, now: Instant) {
+        // A duration that includes a pause says nothing about the pipeline.
+        if self.get_resume_time(now).is_some_and(|time| now - time < duration) {
+            return;
+        }
         let state = self.measurements.get_or_insert(Measurements {
             fastest_duration: duration,
             smoothed_duration: duration,

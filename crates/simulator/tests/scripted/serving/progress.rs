@@ -120,3 +120,24 @@ fn release_pins_of_lost_versions_for_new_answer() {
         }
     }
 }
+
+#[test]
+fn route_around_a_broken_last_hop_after_a_pause_of_the_gateway() {
+    for node_index in (STAGE_COUNT - 1) * REPLICA_COUNT..STAGE_COUNT * REPLICA_COUNT {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        let request_id = cluster.start_answer(0);
+        cluster.stopped_nodes.insert(0);
+        cluster.run_for(Duration::from_secs(1));
+        // The pending result arrives before the first tick after the pause.
+        cluster.elapsed += Duration::from_secs(20);
+        cluster.paused_nodes = (0..cluster.nodes.len()).collect();
+        cluster.stopped_nodes.clear();
+        cluster.run_until(|cluster| cluster.responses[&request_id].len() > 1);
+        cluster.paused_nodes.clear();
+        cluster.verify_answer(request_id);
+
+        cluster.broken_links.extend([(node_index, 0), (0, node_index)]);
+        let request_id = cluster.start_answer(0);
+        cluster.verify_answer(request_id);
+    }
+}
