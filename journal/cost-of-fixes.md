@@ -19,7 +19,7 @@ benchmark, so it would hide a small added latency.
 ## Formats and protocol
 
 Protocol versions 34 to 37 change ledger rules and add commands and messages. A data directory gains
-[`state/promise.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md) with a copy.
+[`state/promise.log`, `state/confirmation.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md) with a copy.
 An update's signed record gains the plan's `revision`.
 The [changelog](../CHANGELOG.md) has the upgrade steps.
 
@@ -39,3 +39,5 @@ These are the largest costs. Each file in [bugs/](bugs) states its own.
 | [Finer whitening in long runs](bugs/long-run-whitening-misses-loss-bound.md) | 2.42 instead of 1.87 bits a value without overlap |
 | A replayed answer checks its key in the current ledger | About 250 instead of 6 ms for consecutive replays, and a 503 in an outage |
 | [A dataset's source proves its shards](bugs/corrupt-shard-counts-as-source.md) | After each start, one read of a local dataset, or one request for each 8 MiB at a URL |
+| [Local shards are scrubbed](bugs/corrupt-shard-counts-as-source.md) | Up to 128 MiB of reads a minute for each dataset |
+| A 401 or `insufficient_quota` is confirmed | A round trip, or a 503 after 10 s in a run that cannot confirm |
