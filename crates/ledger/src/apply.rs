@@ -298,7 +298,8 @@ impl Ledger {
             self.rotation = (!self.queued_rotations.is_empty()).then(|| self.queued_rotations.remove(0));
             self.rotation_count += u64::from(self.saved.is_some());
         } else if let Some(plan) = find_plan(earlier_plans.unwrap_or(&self.plans), save.position.step) {
-            self.metering.credit_training_step(borrow_run_view!(self), plan, save);
+            self.metering
+                .credit_training_step(borrow_run_view!(self), plan, save, |id| self.verdicts.contains_key(&id));
         }
         let (is_new_step, mixture) = (!is_fold || self.saved.is_none(), self.get_mixture());
         if !is_fold {

@@ -1,6 +1,7 @@
 //! The ledger's rules for saves, rotations, replica sets and plans.
 
 use shapeshift_model::ModelConfig;
+use shapeshift_model::compute::ResultKind;
 
 use super::*;
 use crate::encoding::encode_versioned;
@@ -283,6 +284,17 @@ fn cancel_the_work_of_a_hundred_steps_after_a_verdict() {
     for ((_, share), expected) in list_credits(&ledger, 3..6).into_iter().zip([0.75, 0.25, 0.0]) {
         assert!((share - expected).abs() < 1e-6, "share = {share}, expected {expected}");
     }
+}
+
+#[test]
+fn cancel_the_work_of_a_step_that_is_saved_after_a_verdict() {
+    let mut ledger = create_ledger();
+    ledger.plans = vec![create_plan(&ledger, [0, 3])];
+    let offense = Offense { step: 1, result: ResultKind::Activation, is_false_accusation: true };
+    ledger.verdicts.insert(MemberId(3), offense);
+    save_next_position(&mut ledger).unwrap();
+    let token_count = ledger.count_saved_tokens();
+    assert_eq!(list_credits(&ledger, [0, 3]), [(token_count, 1.0), (token_count, 0.0)]);
 }
 
 /// Returns `ledger` after one entry for each of `index_increments`. An increment above 1 follows an election.

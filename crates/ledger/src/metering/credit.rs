@@ -134,7 +134,13 @@ impl Metering {
 
     /// Credits a step that is being saved to the owners of its microbatches. The coordinator assigned them, and a
     /// majority of each stage has signed the digest of an update that needs every one of them.
-    pub(crate) fn credit_training_step(&mut self, run: RunView, plan: &Plan, save: &Save) {
+    pub(crate) fn credit_training_step(
+        &mut self,
+        run: RunView,
+        plan: &Plan,
+        save: &Save,
+        has_verdict: impl Fn(MemberId) -> bool,
+    ) {
         let config = &run.genesis.config;
         for (stage_index, stage) in plan.stages.iter().enumerate() {
             let is_in_stage = |id: &MemberId| run.members.get(id).is_some_and(|it| it.stage_index == stage_index);
@@ -148,6 +154,10 @@ impl Metering {
             for (member_id, token_count) in token_counts {
                 if let Some(operator) = run.get_operator(member_id) {
                     self.add_training_tokens(operator, stage_index, token_count);
+                    // A verdict for a false accusation aborts no step, so the member's earlier work is saved after it.
+                    if run.is_active(Feature::HolderRules) && has_verdict(member_id) {
+                        self.cancel_work(operator, self.compute_training_work(stage_index, token_count));
+                    }
                 }
             }
         }
