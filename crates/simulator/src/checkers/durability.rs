@@ -177,15 +177,24 @@ impl World {
         if ledger.get_saved_version(0).is_some_and(|version| !contains_version(&checkers.saved_models, 0, version)) {
             std::mem::swap(&mut checkers.saved_models, &mut checkers.lost_models);
         }
-        checkers.saved_models.retain(|saved, _| Some(*saved) <= position);
+        checkers.abandoned_models = checkers.saved_models.extract_if(.., |saved, _| Some(*saved) > position).collect();
         (0..ledger.get_stage_count()).for_each(|stage_index| self.check_saved_copy(stage_index, "the recovery"));
     }
 
-    /// No node reports a version as saved unless it is the one that committed.
-    pub(super) fn check_reported_save(&mut self, index: MachineIndex, position: Position, digest: Digest) {
+    /// No node reports a version as saved unless it is the one that committed. An entry of the previous
+    /// generation can still arrive after a recovery; `check_reported_entries` rules out that it was confirmed.
+    pub(super) fn check_reported_save(
+        &mut self,
+        index: MachineIndex,
+        ledger_index: u64,
+        position: Position,
+        digest: Digest,
+    ) {
+        let is_previous_generation = self.consensus.ledger.compare_generation(ledger_index).is_gt();
         let is_committed = |stage_index| {
             [&self.checkers.saved_models, &self.checkers.lost_models]
-                .iter()
+                .into_iter()
+                .chain(is_previous_generation.then_some(&self.checkers.abandoned_models))
                 .any(|models| contains_version(models, stage_index, Version { position, digest }))
         };
         if !self.machines[index].stage_index.is_some_and(is_committed) {

@@ -69,6 +69,8 @@ pub(crate) struct Checkers {
     pub generation_change_times: BTreeMap<MachineIndex, Duration>,
     /// The saved versions of the history that a restart has lost.
     lost_models: BTreeMap<Position, Vec<Arc<StageState>>>,
+    /// The committed versions that the last recovery has given up.
+    abandoned_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
@@ -163,7 +165,9 @@ impl World {
             }
             Event::CorruptionDetected { .. } => self.statistics.corruption_count += 1,
             Event::Rejected { .. } => self.statistics.rejected_message_count += 1,
-            Event::Saved { position, digest, .. } => self.check_reported_save(index, *position, *digest),
+            Event::Saved { ledger_index, position, digest, .. } => {
+                self.check_reported_save(index, *ledger_index, *position, *digest)
+            }
             Event::BecameLead if !self.is_vetted(index) => {
                 self.report_violation(Promise::Durability, format!("the open machine {index} leads its stage"));
             }
