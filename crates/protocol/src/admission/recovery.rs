@@ -46,6 +46,8 @@ const PROMISE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 const NOTIFIED_MEMBER_COUNT: usize = 3;
 /// The number of restarted witnesses of each stage that may have an old disk.
 const TOLERATED_OLD_DISK_COUNT: usize = 1;
+/// The protocol version of release 0.2.0, which reports its ledger index but cannot decode a `RetentionRequest`.
+const LAST_VERSION_WITHOUT_RETENTION: u32 = 11;
 
 /// Whether `proposal` is a valid recovery that `member_id` has to carry out.
 pub(crate) fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {
@@ -444,20 +446,36 @@ impl Survey {
         let (position, voters) = (ledger.get_saved_position()?, self.proposal.get_recovery_voters()?);
         let has_fork = !self.conflicting_members.is_empty();
         let accepts_checkpoint = !has_fork && now - self.start_time >= SAVED_VERSION_TIMEOUT;
-        let held_stages = self.retained_versions.iter().filter_map(|(member_id, version)| {
+        let get_source_stage = |member_id: &MemberId| {
             let member = ledger.members.get(member_id)?;
             // The claim of an open replica must not supersede another history.
             let is_source = match member.stage_index {
                 0 => voters.contains(&member.public_key),
                 _ => ledger.is_quorum_member(*member_id) || (ledger.is_replica(*member_id) && !has_fork),
             };
-            let is_holder = *version == ledger.get_saved_version(member.stage_index)
+            is_source.then_some(member.stage_index)
+        };
+        let held_stages = self.retained_versions.iter().filter_map(|(member_id, version)| {
+            let stage_index = get_source_stage(member_id)?;
+            let is_holder = *version == ledger.get_saved_version(stage_index)
                 || (accepts_checkpoint && ledger.may_hold_complete_checkpoint(*member_id));
-            (is_source && is_holder).then_some(member.stage_index)
+            is_holder.then_some(stage_index)
         });
         let held_stages = BTreeSet::from_iter(held_stages);
         let stage_index = (0..ledger.get_stage_count()).find(|stage_index| !held_stages.contains(stage_index))?;
         let holder = if stage_index == 0 { "named voter" } else { "running replica" };
+        let lacks_reply = |member_id: &MemberId| {
+            get_source_stage(member_id) == Some(stage_index) && !self.retained_versions.contains_key(member_id)
+        };
+        if ledger.get_protocol_version() <= LAST_VERSION_WITHOUT_RETENTION
+            && self.list_answered_members(ledger).any(lacks_reply)
+        {
+            return Some(format!(
+                "the recovery is refused while {holder}s of stage {stage_index} report their ledger index but not \
+                 whether they hold step {} of epoch {}; if they run release 0.2.0, upgrade one that holds it",
+                position.step, position.epoch
+            ));
+        }
         let remedy = if has_fork {
             ", or name first a voter of the fork's other history".to_owned()
         } else {

@@ -199,6 +199,40 @@ fn recovery_is_refused_until_every_stage_holds_its_version() {
     cluster.wait_until(|cluster| holds_saved_version(cluster, damaged));
 }
 
+/// Returns the first voter's wait reasons during a recovery in which stage 1 drops every `RetentionRequest`.
+fn describe_recovery_without_retention_replies(protocol_version: u32) -> String {
+    let mut cluster = TestCluster::start_with_version(create_config(2, 3), protocol_version);
+    cluster.complete_formation();
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let drop_requests = |cluster: &mut TestCluster, recipients: Vec<usize>| {
+        cluster.interceptor = Box::new(move |_, recipient, message| {
+            !recipients.contains(&recipient)
+                || !matches!(message, Message::Admission(AdmissionMessage::RetentionRequest { .. }))
+        });
+    };
+    let replicas = cluster.list_replicas(1);
+    drop_requests(&mut cluster, replicas.clone());
+    (1..3).for_each(|index| cluster.stop_node(index));
+    submit_recovery(&mut cluster, &[0]);
+    cluster.run_for(Duration::from_secs(10));
+    let reasons = cluster.get_status(0).wait_reasons.join("; ");
+
+    drop_requests(&mut cluster, replicas[1..].to_vec());
+    cluster.restart_node(replicas[0]);
+    recover_run(&mut cluster, 0);
+    reasons
+}
+
+#[test]
+fn recovery_asks_for_an_upgrade_of_a_stage_that_cannot_retain_its_version() {
+    let reasons = describe_recovery_without_retention_replies(11);
+    assert!(reasons.contains("replicas of stage 1") && reasons.contains("upgrade"), "{reasons}");
+    // Release 0.2.0 exits in a run with a later protocol version.
+    let reasons = describe_recovery_without_retention_replies(12);
+    assert!(reasons.contains("refused") && !reasons.contains("upgrade"), "{reasons}");
+}
+
 #[test]
 fn retained_version_outlives_restarts_and_later_saves_of_the_old_generation() {
     // Only a run without promises can save after a recovery has finished.
