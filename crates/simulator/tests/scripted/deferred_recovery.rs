@@ -304,6 +304,19 @@ fn recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: returned voters defer the recovery whose rollback waits for them")]
+fn known_issue_returned_voters_complete_the_rollback_after_a_recovery_from_a_checkpoint() {
+    let mut cluster = recover_from_checkpoint_of_lost_replicas();
+    cluster.wait_until(|cluster| cluster.is_serving(RECOVERY_VOTER));
+    cluster.execute_action(RECOVERY_VOTER, FounderAction::RollBack { step: 50, skipped_step_count: 0 });
+    (0..2).for_each(|index| cluster.restart_node(index));
+    cluster.run_for(Duration::from_secs(90));
+    let is_deferred = cluster.get_status(0).warnings.concat().contains("ignores generation 2");
+    assert!(!is_deferred, "known issue: returned voters defer the recovery whose rollback waits for them");
+    assert_eq!(cluster.ledger.get_saved_step(), 50);
+}
+
+#[test]
 fn rollback_with_a_sole_holder_reports_that_it_needs_volunteers() {
     let mut cluster = recover_from_checkpoint_of_lost_replicas();
     cluster.wait_until(|cluster| cluster.is_serving(RECOVERY_VOTER));
