@@ -14,3 +14,5 @@ distinguishes their return from the first start. An option for the first start w
 it.
 
 **Test:** `rejoining::members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left`.
+The loss of all files has `disk_faults::known_issue_departed_first_voters_without_any_data_form_no_second_history` in the
+consensus tests.

@@ -28,3 +28,7 @@ surviving voter. The command is `SHAPESHIFT_TEST_DEPARTED_COUNT=200000 cargo tes
 
 **Test:** The scripted `large_ledgers::joiner_accepts_the_ledger_of_200_000_identities`, which also has a million executed
 proposals, its neighbors, and `large_ledgers` in the cluster tests.
+
+**Open:** The checks before a join do not know the ledger's size, and allow 64 MiB of disk for it. Requiring the full 1 GiB would
+refuse small machines in every run. The tests are `known_issue_disk_check_covers_a_large_ledger` and
+`known_issue_memory_check_covers_a_large_ledger` in `node/src/capacity.rs`.

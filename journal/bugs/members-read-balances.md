@@ -17,4 +17,5 @@ examined against the code, and none was built:
 
 A former founder keeps whatever it could once decrypt.
 
-**Test.** `known_issues::known_issue_open_member_cannot_read_balances`. The replaced key has no test.
+**Test.** `known_issues::known_issue_open_member_cannot_read_balances`. An account keeps the ID of its first sealed name, which the replaced key can derive
+from a guess: `known_issues::known_issue_replaced_founder_cannot_test_account_names`.

@@ -21,6 +21,8 @@ sends about 780, 1,310 and 1,750 messages a second.
 **Fix.** With `LongRunRules`, a stage admits 256 machines beyond each operator's first, and always an operator's second. That is near the largest size that has been run. Active
 machines of an upgraded run stay.
 
-**Open.** Voters without CPU time still lose their coordinator, and a surge of joiners still stalls its stage. That needs hundreds of processes on an overloaded machine, so it has no test.
+**Open.** Voters without CPU time still lose their coordinator, and a surge of joiners still stalls its stage. The first needs hundreds of processes on an overloaded machine, so it has no test.
+`operators::known_issue_surge_of_overloaded_machines_does_not_stall_training` models the second: 16 joiners that together handle 300 messages a second stop steps of 0.2 s for 5 s,
+and at 1,000 a second for at most 0.4 s. That the real stall has the same cause was not traced.
 
 **Test.** `operators::bound_the_further_machines_of_a_stage`.

@@ -16,4 +16,4 @@ message, so only a high rate of them can be punished. Only the producer has its 
 | An answer cancels 0.05 of an omission instead of at least 0.25 | A producer that declines a tenth of its proofs still keeps its work for 300 steps, and a silent checker gets a replica quarantined (`quarantine_nobody_for_a_silent_checker`) |
 
 **Tests.** `false_offers::known_issue_vetted_replicas_false_gradient_is_refused`, `known_issues::known_issue_replica_that_declines_some_proofs_is_quarantined`.
-The own contribution has no test.
+`verdicts::known_issue_shard_owners_wrong_whitened_contribution_is_detected` shows the own contribution, and `verdicts::detect_a_shard_owners_wrong_contribution` is its control without whitening.

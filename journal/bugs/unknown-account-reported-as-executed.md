@@ -7,3 +7,4 @@
 - **Limit:** Two names have no common key if an author was not a founder when the other sealed. `submit` has no founder's key, so it cannot
   compare them, and still reports only that the ID was executed.
 - **Test:** `proposals::deposit_to_an_unknown_account_is_not_reported_as_executed`.
+  The limit has `proposals::known_issue_replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed`.

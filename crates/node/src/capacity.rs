@@ -88,7 +88,30 @@ fn check_resource(
 
 #[cfg(test)]
 mod tests {
+    use shapeshift_protocol::ledger::size_limits::MAX_LEDGER_BYTES;
+
     use super::*;
+
+    /// Whether the check, which does not know the ledger's size, refuses `limits` because of `option_name`.
+    fn is_limit_refused(limits: Limits, option_name: &str) -> bool {
+        let settings = NodeSettings { limits, ..NodeSettings::default() };
+        check_capacity(&RunConfig::default(), &settings, &std::env::temp_dir(), &[0])
+            .is_err_and(|error| error.to_string().contains(option_name))
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the disk check ignores the ledger's size")]
+    fn known_issue_disk_check_covers_a_large_ledger() {
+        let limits = Limits { disk_bytes: Some(MAX_LEDGER_BYTES as u64), ..Limits::default() };
+        assert!(is_limit_refused(limits, "--max-disk"), "known issue: the disk check ignores the ledger's size");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the memory check ignores the ledger's size")]
+    fn known_issue_memory_check_covers_a_large_ledger() {
+        let limits = Limits { memory_bytes: Some(MAX_LEDGER_BYTES as u64), ..Limits::default() };
+        assert!(is_limit_refused(limits, "--max-memory"), "known issue: the memory check ignores the ledger's size");
+    }
 
     #[test]
     fn error_names_the_limit_that_is_too_low() {

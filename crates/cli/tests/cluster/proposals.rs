@@ -548,6 +548,26 @@ fn deposit_to_an_unknown_account_is_not_reported_as_executed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a replaced founder's name is not comparable with a resealed one")]
+fn known_issue_replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed() {
+    let run = MockRun::start();
+    let [original, misspelled] = ["alice", "alcie"].map(|name| {
+        let command = format!("propose account {name} --deposit 5 --id order --genesis genesis.json {FOUNDER_KEYS}");
+        format!("submit --data-dir node {}", run.workspace.run_successfully(&command))
+    });
+    run.workspace.run_successfully(&original);
+    run.workspace.assert_failure(&misspelled, "another action was already executed");
+    for action in [&run.prepare_replacement("founder-0"), "reseal-names"] {
+        run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
+    }
+    let message = String::from_utf8(run.workspace.run_command(&misspelled).stderr).unwrap();
+    assert!(
+        !message.contains("already executed, so nothing has changed"),
+        "known issue: a replaced founder's name is not comparable with a resealed one"
+    );
+}
+
+#[test]
 fn new_founder_signs_the_resealing_if_a_second_key_is_lost() {
     let run = MockRun::start();
     let [first, second] = ["founder-0", "founder-1"].map(|name| run.prepare_replacement(name));

@@ -242,6 +242,25 @@ async fn refuse_second_bootstrap_after_witness_report() {
     assert_no_leader(&mut cluster).await;
 }
 
+/// Without their files of contacts, the first voters start with the configuration of their first start.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: first voters without any stored data form a second history")]
+async fn known_issue_departed_first_voters_without_any_data_form_no_second_history() {
+    let mut cluster = Cluster::new(6, 3, 0).start_cluster().await;
+    cluster.set_voters(3..6);
+    cluster.wait_until(|cluster| cluster.get_status(3).voters == (3..6).map(get_peer_id).collect()).await;
+    cluster.run_load(Duration::from_secs(10)).await;
+    cluster.crash_nodes(0..3);
+    cluster.wait_for_commit(3..6).await;
+
+    (0..3).for_each(|node| cluster.replace_disk(node, MemoryFileSystem::new()));
+    // Their ledgers are the genesis, which names no later voter.
+    (0..3).for_each(|node| cluster.get_handle(node).unwrap().set_voters((0..3).map(get_peer_id).collect(), u64::MAX));
+    tokio::time::sleep(Duration::from_secs(40)).await;
+    let has_second_leader = (0..3).any(|node| matches!(cluster.get_status(node).role, Role::Leader));
+    assert!(!has_second_leader, "known issue: first voters without any stored data form a second history");
+}
+
 #[tokio::test(start_paused = true)]
 async fn suspend_leader_while_its_disk_is_full() {
     let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;

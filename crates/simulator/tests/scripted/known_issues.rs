@@ -5,7 +5,7 @@ use std::time::Duration;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{ControlMessage, StepBody, VerificationMessage};
 use shapeshift_protocol::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer};
-use shapeshift_protocol::{Input, Message, read_stored_ledger};
+use shapeshift_protocol::{Input, Ledger, Message, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, TestRun, create_config};
 
 /// Returns the action with which a founder who has only the genesis adds a key and a deposit to the account `name`.
@@ -41,6 +41,32 @@ fn known_issue_open_member_cannot_read_balances() {
     assert!(
         report.members.iter().all(|account| account.balance != 123_456),
         "known issue: every member stores the balances in plaintext"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an account keeps the ID that a replaced founder's key derives from its name")]
+fn known_issue_replaced_founder_cannot_test_account_names() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let get_account = |ledger: &Ledger| ledger.metering.get_sealed_names().clone().pop_first().unwrap();
+    // The ID depends only on the genesis, the name and the key of founder 0.
+    let guessed_ids = ["alice", "bob"].map(|name| {
+        let (mut ledger, action) = (cluster.ledger.clone(), create_account_action(&cluster.run, name, 1));
+        ledger.execute_proposal(&cluster.run.create_proposal(action, 2), 0).unwrap();
+        get_account(&ledger).0
+    });
+    cluster.execute_action(0, create_account_action(&cluster.run, "alice", 100));
+
+    let successor = cluster.run.create_key();
+    let (old_key, new_key) = (cluster.run.founders[0].get_public_key(), successor.get_public_key());
+    cluster.execute_action(0, FounderAction::ReplaceFounder { old_key, new_key });
+    (cluster.run.founders[0], cluster.run.genesis) = (successor, cluster.ledger.genesis.clone());
+    let new_name = NameSealer::new(&cluster.run.genesis, &cluster.run.founders[1]).seal_name("alice").unwrap();
+    cluster.execute_action(0, FounderAction::ResealNames(vec![(get_account(&cluster.ledger).1, new_name)]));
+    assert_ne!(
+        guessed_ids.map(|account_id| account_id == get_account(&cluster.ledger).0),
+        [true, false],
+        "known issue: an account keeps the ID that a replaced founder's key derives from its name"
     );
 }
 

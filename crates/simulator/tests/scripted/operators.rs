@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::io::ExitReason;
+use shapeshift_protocol::io::{ExitReason, TICK_INTERVAL};
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::{
     AdmissionCommand, Appointment, Candidate, FounderAction, InvitationError, InvitationToken, Proposal, Vetting,
@@ -110,6 +110,41 @@ fn bound_the_further_machines_of_a_stage() {
 
     let tokens = create_tokens(&mut driver, &other_operator, 2);
     assert_eq!(draw_machines(&mut driver, &tokens).len(), 1, "another operator can replace its machine");
+}
+
+/// Whether no step is saved for 2 s, about 10 step durations, while 16 machines join. Together they handle
+/// `messages_per_tick`, which models a shared CPU.
+fn has_stall_during_surge(messages_per_tick: usize) -> bool {
+    let mut config = create_config(2, 3);
+    config.membership = Default::default();
+    let (mut cluster, (queue_sender, queue)) = (TestCluster::form(config), std::sync::mpsc::channel());
+    let (first_joiner, operator_index) = (cluster.nodes.len(), cluster.list_replicas(1)[0]);
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        recipient < first_joiner || queue_sender.send((sender, recipient, message.clone())).is_err()
+    });
+    for _ in 0..16 {
+        let invitation = invite_sibling(&mut cluster, operator_index);
+        start_machine(&mut cluster, invitation);
+    }
+    let saved_steps = Vec::from_iter((0..300).map(|_| {
+        cluster.run_for(TICK_INTERVAL);
+        for (sender, recipient, message) in queue.try_iter().take(messages_per_tick) {
+            cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[sender].identity, message });
+        }
+        cluster.ledger.get_saved_step()
+    }));
+    saved_steps.chunk_by(u64::eq).any(|ticks| TICK_INTERVAL * ticks.len() as u32 > Duration::from_secs(2))
+}
+
+#[test]
+fn surge_of_machines_with_spare_capacity_does_not_stall_training() {
+    assert!(!has_stall_during_surge(50));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a surge of overloaded joiners stalls its stage")]
+fn known_issue_surge_of_overloaded_machines_does_not_stall_training() {
+    assert!(!(15..20).any(has_stall_during_surge), "known issue: a surge of overloaded joiners stalls its stage");
 }
 
 fn create_candidate(identity: PublicKey, token: &InvitationToken) -> Candidate {

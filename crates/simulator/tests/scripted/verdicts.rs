@@ -6,7 +6,7 @@ use std::time::Duration;
 use shapeshift_model::compute::{ArithmeticFault, FaultKind, ResultKind};
 use shapeshift_model::{CodecConfig, RowCoding};
 use shapeshift_protocol::io::{ExitReason, TICK_INTERVAL};
-use shapeshift_protocol::ledger::{Offense, Verdict};
+use shapeshift_protocol::ledger::{Command, Offense, Verdict};
 use shapeshift_protocol::message::{StepBody, StepMessage, StepTag, TensorKind, VerificationMessage};
 use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Ledger, Message, PublicKey, RunConfig};
@@ -68,6 +68,43 @@ fn remove_the_producer_of_every_kind_of_wrong_result() {
         check_removal(create_config(3, 3), index % 3, kind, ResultKind::WeightGradient);
         check_removal(create_config(3, 3), index % 3, kind, ResultKind::ShardSum);
     }
+}
+
+/// Whether a replica that owns every shard of its stage loses its work for sign-flipped weight gradients.
+fn detect_wrong_own_contribution(whitening_threshold: Option<usize>) -> bool {
+    let mut config = create_config(2, 3);
+    config.codec = CodecConfig { gradient_bits: 4, whitening_threshold, ..CodecConfig::default() };
+    let (mut cluster, faulty) = (TestCluster::start(config), 1);
+    let member_id = cluster.get_member_id(faulty).unwrap();
+    cluster.entry_filter = Box::new(move |ledger, bytes| {
+        let mut commands = ledger.decode_entry(&bytes).unwrap();
+        for command in &mut commands {
+            let Command::SetPlan(plan) = command else { continue };
+            plan.stages[0].shares.iter_mut().for_each(|it| it.shard_weight = u16::from(it.member_id == member_id));
+        }
+        ledger.encode_entry(&commands).into()
+    });
+    cluster.complete_formation();
+    let fault = ArithmeticFault { result: Some(ResultKind::WeightGradient), ..FaultKind::SignFlip.into() };
+    inject_fault(&mut cluster, faulty, fault);
+    (0..3 * MAX_DETECTION_STEP_COUNT).any(|_| {
+        cluster.wait_for_steps(1);
+        !cluster.ledger.is_available(member_id)
+    })
+}
+
+#[test]
+fn detect_a_shard_owners_wrong_contribution() {
+    assert!(detect_wrong_own_contribution(None));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a shard owner's whitened contribution is not checked")]
+fn known_issue_shard_owners_wrong_whitened_contribution_is_detected() {
+    assert!(
+        detect_wrong_own_contribution(Some(0)),
+        "known issue: a shard owner's whitened contribution is not checked"
+    );
 }
 
 /// Has stale weights, lossy codecs and constant rotation.

@@ -221,6 +221,52 @@ fn activation_keeps_the_skip_of_the_last_rollback() {
     }
 }
 
+/// Asserts that a rollback to `step` after the activation continues behind the 5 batches that were skipped there.
+fn assert_skip_survives_activation(mut run: TestRun, step: u64) {
+    run.apply_command(Command::ActivateProtocolVersion(crate::feature::PROTOCOL_VERSION)).unwrap();
+    run.roll_back(step, 0);
+    assert_eq!(run.get_batch_index(), step + 5, "known issue: 0.3.0 has not recorded the skip");
+}
+
+#[test]
+#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
+fn known_issue_activation_keeps_the_skip_of_an_earlier_rollback() {
+    let mut run = TestRun::new(OLD_VERSION, 8);
+    run.train_until(6);
+    run.roll_back(4, 5);
+    run.train_until(10);
+    run.roll_back(8, 3);
+    run.train_until(14);
+    assert_skip_survives_activation(run, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
+fn known_issue_activation_keeps_a_skip_after_a_scheduled_change() {
+    let mut run = TestRun::new(OLD_VERSION, 8);
+    let mixture = Some(Mixture(vec![(create_digest(1), 1)]));
+    let change = ScheduledChange { first_step: Some(100), mixture, ..Default::default() };
+    run.execute_action(FounderAction::ScheduleChange(change)).unwrap();
+    run.train_until(6);
+    run.roll_back(4, 5);
+    assert_eq!(run.get_batch_index(), 4 + 5);
+    run.train_until(10);
+    assert_skip_survives_activation(run, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
+fn known_issue_activation_keeps_the_skip_at_an_old_pinned_checkpoint() {
+    let mut run = TestRun::new(OLD_VERSION, 3);
+    run.train_until(5);
+    run.execute_action(FounderAction::PinCheckpoint).unwrap();
+    run.report_files();
+    run.train_until(7);
+    run.roll_back(5, 5);
+    run.train_until(30);
+    assert_skip_survives_activation(run, 5);
+}
+
 #[test]
 fn activation_restores_the_ancestors_that_an_undo_has_abandoned() {
     let mut run = TestRun::new(OLD_VERSION, 8);
