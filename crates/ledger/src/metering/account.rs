@@ -19,7 +19,7 @@ impl KeyHash {
 }
 
 /// Identifies the retries of one request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Idempotency {
     /// Hash of the `Idempotency-Key` header.
     pub key: [u8; 16],
@@ -67,6 +67,11 @@ impl TokenCounts {
             prompt: self.prompt.saturating_sub(other.prompt),
             completion: self.completion.saturating_sub(other.completion),
         }
+    }
+
+    /// Returns the larger value of each count.
+    pub(super) fn get_maximum(self, other: Self) -> Self {
+        Self { prompt: self.prompt.max(other.prompt), completion: self.completion.max(other.completion) }
     }
 
     pub(super) fn add_counts(&mut self, other: Self) {

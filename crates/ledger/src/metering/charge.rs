@@ -4,7 +4,7 @@
 //! the same one after a rollback, gives another answer. Such an attempt needs the funds of a new request, and their
 //! number is bounded. Before `Feature::LongRunRules` it pays in full.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,36 @@ pub struct Reservation {
     /// Whether an earlier attempt has paid for the answer of this step up to its stop, so that this one needs no funds.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     is_prepaid: bool,
+    /// A copy of the receipt's tokens after the charges of other attempts since this reservation, which can outlive
+    /// that receipt. Zero before `Feature::HolderRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    receipt_tokens: TokenCounts,
+}
+
+/// The tokens of the receipts that one command has charged, by member, idempotency key and fingerprint.
+#[derive(Default)]
+pub(crate) struct AttemptPayments(BTreeMap<String, BTreeMap<Idempotency, TokenCounts>>);
+
+impl AttemptPayments {
+    /// Records the receipt of the settled `reservation`, if it has one.
+    pub fn record_receipt(&mut self, metering: &Metering, reservation: Reservation) {
+        let receipt = metering.accounts.get(&reservation.member).and_then(|account| reservation.find_receipt(account));
+        if let Some((idempotency, receipt)) = reservation.idempotency.zip(receipt) {
+            self.0.entry(reservation.member).or_default().insert(idempotency, receipt.charged_tokens);
+        }
+    }
+
+    /// Copies each payment to those of `reservations` that are attempts of the same request.
+    pub fn update_reservations<'a>(&self, reservations: impl IntoIterator<Item = &'a mut Reservation>) {
+        if self.0.is_empty() {
+            return;
+        }
+        for reservation in reservations {
+            if let Some(tokens) = reservation.idempotency.and_then(|own| self.0.get(&reservation.member)?.get(&own)) {
+                reservation.receipt_tokens = reservation.receipt_tokens.get_maximum(*tokens);
+            }
+        }
+    }
 }
 
 /// The versions that a new reservation can get.
@@ -273,6 +303,7 @@ impl Metering {
                 rollback_count,
                 paid_tokens,
                 is_prepaid: is_prepaid_at(position),
+                receipt_tokens: TokenCounts::default(),
             },
             payer,
         ))
@@ -349,6 +380,7 @@ impl Metering {
         // A retry may have paid since the reservation was made.
         let receipt = reservation.find_receipt(account);
         let paid_tokens = receipt.map_or(reservation.get_paid_tokens(), |receipt| receipt.charged_tokens);
+        let paid_tokens = paid_tokens.get_maximum(reservation.receipt_tokens);
         let used_tokens = reservation.get_used_tokens(completion_tokens);
         let unpaid_tokens = used_tokens.get_excess(paid_tokens);
         let held_tokens = account.limit_to_free_funds(unpaid_tokens, reservation.prices);
@@ -407,7 +439,7 @@ impl Metering {
             (Some(own), Some(receipt)) if own.fingerprint != receipt.fingerprint => (None, TokenCounts::default()),
             (_, Some(receipt)) => (idempotency, receipt.charged_tokens),
             // Non-zero if the receipt was evicted while this retry ran.
-            (_, None) => (idempotency, reservation.get_paid_tokens()),
+            (_, None) => (idempotency, reservation.get_paid_tokens().get_maximum(reservation.receipt_tokens)),
         };
         let unpaid_tokens = used_tokens.get_excess(paid_tokens);
         let charged_tokens = unpaid_tokens.get_excess(unpaid_tokens.get_excess(held_tokens));

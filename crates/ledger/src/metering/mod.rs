@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 pub use account::{Account, Idempotency, KeyHash, LaterChoice, Prices, TokenCounts};
+pub(crate) use charge::AttemptPayments;
 pub use charge::{AvailableVersions, Reservation, ReservationRequest};
 pub(crate) use command::is_future_label;
 pub use command::{AccountUpdate, MeteringCommand, format_unix_time};

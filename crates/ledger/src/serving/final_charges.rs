@@ -11,7 +11,7 @@ use super::{Lease, ServingLedger, Settlement};
 use crate::encoding::encode_versioned;
 use crate::feature::Feature;
 use crate::identity::{Signature, Signer};
-use crate::metering::{Metering, Reservation};
+use crate::metering::{AttemptPayments, Metering, Reservation};
 use crate::view::RunView;
 use crate::{Ledger, MemberId, Refusal};
 
@@ -41,6 +41,13 @@ impl Lease {
     pub fn has_unsettled_reservation(&self, incarnation: u64, request_id: u64) -> bool {
         (self.incarnation == incarnation && self.find_reservation(request_id).is_some())
             || self.has_replaced_reservation(incarnation, request_id)
+    }
+
+    /// Returns the unsettled reservations of all processes, held or released.
+    pub(super) fn iterate_reservations(&mut self) -> impl Iterator<Item = &mut Reservation> {
+        let processes = self.older_processes.iter_mut().chain(&mut self.replaced_process);
+        let replaced = processes.flat_map(|process| process.reservations.values_mut());
+        self.reservations.values_mut().chain(self.expired_reservations.values_mut()).chain(replaced)
     }
 
     pub(super) fn add_replaced_process(
@@ -129,14 +136,24 @@ impl ServingLedger {
         if !is_current && replaced.is_empty() {
             return Err(Refusal::UnknownMember(charges.gateway));
         }
+        let mut payments = AttemptPayments::default();
         for settlement in &charges.settlements {
             if is_current {
-                apply_settlement(run, metering, &mut lease.reservations, &mut lease.expired_reservations, settlement);
+                let (held, released) = (&mut lease.reservations, &mut lease.expired_reservations);
+                apply_settlement(run, metering, held, released, settlement, &mut payments);
             }
             for process in &mut replaced {
-                apply_settlement(run, metering, &mut BTreeMap::new(), &mut process.reservations, settlement);
+                apply_settlement(
+                    run,
+                    metering,
+                    &mut BTreeMap::new(),
+                    &mut process.reservations,
+                    settlement,
+                    &mut payments,
+                );
             }
         }
+        payments.update_reservations(self.leases.values_mut().flat_map(Lease::iterate_reservations));
         metering.allocate_revenue();
         Ok(())
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::final_charges::ReplacedProcess;
 use crate::feature::Feature;
-use crate::metering::{AvailableVersions, Metering, Reservation, ReservationRequest};
+use crate::metering::{AttemptPayments, AvailableVersions, Metering, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
 use crate::view::RunView;
 use crate::{Ledger, MemberId, Refusal};
@@ -266,10 +266,14 @@ impl ServingLedger {
         }
     }
 
-    fn update_reservations(&self, run: RunView, metering: &mut Metering, lease: &mut Lease, update: &LeaseUpdate) {
+    fn update_reservations(&mut self, run: RunView, metering: &mut Metering, lease: &mut Lease, update: &LeaseUpdate) {
+        let mut payments = AttemptPayments::default();
         for settlement in &update.settlements {
-            apply_settlement(run, metering, &mut lease.reservations, &mut lease.expired_reservations, settlement);
+            let (held, released) = (&mut lease.reservations, &mut lease.expired_reservations);
+            apply_settlement(run, metering, held, released, settlement, &mut payments);
         }
+        payments
+            .update_reservations(self.leases.values_mut().chain([&mut *lease]).flat_map(Lease::iterate_reservations));
         if run.saved.is_some() && select_position(run, &self.get_positions(Purpose::Generation, &lease.pins)).is_none()
         {
             return;
@@ -297,11 +301,12 @@ pub(super) fn apply_settlement(
     held: &mut BTreeMap<u64, Reservation>,
     released: &mut BTreeMap<u64, Reservation>,
     settlement: &Settlement,
+    payments: &mut AttemptPayments,
 ) {
     let Settlement { request_id, completion_tokens, route, has_stopped } = settlement;
     let is_recorded = *has_stopped && run.is_active(Feature::ReturnRules);
-    let stopped_answer =
-        held.get(request_id).or(released.get(request_id)).filter(|_| is_recorded).cloned().zip(*completion_tokens);
+    payments.update_reservations(held.get_mut(request_id).or(released.get_mut(request_id)));
+    let answer = held.get(request_id).or(released.get(request_id)).cloned().zip(*completion_tokens);
     let token_count = if let Some(reservation) = held.remove(request_id) {
         let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
         let choice = choice.map(|choice| (reservation.member.clone(), choice));
@@ -315,8 +320,13 @@ pub(super) fn apply_settlement(
     } else {
         return;
     };
-    if let Some((reservation, count)) = stopped_answer {
-        metering.record_stop(&reservation, count);
+    if let Some((reservation, count)) = answer {
+        if is_recorded {
+            metering.record_stop(&reservation, count);
+        }
+        if run.is_active(Feature::HolderRules) {
+            payments.record_receipt(metering, reservation);
+        }
     }
     let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
     let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();

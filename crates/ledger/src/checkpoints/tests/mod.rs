@@ -2,6 +2,7 @@
 
 mod divergence;
 mod expiry;
+mod late_charges;
 mod model;
 mod replaced_version;
 mod rollbacks;
