@@ -142,6 +142,10 @@ fn is_absent(locations: &DatasetLocations, file: &DatasetFile) -> bool {
         .any(|path| path.join(&file.name).metadata().is_ok_and(|it| it.len() == file.byte_count))
 }
 
+fn describe_absent_file(file: &DatasetFile) -> String {
+    format!("the dataset's file {} has been deleted or resized", file.name)
+}
+
 /// Lists the files that are in no directory and reserves their space, or returns `None` if the node should not store
 /// them.
 pub(super) fn list_files_to_copy(
@@ -277,8 +281,8 @@ impl Replication {
             || !self.stale_batches.is_empty()
     }
 
-    /// Hashes the next batch of local shards, and returns those that no directory has intact.
-    async fn verify_next_shards(&mut self) -> Vec<DatasetFile> {
+    /// Hashes the next batch of local shards, and returns those that no directory has intact, each with the reason.
+    async fn verify_next_shards(&mut self) -> Vec<(DatasetFile, String)> {
         let (locations, manifest, read_timestamps) =
             (self.locations.clone(), self.manifest.clone(), self.read_timestamps);
         let start_index = self.stale_batches.pop_first().unwrap_or(self.verified_shard_count);
@@ -286,7 +290,15 @@ impl Replication {
             let (mut files, end_index) = list_batch_files(&manifest, start_index);
             let timestamp_hash = hash_timestamps(&locations, &files, read_timestamps);
             files.retain(|file| locations.list_directories().all(|directory| file.verify(directory).is_err()));
-            (end_index, timestamp_hash, files)
+            let add_reason = |file: DatasetFile| {
+                let reason = if is_absent(&locations, &file) {
+                    describe_absent_file(&file)
+                } else {
+                    format!("the dataset's file {} does not match the hash in the manifest", file.name)
+                };
+                (file, reason)
+            };
+            (end_index, timestamp_hash, files.into_iter().map(add_reason).collect())
         };
         let (end_index, timestamp_hash, corrupt_files) = run_blocking(verify_shards).await;
         self.verified_shard_count = self.verified_shard_count.max(end_index);
@@ -458,11 +470,8 @@ impl Replication {
                 self.timestamp_hashes.clear();
                 self.stale_batches.clear();
             } else if self.is_complete() && self.has_unverified_shards() {
-                for file in self.verify_next_shards().await {
-                    report_corruption(format!(
-                        "the dataset's file {} does not match the hash in the manifest",
-                        file.name
-                    ));
+                for (file, reason) in self.verify_next_shards().await {
+                    report_corruption(reason);
                     self.corrupt_files.insert(file.clone());
                     self.pending_files.push_back(file);
                 }
@@ -496,7 +505,7 @@ impl Replication {
                 next_listing_time =
                     start_time + MIN_LISTING_INTERVAL.max(LISTING_INTERVAL_FACTOR * start_time.elapsed());
                 if let Some(file) = self.pending_files.front().filter(|_| was_complete) {
-                    report_corruption(format!("the dataset's file {} has been deleted or resized", file.name));
+                    report_corruption(describe_absent_file(file));
                 }
             }
             // Reads of `copied_file` may have failed before it was replaced.

@@ -449,6 +449,27 @@ async fn corrupt_shard_of_the_given_directory_is_replaced_only_within_the_disk_l
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn shard_that_is_absent_when_it_is_hashed_is_not_copied_beyond_the_disk_limit() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut client, directory) = (connect_to_server(root.path(), true).await, root.path().join("given"));
+    prepare_dataset(&PrepareOptions::default(), &directory).unwrap();
+    let manifest = enlarge_dataset(&directory);
+    let file_name = manifest.get_shard_file(&manifest.training[0]).name;
+    client.locations.digest = manifest.get_digest();
+    client.locations.given_directory = Some(directory.clone());
+    client.locations.copy_budget = CopyBudget::new(root.path(), Some(0));
+    let (_, replication) = client.open_dataset(drop).await.unwrap();
+    std::fs::rename(&directory, root.path().join("unmounted")).unwrap();
+    let mut outputs = start_replication(replication);
+    let reason = outputs.wait_for_corruption().await.expect("the absent dataset counts as a source");
+    assert!(reason.contains("has been deleted or resized"), "{reason}");
+    assert!(tokio::time::timeout(LISTING_TIMEOUT, outputs.is_source.changed()).await.is_err());
+    std::fs::rename(root.path().join("unmounted"), &directory).unwrap();
+    wait_for_value(&mut outputs.is_source, true).await;
+    assert!(!root.path().join("client").join(file_name).exists());
+}
+
 #[tokio::test]
 async fn cancelled_copy_of_a_small_dataset_does_not_raise_the_disk_limit() {
     let root = tempfile::tempdir().unwrap();
