@@ -84,8 +84,18 @@ impl World {
             self.checkers.reported_index = self.checkers.reported_index.max(index);
         }
         self.check_lost_confirmations();
+        self.check_abandoned_confirmations();
         let reported_save = self.checkers.save_indices.range(..=self.checkers.reported_index).next_back();
         self.checkers.reported_position = reported_save.map(|(_, position)| *position);
+    }
+
+    /// No node confirms an entry after a recovery has given it up.
+    fn check_abandoned_confirmations(&mut self) {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let mut confirmed_indices = processes.map(|process| process.node.get_confirmed_index());
+        if let Some(index) = confirmed_indices.find(|index| self.checkers.abandoned_indices.contains(index)) {
+            self.report_violation(Promise::Durability, format!("a node has confirmed the abandoned index {index}"));
+        }
     }
 
     /// A leader whose log ends at `last_entry` may lack only entries that were neither witnessed nor reported. Returns
@@ -154,11 +164,14 @@ impl World {
     /// The previous generation has confirmed nothing after `start_index` that `recovered` lacks.
     pub(crate) fn check_reported_entries(&mut self, recovered: &Ledger, start_index: u64) {
         let (ledger, reported_index) = (&self.consensus.ledger, self.checkers.reported_index);
-        let reported_entries = ledger.get_lineage().get_prefix(reported_index);
-        if reported_index > start_index
-            && ledger.is_active(Feature::SafetyRules)
-            && recovered.get_lineage().contains_history(&reported_entries) == Some(false)
-        {
+        let is_abandoned = |index: &u64| {
+            *index > start_index
+                && ledger.is_active(Feature::SafetyRules)
+                && recovered.get_lineage().contains_history(&ledger.get_lineage().get_prefix(*index)) == Some(false)
+        };
+        let end_index = ledger.index + 1;
+        self.checkers.abandoned_indices = (start_index..end_index).find(is_abandoned).unwrap_or(end_index)..end_index;
+        if is_abandoned(&reported_index) {
             self.report_violation(
                 Promise::Durability,
                 format!("the recovery lacks the reported index {reported_index}"),
@@ -182,7 +195,8 @@ impl World {
     }
 
     /// No node reports a version as saved unless it is the one that committed. An entry of the previous
-    /// generation can still arrive after a recovery; `check_reported_entries` rules out that it was confirmed.
+    /// generation can still arrive after a recovery; `check_reported_entries` rules out that it was confirmed, and
+    /// `check_abandoned_confirmations` that it is confirmed later.
     pub(super) fn check_reported_save(
         &mut self,
         index: MachineIndex,

@@ -71,6 +71,8 @@ pub(crate) struct Checkers {
     lost_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     /// The committed versions that the last recovery has given up.
     abandoned_models: BTreeMap<Position, Vec<Arc<StageState>>>,
+    /// The indices that the last recovery has given up, after its `start_index`.
+    abandoned_indices: Range<u64>,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
