@@ -440,7 +440,11 @@ impl World {
                 Output::Admitted { stage_index, .. } => {
                     self.machines[index].stage_index = Some(stage_index);
                     if stage_index == 0 {
-                        self.start_voter(index);
+                        // A node opens the log of its ledger's generation. `follow_recovery` starts a later one.
+                        let ledger_index = self.get_node_ledger(index).map_or(0, |ledger| ledger.index);
+                        if self.consensus.ledger.compare_generation(ledger_index).is_le() {
+                            self.start_voter(index);
+                        }
                         let dataset = self.scenario.corrupt_dataset.as_ref().unwrap_or(&self.scenario.dataset);
                         self.handle_input(index, Input::Datasets(vec![dataset.clone()]));
                     }
