@@ -38,11 +38,14 @@ impl World {
         self.lost_history.as_ref().is_some_and(|lost| is_member(&lost.ledger) && !is_member(&self.consensus.ledger))
     }
 
-    /// Whether only a generation that a recovery has ended names the machine at `index`.
+    /// Whether only a generation that a recovery has ended names the machine at `index`, or the next generation has
+    /// drawn another stage for it.
     pub(crate) fn has_superseded_admission(&self, index: MachineIndex) -> bool {
-        let ledger = &self.consensus.ledger;
-        ledger.find_member_id(&self.machines[index].public_key).is_none()
-            && self.get_node_ledger(index).is_some_and(|own| ledger.compare_generation(own.index).is_gt())
+        let (ledger, machine) = (&self.consensus.ledger, &self.machines[index]);
+        match ledger.find_member_id(&machine.public_key) {
+            Some(id) => ledger.get_generation_number() > 0 && ledger.get_member_stage(id) != machine.stage_index,
+            None => self.get_node_ledger(index).is_some_and(|own| ledger.compare_generation(own.index).is_gt()),
+        }
     }
 
     pub(crate) fn retire_unadmitted_machines(&mut self) {

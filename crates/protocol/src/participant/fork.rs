@@ -250,7 +250,11 @@ impl Participant {
             self.superseded_history = Some(SupersededHistory { ledger_index, saved_step, is_recovery });
         }
         if self.process.feed.install_ledger(environment, endorsed) {
-            if self.get_ledger().find_member_id(&environment.public_key) != Some(self.process.member_id) {
+            let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
+            // A repeated draw can give this identity the same `member_id` in another stage.
+            if ledger.find_member_id(&environment.public_key) != Some(member_id)
+                || ledger.get_member_stage(member_id) != Some(self.process.stage_index)
+            {
                 return self.request_exit(environment, ExitReason::AdmissionLost);
             }
             (self.coordinator, self.witness_survey) = (None, None);

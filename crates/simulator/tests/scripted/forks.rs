@@ -14,6 +14,7 @@ use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
 use super::forgery::sign_by_all;
+use super::recovery::submit_recovery;
 
 pub fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_process(index).unwrap().get_ledger().unwrap().conflicts_with(&cluster.ledger)
@@ -466,4 +467,38 @@ fn unused_recovery_ends_a_generation_only_through_a_voter_that_it_names() {
     assert_proof_is_ignored(&mut cluster, named_voter, &signed_proof);
     assert_proof_is_ignored(&mut cluster, outsider, &extended_proof);
     cluster.wait_for_steps(5);
+}
+
+#[test]
+fn joiner_exits_if_a_recovery_repeats_its_draw_with_another_stage() {
+    let mut config = create_config(3, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    // One joiner could draw the same stage again.
+    let joiners = [(); 9].map(|()| cluster.invite_node(true));
+    cluster.wait_until(|cluster| cluster.ledger.admission.candidates.len() == joiners.len());
+    [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+    submit_recovery(&mut cluster, &[0]);
+    cluster.wait_until(|cluster| cluster.get_process(0).unwrap().get_ledger().unwrap().get_generation_number() == 1);
+    cluster.stop_node(0);
+    [1, 2].into_iter().for_each(|index| cluster.restart_node(index));
+    cluster.wait_until(|cluster| joiners.iter().all(|index| cluster.nodes[*index].stage_index.is_some()));
+
+    // A joiner also exits if it learns of the new generation before the second draw.
+    cluster.partition = joiners.into();
+    cluster.restart_node(0);
+    let get_drawn_stage = |cluster: &TestCluster, index| cluster.ledger.get_member_stage(cluster.get_member_id(index)?);
+    cluster.wait_until(|cluster| {
+        cluster.ledger.get_generation_number() == 1
+            && joiners.iter().all(|index| get_drawn_stage(cluster, *index).is_some())
+    });
+    cluster.partition.clear();
+    let has_other_stage = |index: &usize| get_drawn_stage(&cluster, *index) != cluster.nodes[*index].stage_index;
+    let reassigned_joiners = Vec::from_iter(joiners.into_iter().filter(has_other_stage));
+    assert!(!reassigned_joiners.is_empty());
+    for index in reassigned_joiners {
+        assert_eq!(cluster.wait_for_exit(index), ExitReason::AdmissionLost);
+    }
 }
