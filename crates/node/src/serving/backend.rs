@@ -39,8 +39,6 @@ const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 struct ClusterBackend {
     inference: Arc<Inference>,
-    /// When the last successful confirmation for an unknown API key began. All requests before that time share it.
-    confirmation_time: tokio::sync::Mutex<Option<Instant>>,
     generations: Mutex<Generations>,
 }
 
@@ -90,11 +88,7 @@ impl Inference {
 
     async fn serve_http(self: Arc<Self>, listener: TcpListener, curves_path: PathBuf) {
         let (sender, overview) = watch::channel(Overview::default());
-        let backend = Arc::new(ClusterBackend {
-            inference: self.clone(),
-            confirmation_time: tokio::sync::Mutex::default(),
-            generations: Mutex::default(),
-        });
+        let backend = Arc::new(ClusterBackend { inference: self.clone(), generations: Mutex::default() });
         let read_state = |driver: &mut Driver| {
             let status = driver.get_status();
             driver.state.overview.create_overview(status, driver.node.get_ledger())
@@ -122,7 +116,19 @@ impl Inference {
         if !matches!(refusal, Refusal::InvalidApiKey | Refusal::InsufficientQuota(_)) {
             return refusal;
         }
-        apply_confirmation_timeout(self.confirm_present_ledger()).await.err().unwrap_or(refusal)
+        apply_confirmation_timeout(self.share_confirmation()).await.err().unwrap_or(refusal)
+    }
+
+    /// Waits for a successful confirmation that began after this call.
+    async fn share_confirmation(&self) -> Result<(), Refusal> {
+        let call_time = Instant::now();
+        let mut confirmation_time = self.confirmation_time.lock().await;
+        if *confirmation_time < Some(call_time) {
+            let start_time = Instant::now();
+            self.confirm_present_ledger().await?;
+            *confirmation_time = Some(start_time);
+        }
+        Ok(())
     }
 
     async fn confirm_present_ledger(&self) -> Result<(), Refusal> {
@@ -164,19 +170,6 @@ async fn apply_confirmation_timeout(confirmation: impl Future<Output = Result<()
     })?
 }
 
-impl ClusterBackend {
-    async fn confirm_key_list(&self) -> Result<(), Refusal> {
-        let call_time = Instant::now();
-        let mut confirmation_time = self.confirmation_time.lock().await;
-        if *confirmation_time < Some(call_time) {
-            let start_time = Instant::now();
-            self.inference.confirm_present_ledger().await?;
-            *confirmation_time = Some(start_time);
-        }
-        Ok(())
-    }
-}
-
 impl Backend for ClusterBackend {
     fn get_model(&self) -> Result<ServedModel, Refusal> {
         let run = self.inference.get_run().map_err(convert_error)?;
@@ -192,7 +185,7 @@ impl Backend for ClusterBackend {
                 self.inference.wait_for_current_ledger("the API key is not in").await?;
             }
             if !is_known() {
-                apply_confirmation_timeout(self.confirm_key_list()).await?;
+                apply_confirmation_timeout(self.inference.share_confirmation()).await?;
             }
             is_known().then_some(()).ok_or(Refusal::InvalidApiKey)
         })
@@ -335,6 +328,20 @@ mod tests {
 
     use super::*;
     use crate::handle::NodeHandle;
+
+    #[tokio::test]
+    async fn refusals_share_a_confirmation_that_began_after_them() {
+        let (sender, commands) = tokio::sync::mpsc::unbounded_channel();
+        let inference = Inference::new(NodeHandle(sender));
+        let start_refusal = || Box::pin(inference.confirm_refusal(Refusal::InsufficientQuota(String::new())));
+        let mut confirmation_time = inference.confirmation_time.lock().await;
+        let mut refusals = [start_refusal(), start_refusal()];
+        assert!(refusals.iter_mut().all(|refusal| refusal.now_or_never().is_none()));
+        *confirmation_time = Some(Instant::now());
+        drop(confirmation_time);
+        assert!(refusals.into_iter().all(|it| matches!(it.now_or_never(), Some(Refusal::InsufficientQuota(_)))));
+        assert!(commands.is_empty(), "a refusal has started its own confirmation");
+    }
 
     #[tokio::test]
     async fn wait_for_charges_after_another_caller_has_stopped_http() {

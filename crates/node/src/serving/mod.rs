@@ -49,6 +49,8 @@ pub(crate) struct Inference {
     read_barrier: ReadBarrier,
     /// Only its holder polls for a confirmation, so that many clients cannot load the event loop.
     confirmation_lock: tokio::sync::Mutex<()>,
+    /// When the last successful confirmation for a final refusal began. All refusals before that time share it.
+    confirmation_time: tokio::sync::Mutex<Option<std::time::Instant>>,
     has_started_http: AtomicBool,
     http_shutdown: SetOnce<()>,
     http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
@@ -86,6 +88,7 @@ impl Inference {
             settlement_lock: RwLock::default(),
             read_barrier: ReadBarrier::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
+            confirmation_time: tokio::sync::Mutex::default(),
             has_started_http: AtomicBool::new(false),
             http_shutdown: SetOnce::new(),
             http_thread: Mutex::default(),
