@@ -5,5 +5,5 @@
 - **Cause:** iroh's resolver reads that file and `/etc/hosts` only at its start and when the network changes.
 - **Fix:** Each lookup uses a new resolver.
 - **Rejected,** by reading: `getaddrinfo`, whose blocking calls cannot be cancelled during an outage.
-- **Cost:** A relay's name is no longer cached in the process.
+- **Cost:** A relay's name was no longer cached in the process, which caused [another bug](relay-name-has-no-cache.md).
 - **Test:** `test_relay_name_resolves_after_a_change_of_the_system_configuration` in `tests/python/test_home_networks.py`, which changes `/etc/hosts`.

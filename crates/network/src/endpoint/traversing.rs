@@ -26,7 +26,7 @@ pub(super) async fn bind_endpoint(
         .alpns(vec![ALPN.to_vec()])
         .portmapper_config(PortmapperConfig::Disabled)
         .net_report_config(report_config)
-        .dns_resolver(DnsResolver::custom(ReloadingResolver))
+        .dns_resolver(DnsResolver::custom(ReloadingResolver::default()))
         .ca_tls_config(relay::build_client_tls_config())
         .transport_config(apply_transport_settings!(QuicTransportConfig::builder(), controller_factory).build())
         .clear_ip_transports()
