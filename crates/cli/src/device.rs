@@ -22,7 +22,9 @@ impl DeviceOption {
         let adapter = selection.list_candidates().with_context(describe_failure)?.remove(0);
         let id = adapter.properties.get_id();
         if let Err(error) = GpuDevice::open(adapter).with_context(describe_failure)?.check_exactness() {
-            eprintln!("warning: --device {selection} runs the passes, and the CPU updates and inference: {error}");
+            crate::progress::print_error_line(&format!(
+                "warning: --device {selection} runs the passes, and the CPU updates and inference: {error}"
+            ));
         }
         Ok(Some(id))
     }

@@ -44,7 +44,7 @@ fn main() -> ExitCode {
         // The reader of standard output, such as `head`, has exited.
         Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            progress::print_error_line(&format!("error: {error:#}"));
             exit_code::get_exit_code(&error).into()
         }
     }

@@ -28,6 +28,11 @@ pub fn print_line(line: &str) {
     let _ = writeln!(std::io::stdout(), "{line}");
 }
 
+/// Writes `line` to standard error. Unlike `eprintln!`, it does not panic if the write fails.
+pub fn print_error_line(line: &str) {
+    let _ = writeln!(std::io::stderr(), "{line}");
+}
+
 /// Runs `write_output` on another thread and waits for at most `OUTPUT_TIMEOUT`, so that a blocked terminal stops
 /// neither the runtime nor an exit.
 pub async fn write_with_timeout(write_output: impl FnOnce() + Send + 'static) {

@@ -20,7 +20,7 @@ use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::device::DeviceOption;
 use crate::exit_code::InvalidOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
-use crate::progress::{print_line, write_with_timeout};
+use crate::progress::{print_error_line, print_line, write_with_timeout};
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
 use crate::status_line::StatusDisplay;
 
@@ -205,7 +205,7 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
             genesis_path.exists(),
             InvalidOption(format!("{message}; pass the import's config.toml to `init --config`"))
         );
-        eprintln!("warning: {message}");
+        print_error_line(&format!("warning: {message}"));
     }
 
     let stored_key = key_path.exists().then(|| read_key(&key_path)).transpose()?;
@@ -295,7 +295,7 @@ async fn confirm_stored_charges(
     let wait_for_signal = async {
         tokio::time::sleep(CHARGE_NOTICE_DELAY).await;
         let notice = format!("Waiting up to {CHARGE_WRITE_TIMEOUT:?} to store uncommitted charges.");
-        write_with_timeout(move || eprintln!("{notice} Another signal exits at once.")).await;
+        write_with_timeout(move || print_error_line(&format!("{notice} Another signal exits at once."))).await;
         signals.wait_for_signal().await
     };
     let limit = tokio::select! {
@@ -303,7 +303,10 @@ async fn confirm_stored_charges(
         signal = wait_for_signal => format!("before another {signal}"),
         () = tokio::time::sleep(CHARGE_WRITE_TIMEOUT) => format!("within {CHARGE_WRITE_TIMEOUT:?}"),
     };
-    write_with_timeout(move || eprintln!("warning: no write of uncommitted charges was confirmed {limit}")).await;
+    write_with_timeout(move || {
+        print_error_line(&format!("warning: no write of uncommitted charges was confirmed {limit}"))
+    })
+    .await;
     Ok(false)
 }
 
@@ -352,7 +355,7 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
             "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \
              because the run may need this copy."
         );
-        write_with_timeout(move || eprintln!("{message}")).await;
+        write_with_timeout(move || print_error_line(&message)).await;
         std::process::exit(1);
     }
     write_with_timeout(move || print_line(&format!("{outcome} Start the node with the same --data-dir to return.")))

@@ -1,8 +1,11 @@
 //! A volunteer's node that joins a local cluster from outside.
 
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
 use rustix::process::Signal;
 
-use crate::harness::{Workspace, send_signal};
+use crate::harness::{Workspace, allocate_address, send_signal, wait_until};
 
 #[test]
 fn joins_within_its_limits_leaves_on_sigint_and_returns_to_its_stage() {
@@ -53,4 +56,32 @@ fn trains_and_leaves_while_its_standard_output_blocks() {
     workspace.wait_for_progress("volunteer");
     send_signal(node.get_id(), Signal::TERM);
     node.wait_for_success();
+}
+
+#[test]
+fn keeps_its_exit_code_when_standard_error_is_unwritable() {
+    let workspace = Workspace::new();
+    let [expected_status, actual_status] = ["null", "full"].map(|device| {
+        let script = format!("exec \"$@\" 2>/dev/{device}");
+        workspace
+            .spawn_wrapped_process(&["sh", "-c", &script, "sh"], &format!("node --data-dir {device}"))
+            .wait_for_exit()
+    });
+    assert!(matches!(expected_status.code(), Some(1 | 2)), "{expected_status}");
+    assert_eq!(actual_status, expected_status);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a relay whose output blocks ignores SIGTERM")]
+fn known_issue_relay_stops_while_its_standard_output_blocks() {
+    let (workspace, address) = (Workspace::new(), allocate_address());
+    let script = "mkfifo pipe; exec 1<>pipe; dd if=/dev/zero of=pipe oflag=nonblock; exec \"$@\"";
+    let relay = workspace.spawn_wrapped_process(&["sh", "-c", script, "sh"], &format!("relay --listen {address}"));
+    wait_until("the relay's listener", || TcpStream::connect(address).is_ok());
+    send_signal(relay.get_id(), Signal::TERM);
+    let deadline = Instant::now() + Duration::from_secs(15);
+    wait_until("the relay's exit", || {
+        assert!(Instant::now() < deadline, "known issue: a relay whose output blocks ignores SIGTERM");
+        std::net::TcpListener::bind(address).is_ok()
+    });
 }
