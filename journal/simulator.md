@@ -107,6 +107,7 @@ own commits. With `opt-level = 0` for the protocol and the simulator, such a bui
 | 796 on a later build | A stage's quorum needed a quarantined replica that did not reach the only worker. It asked only available peers for the update | It also asks quarantined ones |
 | 168 on a later build | A wiped voter fetched lost entries from a returning one. The two then looked like the remains of a confirmation, so the whole run stopped at a fork, and the founders chose the history without the confirmed step | An unregistered node reports only the entries that it had stored before its start, or has called durable |
 | 2300646, `--byzantine-member`; 2306848, `--recovery-crashes`; both on a later build | An error of the consensus model. It elected a restarted voter in a generation whose ledger that node did not have yet. Installing the ledger ended the coordinator, and the model never repeated the election. A real node opens the log of its own ledger's generation | The model starts such a voter once it has the generation |
+| 2315955, `--recovery-crashes`, on the same build | An error of the checker. Both generations drew the same stage for a joiner, but another member ID. The joiner rightly exits with `AdmissionLost`, which `has_superseded_admission` does not expect | None. The simulator does not know the member ID of a process |
 
 The first guess for seed 9855 was that the coordinator preferred a minority's direct reports to a majority's relayed ones.
 A log of all reports showed two coordinators instead. Real consensus ends that state after 4.5 s, and the model does not.
