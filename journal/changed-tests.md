@@ -102,6 +102,7 @@ Other models than the authors read these.
 | `test_progress_of_a_long_step` waits for each stage in turn | It timed out once, because it needed both stages partly finished in one sample. In five of eight traced steps, no sample fell between the first gradient in stage 0 and the end of stage 1. Each condition is unchanged, and stage 0 must now also be behind stage 1 |
 | `invitation_from_a_stopped_node_*` waits for available voters | It failed once under load, because it accepted the status of a node that had not answered. [Another test had killed that node](bugs/test-kills-reused-process-ids.md). If a voter has exited, the test still fails |
 | `restarted_nodes_of_a_fork_*` kills the restarted processes | It sent its second SIGKILL to the IDs of the first processes, so the second restart never happened |
+| The cluster harness allocates voters' ports below the ephemeral range, and the audit's test signals only live nodes | A parallel test could take a released port, and an ended node's process ID can be reused. No assertion changed, and the change was checked independently |
 | The simulator's `check_reported_save` accepts a late entry of the previous generation | Seed 413: the old generation committed a save at 51.56 s, a recovery's crashed voter returned at 51.62 s, and a replica applied that entry at 51.63 s. The checker had already forgotten the version, although it had accepted the same event from another replica at 51.60 s. Nothing had confirmed the save. The digest must still be the committed one, and the entry's index that of an earlier generation. Independent check: the checker was wrong, because `Event::Saved` means committed, not confirmed, and the replacement is as strict. Later commits have shifted seed 413, so it was replayed on the failing build: the trace is the same up to the violation, and the seed passes. The checker had never looked for a confirmation *after* the recovery; `check_abandoned_confirmations` now does, and found none in that replay. No planted bug exercises it: in 60 seeds of `SkipPromise`, the earlier check reported all six losses |
 
 ## Earlier failures and looser limits

@@ -27,3 +27,7 @@ disks and verification states of the symptom, and only W2 has the entry. Whateve
 answers and only that rule refuses it. The proof assumes that one voter and bare majorities may recover and confirm. If such a recovery instead waited until the
 founders had removed the silent nodes, the symptom could confirm. But a partition that they mistook for a loss would then lose confirmed entries, so that is a
 weaker promise.
+
+**A later timeout.** At a load average of about 500 on 32 cores, the cluster test once exceeded its 240 s limit. All 60
+steps were saved and confirmed after about 135 s on the software GPU driver, and `local` had not yet printed its
+validation. In a rerun, the validation took 17 s after 21 s of training, which fits slowness alone. The test is unchanged.
