@@ -16,12 +16,18 @@ fn build_filter() -> EnvFilter {
 
 /// Writes JSON Lines to standard error.
 pub fn log_to_standard_error() {
-    tracing_subscriber::fmt().json().with_env_filter(build_filter()).with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .json()
+        .with_env_filter(build_filter())
+        .with_writer(std::io::stderr)
+        .init();
 }
 
 /// Tells on standard error which GPU computes, and when the CPU takes over.
 pub fn show_device_messages() {
-    let builder = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+    let builder =
+        tracing_subscriber::fmt().log_internal_errors(false).without_time().with_target(false).with_ansi(false);
     builder.with_env_filter("shapeshift_backend_gpu=info").with_writer(std::io::stderr).init();
 }
 

@@ -1,5 +1,6 @@
 //! A volunteer's node that joins a local cluster from outside.
 
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
@@ -84,4 +85,16 @@ fn known_issue_relay_stops_while_its_standard_output_blocks() {
         assert!(Instant::now() < deadline, "known issue: a relay whose output blocks ignores SIGTERM");
         std::net::TcpListener::bind(address).is_ok()
     });
+}
+
+#[test]
+fn relay_serves_while_its_log_is_unwritable() {
+    let (workspace, address) = (Workspace::new(), allocate_address());
+    let script = "export SHAPESHIFT_LOG=debug; exec \"$@\" 2>/dev/full";
+    let mut relay = workspace.spawn_wrapped_process(&["sh", "-c", script, "sh"], &format!("relay --listen {address}"));
+    relay.wait_for_output(&address.to_string());
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.0 200 OK"), "{response}");
 }
