@@ -10,11 +10,12 @@ shapeshift local --stages 32 --replicas 4 --steps 8000 --batch-tokens 32768 --li
 
 | Commit | Saved tokens/s | Median | CPU seconds |
 | --- | --- | --- | --- |
-| 61933e7 (0.3.0) | 20,471, 20,770, 20,489 | 20,489 | 2,366, 2,355, 2,353 |
-| 33e58c5 | 20,684, 20,609, 19,210 | 20,609 | 2,369, 2,383, 2,372 |
+| 61933e7 (0.3.0) | 17,223, 19,578, 22,805 | 19,578 | 2,336, 2,320, 2,350 |
+| 8c069d8 (0.4.0) | 20,360, 20,909, 23,353 | 20,909 | 2,351, 2,350, 2,344 |
 
-The rates overlap, and the CPU time is 0.7% higher. The slowest run also waited longest for the host's CPUs. The cores limit this
-benchmark, so it would hide a small added latency.
+The rates overlap, and the median CPU time is 0.6% higher. The higher median rate is no gain: both builds got faster from run to run,
+and the first two runs of 0.3.0 waited longest for the host's CPUs. An earlier, steadier comparison gave medians of 20,489 for 0.3.0 and
+20,609 for 33e58c5. The cores limit this benchmark, so it would hide a small added latency.
 
 ## Formats and protocol
 
@@ -41,3 +42,5 @@ These are the largest costs. Each file in [bugs/](bugs) states its own.
 | [A dataset's source proves its shards](bugs/corrupt-shard-counts-as-source.md) | After each start, one read of a local dataset, or one request for each 8 MiB at a URL |
 | [Local shards are scrubbed](bugs/corrupt-shard-counts-as-source.md) | Up to 128 MiB of reads a minute for each dataset |
 | A 401 or `insufficient_quota` is confirmed | A round trip, or a 503 after 10 s in a run that cannot confirm |
+| [A stalled dial adds a relayed handshake](bugs/udp-handshake-prevents-relay.md) | Two handshakes after 500 ms |
+| A late charge deducts its retry's payment | One pass over the unsettled reservations for each command that charges an idempotency key; not measured |

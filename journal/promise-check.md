@@ -744,3 +744,21 @@ that it checks, and requires its detection.
 | `narrow` | 408 | 0.041 | 0 |
 
 The wider model lowered the deviation of `whitened` only from 0.12, where I expected it to halve.
+
+## Release 0.4.0
+
+Independent testing of 5ead834 recorded clients' requests with three seeds, under 80 faults and 14 committed recoveries.
+
+| Check | Count |
+| --- | --- |
+| Complete answers | 11,261 |
+| Choices that were recomputed, and matched | 8,621 |
+| Charges that were checked one by one | 6,312 |
+| Proposals with exactly their reported effect | 693 |
+
+No request was overcharged. 12 paid too little within exceptions that the checker models. It reported five more as lost, all at one
+replaced gateway that got two signals, stored its charges and was never restarted. In a separate test, such charges arrived after a
+restart in both runs. The same testing found that [a relay stops at an unwritable log](bugs/unwritable-log-stops-relay.md). That fix is the only later change of the product.
+
+On 6cbcff3, a cluster of plain nodes passed 20 minutes of churn: nine turnovers of its members, two restarts of everything, 19,668 steps
+and 7,186 answers, with no recovery and at most 3.8 s between two confirmed saves.
