@@ -29,6 +29,8 @@ pub struct ClusterEmulation {
     pub codec: CodecConfig,
     /// The number of separately quantized contributions to each stage's reduction.
     pub replica_count: usize,
+    /// The tokens in one message, whose whitened rows share one basis. `None` selects a fast size.
+    pub microbatch_tokens: Option<usize>,
     /// The number of steps between rotations; 0 disables them.
     pub rotation_step_count: u64,
     /// The number of leading stages that lag with two steps in flight; 0 makes all steps synchronous.
@@ -42,6 +44,7 @@ impl Default for ClusterEmulation {
         Self {
             codec: CodecConfig::UNCOMPRESSED,
             replica_count: 1,
+            microbatch_tokens: None,
             rotation_step_count: 0,
             stale_stage_count: 0,
             steps_in_flight: 2,
@@ -223,8 +226,9 @@ impl ReferenceTrainer {
         let stages = self.select_weights();
         let config = stages[0].get_weights().get_config();
         let replica_count = self.emulation.replica_count;
+        let default_length = MICROBATCH_TOKEN_COUNT.min(inputs.len().div_ceil(replica_count));
         let microbatch_length =
-            MICROBATCH_TOKEN_COUNT.min(inputs.len().div_ceil(replica_count)).next_multiple_of(config.sequence_length);
+            self.emulation.microbatch_tokens.unwrap_or(default_length).next_multiple_of(config.sequence_length);
         let microbatches = Vec::from_iter(inputs.chunks(microbatch_length).zip(targets.chunks(microbatch_length)));
         let tape_byte_count =
             4 * microbatch_length * config.get_block_count() * (10 * config.width + 4 * config.ffn_width);

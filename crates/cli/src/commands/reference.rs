@@ -1,4 +1,4 @@
-//! `shapeshift reference`: the training of `local` in one process, synchronous, uncompressed and unrotated.
+//! `shapeshift reference`: the training of `local` in one process, either exact or with a cluster's numerical effects.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -6,8 +6,9 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use shapeshift_backend_gpu::GpuDevice;
-use shapeshift_model::{ReferenceTrainer, compute_mean_loss};
+use shapeshift_model::{ClusterEmulation, ReferenceTrainer, compute_mean_loss};
 use shapeshift_node::{create_private_directory, get_peak_memory_bytes, get_unix_seconds};
+use shapeshift_protocol::config::RunConfig;
 use shapeshift_testbed::cluster::ProgressObserver;
 use shapeshift_testbed::report::{Report, StepRecord};
 
@@ -36,6 +37,10 @@ pub struct Arguments {
     /// Fixes the initial weights and the data order, identically to `local`. [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Emulate a cluster's codecs, replicas and stale weights, to predict its loss. [default: synchronous and
+    /// uncompressed]
+    #[arg(long)]
+    emulate_cluster: bool,
     #[command(flatten)]
     device: DeviceOption,
     #[command(flatten)]
@@ -47,6 +52,21 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(train_reference(arguments))
+}
+
+/// Returns the effects of a cluster that always runs at its largest depth, and whose stages all have the largest
+/// formation size. Rotation changes only the rounding, so it is omitted.
+fn create_emulation(config: &RunConfig) -> ClusterEmulation {
+    let formation_sizes = (0..config.model.stage_count).map(|index| config.placement.get_formation_size(index));
+    ClusterEmulation {
+        codec: config.codec,
+        // A replica without a microbatch contributes nothing.
+        replica_count: formation_sizes.fold(1, usize::max).min(config.get_microbatch_count() as usize),
+        microbatch_tokens: Some(config.get_microbatch_tokens()),
+        rotation_step_count: 0,
+        stale_stage_count: config.get_stale_stage_count(),
+        steps_in_flight: config.get_max_depth(),
+    }
 }
 
 async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
@@ -78,8 +98,8 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     let corpus = arguments.corpus.with_default_tokenizer(tokenizer_path);
     let dataset = corpus.prepare_for_run(&mut config, dataset_directory.path())?;
     check_dataset_tokenizer(&config, &dataset.get_tokenizer(), None)?;
-    // A cluster's loss is judged against this run, so it must not share the cluster's default rounding to int8.
-    if !arguments.run.has_setting("model", "training_precision")? {
+    // A cluster's loss is judged against the exact run, which must not share the cluster's default rounding to int8.
+    if !arguments.emulate_cluster && !arguments.run.has_setting("model", "training_precision")? {
         config.model.training_precision = Default::default();
     }
 
@@ -90,6 +110,14 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         ReferenceTrainer::new(&config.model, &config.optimizer, seed, total_steps)?
     };
+    if arguments.emulate_cluster {
+        let emulation = create_emulation(&config);
+        print_line(&format!(
+            "Emulating a cluster. Replicas a stage: {}. Steps in flight: {}.",
+            emulation.replica_count, emulation.steps_in_flight
+        ));
+        trainer = trainer.with_emulation(emulation)?;
+    }
     let mut display = ProgressDisplay::new(0, total_steps, config.training.batch_tokens);
     let sequence_count = config.get_sequences_per_step() as u64;
     let mut signals = StopSignals::register()?;

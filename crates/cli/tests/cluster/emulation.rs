@@ -1,4 +1,4 @@
-//! Repeats a run in the test's process, with a cluster's numerical effects.
+//! Repeats a run in one process, with a cluster's numerical effects.
 
 use shapeshift_data::Dataset;
 use shapeshift_model::{ClusterEmulation, ReferenceTrainer};
@@ -26,4 +26,29 @@ pub fn train_in_process(
         trainer.train_step(&batch.inputs, &batch.targets).unwrap()
     }));
     (trainer, losses)
+}
+
+/// Returns the training losses of `reference --emulate-cluster` with the workspace's configuration.
+pub fn run_emulated_reference(workspace: &Workspace, options: &str) -> Vec<f64> {
+    workspace.run_successfully(&format!(
+        "reference --emulate-cluster --config config.toml --report emulated.json {options}"
+    ));
+    serde_json::from_value(workspace.read_json("emulated.json")["loss_curve"].take()).unwrap()
+}
+
+#[test]
+fn emulated_reference_applies_the_codecs_to_each_replica() {
+    let compute_losses = |codec: &str, replica_count: usize| {
+        let workspace = Workspace::new();
+        workspace.append_config(&format!("[codec]\n{codec}"));
+        run_emulated_reference(&workspace, &format!("--seed 1 --steps 2 --replicas {replica_count}"))
+    };
+    let default_losses = compute_losses("", 3);
+    assert_eq!(compute_losses("", 3), default_losses);
+    assert_ne!(compute_losses("activation_bits = 3", 3)[0], default_losses[0]);
+    // A reduction affects only the losses after the first update. The batch has eight microbatches.
+    let [three, eight, twenty] = [3, 8, 20].map(|replica_count| compute_losses("reduction_bits = 2", replica_count));
+    assert_eq!([three[0], eight[0]], [default_losses[0]; 2]);
+    assert!(three[1] != default_losses[1] && three[1] != eight[1], "{default_losses:?}, {three:?}, {eight:?}");
+    assert_eq!(twenty, eight);
 }

@@ -3,7 +3,7 @@
 use shapeshift_data::Dataset;
 use shapeshift_model::ClusterEmulation;
 
-use crate::emulation::{read_config, train_in_process};
+use crate::emulation::{read_config, run_emulated_reference, train_in_process};
 use crate::harness::Workspace;
 
 const SEED: u64 = 7;
@@ -26,8 +26,12 @@ fn compare_with_emulation(workspace: &Workspace, steps_in_flight: u64) -> f64 {
     let dataset = Dataset::open(&workspace.get_path("cluster/dataset")).unwrap();
     let emulation = ClusterEmulation { stale_stage_count: 2, steps_in_flight, ..Default::default() };
     let (_, expected_losses) = train_in_process(&config, &dataset, SEED, emulation);
+    compare_losses(workspace, expected_losses)
+}
+
+fn compare_losses(workspace: &Workspace, expected_losses: Vec<f64>) -> f64 {
     let losses: Vec<f64> = serde_json::from_value(workspace.read_json("report.json")["loss_curve"].take()).unwrap();
-    assert_eq!(losses.len() as u64, config.training.steps);
+    assert_eq!(losses.len(), expected_losses.len());
     losses.iter().zip(expected_losses).map(|(loss, expected)| (loss / expected - 1.0).abs()).fold(0.0, f64::max)
 }
 
@@ -55,4 +59,7 @@ fn check_losses_at_depth(depth: u64) {
     assert!(rotation_count >= 2, "only {rotation_count} rotations");
     let [same, shallower] = [depth, depth - 1].map(|depth| compare_with_emulation(&workspace, depth));
     assert!(same < 0.001 && shallower > 0.02, "differences: {same} at depth {depth}, {shallower} at one less");
+    let difference =
+        compare_losses(&workspace, run_emulated_reference(&workspace, &format!("--seed {SEED} --steps 60")));
+    assert!(difference < 0.001, "`reference --emulate-cluster` differs by {difference}");
 }
