@@ -2,16 +2,17 @@
 
 use std::path::{Path, PathBuf};
 
-use hf_hub::{HFClientSync, HFError};
+use hf_hub::HFError;
 use shapeshift_data::TOKENIZER_SETTINGS_FILE_NAMES;
 
 use crate::ImportError;
 use crate::checkpoint::{INDEX_FILE_NAME, SINGLE_FILE_NAME, list_weight_files};
+use crate::hub_client::{HubClient, describe_error};
 use crate::llama_config::{CONFIG_FILE_NAME, read_llama_config};
 
-/// Returns `source` if it is a directory. Otherwise downloads the model of that name, with its tokenizer, and returns
-/// its directory in the cache. `HF_HOME` and `HF_ENDPOINT` apply. Blocks until the download ends, so
-/// asynchronous callers need `spawn_blocking`.
+/// Returns `source` if it is a directory. Otherwise downloads one commit of the model of that name, with its
+/// tokenizer, and returns its directory in the cache. `HF_HOME` and `HF_ENDPOINT` apply. Blocks until the download
+/// ends, so asynchronous callers need `spawn_blocking`.
 pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
     if Path::new(source).is_dir() {
         return Ok(source.into());
@@ -25,11 +26,15 @@ pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
     let create_error = |file_name: &str, error: HFError| ImportError::Download {
         name: source.to_owned(),
         file_name: file_name.to_owned(),
-        reason: error.to_string(),
+        reason: describe_error(&error),
     };
-    let repository = HFClientSync::new().map_err(|error| create_error(CONFIG_FILE_NAME, error))?.model(owner, model);
-    let download_file = |file_name: &str| repository.download_file().filename(file_name).send();
-    let fetch_file = |file_name: &str| download_file(file_name).map_err(|error| create_error(file_name, error));
+    let client = HubClient::new(owner, model).map_err(|error| create_error(CONFIG_FILE_NAME, error))?;
+    let revision = client.resolve_revision().map_err(|error| create_error(CONFIG_FILE_NAME, error))?;
+    let fetch_file = |name: &str| client.fetch_file(&revision, name).map_err(|error| create_error(name, error));
+    let fetch_optional_file = |name: &str| match client.fetch_file(&revision, name) {
+        Err(HFError::EntryNotFound { .. }) => Ok(None),
+        result => result.map(Some).map_err(|error| create_error(name, error)),
+    };
 
     let mut directory = fetch_file(CONFIG_FILE_NAME)?;
     directory.pop();
@@ -37,16 +42,14 @@ pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
     read_llama_config(&directory)?;
     fetch_file("tokenizer.json")?;
     for file_name in TOKENIZER_SETTINGS_FILE_NAMES {
-        match download_file(file_name) {
-            Ok(_) | Err(HFError::EntryNotFound { .. } | HFError::Forbidden { .. }) => {}
-            Err(error) => return Err(create_error(file_name, error)),
-        }
+        fetch_optional_file(file_name)?;
     }
-    if let Err(error) = fetch_file(SINGLE_FILE_NAME) {
-        fetch_file(INDEX_FILE_NAME).map_err(|_| error)?;
+    if fetch_optional_file(SINGLE_FILE_NAME)?.is_none() {
+        fetch_optional_file(INDEX_FILE_NAME)?;
         for file_name in list_weight_files(&directory)? {
             fetch_file(&file_name)?;
         }
     }
+    client.record_revision(&revision);
     Ok(directory)
 }

@@ -5,6 +5,8 @@
 mod checkpoint;
 mod error;
 mod hub;
+mod hub_cache;
+mod hub_client;
 mod llama_config;
 mod model;
 
