@@ -107,34 +107,43 @@ fn estimate_stage(
     stage_index: usize,
     profiles: &[NodeProfile],
     step_seconds: f64,
-) -> StageEstimate {
+) -> anyhow::Result<StageEstimate> {
     let models = Vec::from_iter(profiles.iter().map(|profile| {
         let processor =
             Processor { thread_count: get_thread_count(profile), has_gpu: profile.gpu.is_some(), has_bf16: false };
         MemoryModel::new(config, stage_index, processor)
     }));
-    let has_gpu = profiles.iter().any(|profile| profile.gpu.is_some());
+    let mut gpu_memory_bytes = 0;
+    if let Some(available_bytes) = profiles.iter().filter_map(|profile| Some(profile.gpu?.memory_bytes)).min() {
+        gpu_memory_bytes = models[0].estimate_gpu_bytes(GpuProfile::OPERAND_TYPE);
+        anyhow::ensure!(
+            gpu_memory_bytes <= available_bytes,
+            "stage {stage_index} needs {} MB of GPU memory, but compute.gpu.memory in --scenario is {} MB",
+            gpu_memory_bytes.div_ceil(1_000_000),
+            available_bytes / 1_000_000
+        );
+    }
     let (sizes, microbatch_count) =
         (UploadSizes::new(config, stage_index), count_replica_microbatches(config, stage_index));
     let reduction_bytes = 2.0 * (1.0 - 1.0 / profiles.len() as f64) * sizes.gradient_bytes;
     let upload_bytes = microbatch_count * (sizes.forward_bytes + sizes.backward_bytes) + reduction_bytes;
     let durations = profiles.iter().map(|profile| estimate_speed(config, stage_index, profile).microbatch_seconds);
-    StageEstimate {
+    Ok(StageEstimate {
         stage_index,
         replica_count: profiles.len(),
         parameter_count: config.count_stage_parameters(stage_index),
         memory_bytes: models.iter().map(MemoryModel::estimate_required_bytes).max().unwrap_or(0),
         preferred_memory_bytes: models.iter().map(MemoryModel::estimate_preferred_bytes).max().unwrap_or(0),
-        gpu_memory_bytes: if has_gpu { models[0].estimate_gpu_bytes(GpuProfile::OPERAND_TYPE) } else { 0 },
+        gpu_memory_bytes,
         disk_bytes: estimate_disk_bytes(config, stage_index),
         disk_write_bytes_per_day: (SECONDS_PER_DAY * estimate_write_rate(config, stage_index, step_seconds)) as u64,
         upload_bits_per_second: (8.0 * upload_bytes / LINK_EFFICIENCY / step_seconds) as u64,
         compute_seconds: microbatch_count * durations.fold(0.0, f64::max),
-    }
+    })
 }
 
-/// Every stage has its formation size, and machines that the scenario's seed draws.
-pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> RunEstimate {
+/// Every stage has its formation size, and machines that the scenario's seed draws. Fails if a GPU is too small.
+pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<RunEstimate> {
     let replica_counts = (0..config.model.stage_count).map(|index| config.placement.get_formation_size(index));
     let mut profiles = scenario.assign_profiles(replica_counts.clone().sum()).into_iter();
     let stages = Vec::from_iter(replica_counts.map(|count| Vec::from_iter(profiles.by_ref().take(count))));
@@ -148,10 +157,10 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> RunEstimate {
     let step_seconds = project_step_seconds(config, &speeds, &round_trips);
     let stages =
         stages.iter().enumerate().map(|(index, profiles)| estimate_stage(config, index, profiles, step_seconds));
-    RunEstimate {
+    Ok(RunEstimate {
         saved_tokens_per_second: config.training.batch_tokens as f64 / step_seconds,
         step_seconds,
         training_seconds: config.training.steps as f64 * step_seconds,
-        stages: stages.collect(),
-    }
+        stages: stages.collect::<anyhow::Result<_>>()?,
+    })
 }

@@ -38,7 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     shapeshift_protocol::size_limits::check_size_limits(&config)?;
     scenario.validate(config.model.stage_count, count_nodes(&config)).context("invalid --scenario")?;
-    let estimate = estimate_run(&config, &scenario);
+    let estimate = estimate_run(&config, &scenario)?;
     let text = if arguments.json { serde_json::to_string_pretty(&estimate)? } else { format_estimate(&estimate) };
     Ok(writeln!(std::io::stdout(), "{text}")?)
 }

@@ -48,3 +48,17 @@ fn rehearsal_saves_and_rotates_with_the_estimated_upload() {
     assert!((0.8..1.25).contains(&ratio) && report["rotation_count"].as_u64() > Some(0), "{ratio}: {report}");
     workspace.assert_failure("local --data-dir cluster --scenario scenario.toml", "would destroy the stored model");
 }
+
+#[test]
+fn estimate_refuses_a_gpu_that_cannot_hold_its_stage() {
+    let workspace = Workspace::new();
+    let scenario = include_str!("../../../../scenarios/dorado-8b.toml");
+    workspace.write_file("config.toml", include_str!("../../../../configs/dorado-8b.toml"));
+    workspace.write_file("scenario.toml", scenario);
+    assert!(run_estimate(&workspace, "")["stages"][0]["gpu_memory_bytes"].as_u64() > Some(4_000_000_000));
+    workspace.write_file("scenario.toml", &scenario.replace("24GB", "4GB"));
+    workspace.assert_failure(
+        "estimate --config config.toml --scenario scenario.toml",
+        "MB of GPU memory, but compute.gpu.memory in --scenario is 4000 MB",
+    );
+}
