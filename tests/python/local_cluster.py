@@ -22,7 +22,7 @@ validation_interval = "2s"
 """
 
 
-def fetch_text(url: str) -> str:
+def fetch_text(url: str | urllib.request.Request) -> str:
     with urllib.request.urlopen(url, timeout=TIMEOUT_SECONDS) as response:
         return str(response.read().decode())
 
@@ -44,7 +44,9 @@ class LocalCluster(RunningCluster):
         return fetch_text(self.url + path)
 
     def fetch_overview(self) -> Any:
-        return json.loads(self.fetch_text("/overview.json"))
+        """Uses the API key once it exists."""
+        headers = {"Authorization": f"Bearer {self.read_api_key()}"} if (self.directory / "api-key").exists() else {}
+        return json.loads(fetch_text(urllib.request.Request(f"{self.url}/overview.json", headers=headers)))
 
 
 @contextmanager

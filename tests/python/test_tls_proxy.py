@@ -93,3 +93,17 @@ def test_dashboard_streams_answer(proxy: Proxy, browser: Browser) -> None:
         page.get_by_label("Tokens").fill("3")
         page.get_by_role("button", name="Generate").click()
         expect(page.locator("#answer-detail")).to_contain_text("Finished: 3 tokens", timeout=TIMEOUT_SECONDS * 1000)
+
+
+def test_identities_need_an_api_key(proxy: Proxy, browser: Browser) -> None:
+    identities = [node["identity"] for node in proxy.cluster.read_nodes()]
+    with browser.new_page(ignore_https_errors=True) as page:
+        for url in [proxy.url, proxy.cluster.url]:
+            text = page.request.get(f"{url}/overview.json").text() + page.request.get(f"{url}/metrics").text()
+            assert '"members"' in text and not any(identity[:16] in text for identity in identities)
+            assert page.request.get(f"{url}/overview.json", headers={"Authorization": "Bearer wrong"}).status == 401
+        page.goto(proxy.url)
+        key_element = page.locator("#identity-key")
+        expect(key_element).to_contain_text("~", timeout=TIMEOUT_SECONDS * 1000)
+        page.get_by_label("API key").fill(proxy.cluster.read_api_key())
+        expect(key_element).to_have_text(re.compile("|".join(identities)), timeout=TIMEOUT_SECONDS * 1000)

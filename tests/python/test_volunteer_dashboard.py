@@ -43,6 +43,7 @@ def test_volunteer_loses_its_network_and_returns(volunteer: Volunteer, browser: 
     with browser.new_page() as own_page, browser.new_page() as gateway_page:
         own_page.goto(volunteer.url)
         gateway_page.goto(cluster.url)
+        gateway_page.get_by_label("API key").fill(cluster.read_api_key())
         gateway_page.get_by_label("Find an identity").fill(identity)
         detail = gateway_page.locator("#identity-detail")
         expect(gateway_page.locator("#stages .member.available.open")).to_have_attribute("value", identity)

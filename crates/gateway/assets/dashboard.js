@@ -15,6 +15,8 @@ const IDENTITY_PREFIX_LENGTH = 8;
 const VISIBLE_NOTICE_COUNT = 3;
 const UNKNOWN_TEXT = "unknown until this node is admitted";
 
+let refusedApiKey = "";
+
 function renderNotices(id, notices) {
   const items = notices.map((notice) => createElement("li", {}, notice));
   const [visibleList, details, summary, collapsedList] = getElement(id).querySelectorAll("ul, details, summary");
@@ -139,9 +141,22 @@ function renderOverview(overview) {
   };
 }
 
+// Without an accepted API key, the overview has pseudonyms in place of identities.
+async function fetchOverview() {
+  const sendRequest = (headers) =>
+    fetch("overview.json", { headers, signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLISECONDS) });
+  const apiKey = getElement("api-key").value.trim();
+  if (apiKey && apiKey !== refusedApiKey) {
+    const response = await sendRequest({ Authorization: `Bearer ${apiKey}` }).catch(() => null);
+    if (response?.ok) return response;
+    if (response?.status === 401) refusedApiKey = apiKey;
+  }
+  return sendRequest({});
+}
+
 async function pollOverview() {
   try {
-    const response = await fetch("overview.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLISECONDS) });
+    const response = await fetchOverview();
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     renderOverview(await response.json());
     document.body.classList.remove("disconnected");

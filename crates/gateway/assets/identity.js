@@ -70,7 +70,8 @@ export function renderIdentity(overview) {
     ? `${label}${describeMembership(identity, overview)} ${describeCredit(identity, overview)}`
     : `${matches.length} identities match.`;
   updateText("identity-key", identity);
-  updateText("identity-detail", description);
+  const note = overview.identity.startsWith("~") ? " Identities are pseudonyms without an API key." : "";
+  updateText("identity-detail", description + note);
 }
 
 document.addEventListener("click", ({ target }) => {

@@ -5,18 +5,21 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::Serialize;
 use tokio::sync::watch;
 
+use crate::backend::Backend;
 use crate::curves::Curves;
 use crate::error::ApiError;
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::overview::Overview;
+use crate::pseudonyms::Pseudonyms;
+use crate::routes::get_bearer_token;
 
 const CURVES_WRITE_INTERVAL: Duration = Duration::from_secs(2);
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
@@ -40,6 +43,8 @@ pub(crate) struct Dashboard {
     overview: watch::Receiver<Overview>,
     history: Mutex<History>,
     metrics: Arc<Metrics>,
+    backend: Arc<dyn Backend>,
+    pseudonym_secret: [u8; 32],
 }
 
 #[derive(Serialize)]
@@ -50,8 +55,12 @@ struct DashboardData<'a> {
 }
 
 impl Dashboard {
-    pub(crate) fn new(overview: watch::Receiver<Overview>, metrics: Arc<Metrics>) -> Arc<Self> {
-        Arc::new(Self { overview, history: Mutex::default(), metrics })
+    pub(crate) fn new(
+        overview: watch::Receiver<Overview>,
+        metrics: Arc<Metrics>,
+        backend: Arc<dyn Backend>,
+    ) -> Arc<Self> {
+        Arc::new(Self { overview, history: Mutex::default(), metrics, backend, pseudonym_secret: rand::random() })
     }
 
     /// Adds each overview to the history, until the sender is dropped.
@@ -103,10 +112,19 @@ impl Dashboard {
     }
 }
 
-async fn get_overview(State(dashboard): State<Arc<Dashboard>>) -> Response {
-    let history = dashboard.lock_history();
-    let data = DashboardData { overview: &dashboard.overview.borrow(), history: &history };
-    ([(header::CACHE_CONTROL, "no-store")], Json(data)).into_response()
+async fn get_overview(State(dashboard): State<Arc<Dashboard>>, headers: HeaderMap) -> Result<Response, ApiError> {
+    let api_key = get_bearer_token(&headers);
+    if let Some(api_key) = api_key {
+        dashboard.backend.authenticate(api_key).await?;
+    }
+    let overview = dashboard.overview.borrow().clone();
+    // Unlike `to_value`, text keeps the shortest decimal form of an f32.
+    let text = serde_json::to_string(&DashboardData { overview: &overview, history: &dashboard.lock_history() });
+    let mut data = text.and_then(|text| serde_json::from_str(&text)).map_err(ApiError::from_internal)?;
+    if api_key.is_none() {
+        Pseudonyms::new(&overview, &dashboard.pseudonym_secret).replace_identities(&mut data);
+    }
+    Ok(([(header::CACHE_CONTROL, "no-store")], Json(data)).into_response())
 }
 
 async fn get_metrics(State(dashboard): State<Arc<Dashboard>>) -> Result<Response, ApiError> {

@@ -18,6 +18,7 @@ mod messages;
 mod metrics;
 pub mod overview;
 mod parameters;
+mod pseudonyms;
 mod request;
 mod response;
 mod routes;

@@ -1,4 +1,5 @@
 //! The public state of a run. The dashboard and `/metrics` show it to anyone, so it must hold no secrets.
+//! `pseudonyms` must list every field that holds an identity.
 
 use std::collections::BTreeMap;
 

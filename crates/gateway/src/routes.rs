@@ -87,6 +87,11 @@ async fn count_response(State(metrics): State<Arc<Metrics>>, response: Response)
     response
 }
 
+pub(crate) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 /// A bearer token that the backend knows.
 struct ApiKey(String);
 
@@ -94,14 +99,12 @@ impl FromRequestParts<Arc<ApiState>> for ApiKey {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<ApiState>) -> Result<Self, ApiError> {
-        let credentials =
-            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, api_key)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+        let Some(api_key) = get_bearer_token(&parts.headers) else {
             let message = "the API key is missing, expected the header \"Authorization: Bearer KEY\"";
             return Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message));
         };
-        state.backend.authenticate(api_key.trim()).await?;
-        Ok(Self(api_key.trim().to_owned()))
+        state.backend.authenticate(api_key).await?;
+        Ok(Self(api_key.to_owned()))
     }
 }
 

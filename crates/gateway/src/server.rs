@@ -85,7 +85,7 @@ pub async fn serve(
     shutdown_signal: impl Future<Output = ()>,
 ) {
     let metrics = Arc::new(Metrics::new());
-    let dashboard = Dashboard::new(overview, Arc::clone(&metrics));
+    let dashboard = Dashboard::new(overview, Arc::clone(&metrics), Arc::clone(&backend));
     let is_aborting = Arc::new(AtomicBool::new(false));
     let router = routes::create_router(backend, metrics, config, dashboard.create_router(), Arc::clone(&is_aborting));
     let (shutdown_sender, shutdown) = watch::channel(());
