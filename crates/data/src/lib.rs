@@ -49,7 +49,7 @@ pub use messages::{MessageError, MessageFields, check_rendered_fields};
 pub use prefetch::Prefetcher;
 pub use prepare::{PrepareOptions, Progress, is_prepared_from, prepare_dataset, prepare_dataset_with_progress};
 pub use shard::encode_shard;
-pub use source::{Format, read_text_file};
+pub use source::{Format, read_text, read_text_file};
 pub use stream_decoder::StreamDecoder;
 pub use summary::{CorpusSummary, SkipReason};
 pub use tokenizer::{Tokenizer, TokenizerConfig};

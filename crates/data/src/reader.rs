@@ -1,5 +1,6 @@
 //! Splits corpus files into records of bounded size, which can be parsed and tokenized in parallel.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, Read};
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use regex::bytes::Regex;
+use regex::bytes::{Captures, Regex};
 use serde_json::value::RawValue;
 
 use crate::conversation::MESSAGES_FIELD;
@@ -307,7 +308,12 @@ pub(crate) fn starts_with_conversation(files: &[PathBuf], options: &PrepareOptio
 
 /// Extracts `text_field`, or else a list of `messages`, from one line of JSON Lines. A null value is an empty document.
 pub(crate) fn parse_json_record(record: &Record, text_field: &str, rules: Rules) -> Result<Document, DataError> {
-    let reason = match serde_json::from_slice(&record.bytes) {
+    let mut line = Cow::from(&record.bytes);
+    let result = serde_json::from_slice(&line).or_else(|error| {
+        line = replace_non_finite_numbers(&record.bytes);
+        serde_json::from_slice(&line).or(Err(error))
+    });
+    let reason = match result {
         Ok(serde_json::Value::Object(mut fields)) => match fields
             .remove(text_field)
             .or_else(|| fields.get_mut(MESSAGES_FIELD).filter(|value| value.is_array()).map(serde_json::Value::take))
@@ -317,12 +323,16 @@ pub(crate) fn parse_json_record(record: &Record, text_field: &str, rules: Rules)
             Some(serde_json::Value::Array(messages)) if messages.iter().all(serde_json::Value::is_object) => {
                 match TOOL_FIELDS.iter().find(|name| fields.get(**name).is_some_and(|value| !is_empty_value(value))) {
                     Some(name) if rules == Rules::Current => describe_unsupported_tools(name),
-                    _ => match extract_messages(record, text_field) {
+                    _ => match extract_messages(&line, text_field) {
+                        Ok(messages) if messages.iter().any(|message| message.get().contains(NON_FINITE_MARKER)) => {
+                            "a message has NaN or Infinity, expected finite numbers".to_owned()
+                        }
                         Ok(messages) => return Ok(Document::Conversation(messages)),
                         Err(error) => error.to_string(),
                     },
                 }
             }
+            Some(value) if value == 0 && *line != *record.bytes => describe_wrong_type(text_field, &"NaN or a number"),
             Some(value) => describe_wrong_type(text_field, &value),
             None => describe_missing_field(text_field, &fields.keys().map(String::as_str).collect::<Vec<_>>()),
         },
@@ -335,8 +345,21 @@ pub(crate) fn parse_json_record(record: &Record, text_field: &str, rules: Rules)
     Err(DataError::from_invalid_record(record.path, record.number, reason))
 }
 
-fn extract_messages(record: &Record, text_field: &str) -> serde_json::Result<Vec<Box<RawValue>>> {
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(&record.bytes)?;
+/// A zero that no line contains, because it ends with a line feed.
+const NON_FINITE_MARKER: &str = "0\n";
+
+/// Replaces the `NaN` and `Infinity` that Python's `json.dumps` writes, but not inside strings.
+fn replace_non_finite_numbers(line: &[u8]) -> Cow<'_, [u8]> {
+    static PATTERN: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#"(?s-u)"(?:[^"\\]|\\.)*"|\b(?:NaN|Infinity)\b"#).expect("the pattern is valid"));
+    PATTERN.replace_all(line, |found: &Captures| match &found[0] {
+        string @ [b'"', ..] => string.to_vec(),
+        _ => NON_FINITE_MARKER.into(),
+    })
+}
+
+fn extract_messages(line: &[u8], text_field: &str) -> serde_json::Result<Vec<Box<RawValue>>> {
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(line)?;
     serde_json::from_str(fields.get(text_field).or(fields.get(MESSAGES_FIELD)).map_or("[]", |value| value.get()))
 }
 

@@ -57,7 +57,12 @@ pub(crate) fn infer_record_format(path: &Path) -> Option<Format> {
 
 /// Reads a UTF-8 file without its byte-order mark, or a UTF-16 file that has one.
 pub fn read_text_file(path: &Path) -> io::Result<String> {
-    io::read_to_string(decode_text(File::open(path)?))
+    read_text(File::open(path)?)
+}
+
+/// Like [`read_text_file`], for a stream.
+pub fn read_text(reader: impl Read) -> io::Result<String> {
+    io::read_to_string(decode_text(reader))
 }
 
 /// Opens `path`, and decompresses it if it starts with a gzip or zstd magic number. File bytes are added to

@@ -296,6 +296,12 @@ fn find_unsupported_setting(
     if class == Some(TokenizerClass::CodeLlama) && definition["post_processor"].is_null() {
         return Some(format!("post_processor is null, but CodeLlamaTokenizer adds bos_token; {REMEDY}"));
     }
+    if let Some(text) = find_token_outside_byte_alphabet(definition) {
+        return Some(format!(
+            "model.vocab has the token {text:?}, which is outside the ByteLevel alphabet, so `transformers` never \
+             produces it; write it in that alphabet, where a space is \"Ġ\", or list it in added_tokens"
+        ));
+    }
     let tokens = definition["added_tokens"].as_array()?;
     let list_flagged_texts =
         |flag: &'static str| tokens.iter().filter(move |token| token[flag] == true).filter_map(get_token_text);
@@ -318,6 +324,23 @@ fn find_unsupported_setting(
         "rstrip is unsupported for the added token {stripping_text:?}, because the added token {text:?} starts with \
          whitespace"
     ))
+}
+
+fn has_byte_level_step(step: &Value) -> bool {
+    let mut nested_steps = ["pretokenizers", "normalizers"].iter().filter_map(|name| step[name].as_array()).flatten();
+    step["type"] == "ByteLevel" || nested_steps.any(has_byte_level_step)
+}
+
+/// The tokenizer library matches such a token by its UTF-8 bytes.
+fn find_token_outside_byte_alphabet(definition: &Value) -> Option<&str> {
+    if !has_byte_level_step(&definition["pre_tokenizer"]) && !has_byte_level_step(&definition["normalizer"]) {
+        return None;
+    }
+    let added_tokens = definition["added_tokens"].as_array().into_iter().flatten();
+    let added_texts = BTreeSet::from_iter(added_tokens.filter_map(get_token_text));
+    let is_in_alphabet = |character| matches!(character, '!'..='~' | '\u{a1}'..='\u{ac}' | '\u{ae}'..='\u{143}');
+    let mut texts = list_entries(&definition["model"]["vocab"]).map(|(text, _)| text.as_str());
+    texts.find(|text| !text.chars().all(is_in_alphabet) && !added_texts.contains(text))
 }
 
 fn get_token_text(token: &Value) -> Option<&str> {

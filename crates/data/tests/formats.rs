@@ -221,3 +221,11 @@ fn corrupt_parquet_never_panics() {
     }
     assert!(panic_count > 0, "the parquet crate no longer panics, so catch_decoder_panic is untested");
 }
+
+#[test]
+fn non_finite_numbers_are_accepted_only_in_unused_fields() {
+    let line = r#"{"score": NaN, "text": "a \"NaN\" Infinity", "range": [-Infinity, Infinity]}"#;
+    assert_eq!(read_corpus("a.jsonl", line, PrepareOptions::default()).unwrap(), b"a \"NaN\" Infinity\n");
+    assert_error_contains("a.jsonl", r#"{"text": NaN}"#, "is NaN");
+    assert_error_contains("a.jsonl", r#"{"messages": [{"role": "user", "content": NaN}]}"#, "has NaN");
+}

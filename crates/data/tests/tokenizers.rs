@@ -160,3 +160,21 @@ fn dataset_of_byte_tokens_is_accepted_as_a_tokenizer() {
     let options = PrepareOptions { tokenizer: Some(root.path().to_owned()), ..options };
     assert!(prepare_dataset(&options, &root.path().join("third")).is_err());
 }
+
+#[test]
+fn byte_level_token_outside_the_alphabet_is_refused_unless_it_is_added() {
+    let fixture = Fixture::new();
+    let byte_level = json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": true});
+    for pre_tokenizer in [json!({"type": "Sequence", "pretokenizers": [byte_level]}), byte_level] {
+        for (text, is_added, is_refused) in [("Ċ", false, false), ("\n", false, true), ("  ", true, false)] {
+            let definition = json!({
+                "added_tokens": Vec::from_iter(is_added.then(|| json!({"id": 1, "content": text}))),
+                "pre_tokenizer": pre_tokenizer,
+                "model": {"type": "BPE", "vocab": {"a": 0, text: 1}, "merges": []},
+            });
+            let result = Tokenizer::check_settings(&fixture.write_file("tokenizer.json", definition.to_string()));
+            let names_token = result.err().map(|error| error.to_string().contains(&format!("token {text:?}")));
+            assert_eq!(names_token, is_refused.then_some(true), "text={text:?}");
+        }
+    }
+}

@@ -58,6 +58,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut invitees: Vec<_> = arguments.vetted.iter().copied().map(Some).collect();
     if let Some(path) = &arguments.vetted_file {
         let text = shapeshift_data::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+        anyhow::ensure!(!text.trim().is_empty(), "--vetted-file {} is empty, expected public keys", path.display());
         for line in text.split_whitespace() {
             invitees.push(Some(line.parse().with_context(|| format!("invalid line in {}", path.display()))?));
         }

@@ -73,8 +73,8 @@ pub fn parse_contact(text: &str) -> anyhow::Result<Contact> {
 pub fn read_lines(arguments: Vec<String>, description: &str) -> anyhow::Result<Vec<String>> {
     let mut lines = arguments;
     if lines.is_empty() && !std::io::stdin().is_terminal() {
-        lines = std::io::stdin().lines().collect::<Result<_, _>>().context("cannot read standard input")?;
-        lines.retain(|line| !line.trim().is_empty());
+        let text = shapeshift_data::read_text(std::io::stdin()).context("cannot read standard input")?;
+        lines = text.split(['\r', '\n']).filter(|line| !line.trim().is_empty()).map(str::to_owned).collect();
     }
     ensure!(!lines.is_empty(), "expected {description} as arguments or on standard input, one a line");
     Ok(lines)

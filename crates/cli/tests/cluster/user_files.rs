@@ -35,3 +35,20 @@ fn inputs_may_start_with_a_byte_order_mark() {
     assert_eq!(workspace.run_successfully("invite --data-dir cluster --vetted-file vetted.txt").lines().count(), 1);
     workspace.spawn_local("--stages 2 --steps 2").wait_for_success();
 }
+
+#[test]
+fn sign_decodes_standard_input_and_invite_refuses_an_empty_list() {
+    let workspace = Workspace::new();
+    workspace.spawn_local("--stages 3 --steps 1").wait_for_success();
+    let text = format!("\u{feff}{}", workspace.run_successfully("invite --data-dir cluster --count 2"));
+    let utf16_bytes = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [text.replace('\n', "\r").into_bytes(), text.into_bytes(), utf16_bytes] {
+        let path = workspace.get_path("invitations.txt");
+        std::fs::write(&path, bytes).unwrap();
+        let input = std::fs::File::open(path).unwrap();
+        let output = workspace.build_command("sign --data-dir cluster").stdin(input).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout).matches("invite1_").count(), 2, "{output:?}");
+    }
+    workspace.write_file("vetted.txt", "\n");
+    workspace.assert_failure("invite --data-dir cluster --vetted-file vetted.txt", "vetted.txt is empty");
+}
