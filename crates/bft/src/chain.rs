@@ -1,0 +1,155 @@
+//! Blocks, their hash chain, and the verification of commit certificates.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::config::{MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT};
+use crate::error::check_limit;
+use crate::{Committee, Digest, Error, NodeId, Signer, VoteSet};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub height: u64,
+    pub parent_digest: Digest,
+    /// The median clock of a quorum that precommitted the parent, and at least the parent's time.
+    pub unix_time_ms: u64,
+    /// The validator that created the block. It is the first proposer of the next height.
+    pub author: NodeId,
+    pub commands_digest: Digest,
+    /// The committee from the next height on, if it changes.
+    pub next_committee: Option<Committee>,
+}
+
+impl Header {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::compute("header", self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub header: Header,
+    pub commands: Vec<Bytes>,
+}
+
+pub(crate) fn hash_command(command: &Bytes) -> Digest {
+    Digest::compute("command", command)
+}
+
+/// Hashes the digests of `commands`, so that a header can be verified without the contents of private commands.
+pub fn hash_commands(commands: &[Bytes]) -> Digest {
+    Digest::compute("commands", &commands.iter().map(hash_command).collect::<Vec<_>>())
+}
+
+impl Block {
+    pub(crate) fn check_integrity(&self) -> Result<(), Error> {
+        check_limit("block_command_count", self.commands.len(), MAX_BLOCK_COMMAND_COUNT)?;
+        check_limit("block_byte_count", self.commands.iter().map(Bytes::len).sum(), MAX_BLOCK_BYTE_COUNT)?;
+        if hash_commands(&self.commands) != self.header.commands_digest {
+            return Err(Error::CommandsMismatch { height: self.header.height });
+        }
+        Ok(())
+    }
+}
+
+/// Consecutive blocks and a certificate for the last, which covers all. Only the last may change the committee.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub blocks: Vec<Arc<Block>>,
+    pub certificate: VoteSet,
+}
+
+impl Segment {
+    /// Checks the hash chain and that a quorum of `committee` has precommitted the last block.
+    pub fn verify_blocks(&self, chain_id: Digest, committee: &Committee, signer: &dyn Signer) -> Result<(), Error> {
+        let last = &self.blocks.last().ok_or(Error::InvalidSegment { height: self.certificate.subject.height })?.header;
+        for pair in self.blocks.windows(2) {
+            let (parent, child) = (&pair[0].header, &pair[1].header);
+            if parent.next_committee.is_some()
+                || parent.height.checked_add(1) != Some(child.height)
+                || parent.compute_digest() != child.parent_digest
+            {
+                return Err(Error::InvalidSegment { height: parent.height });
+            }
+        }
+        self.certificate.check_commit(last.height, last.compute_digest(), committee)?;
+        self.certificate.verify_signatures(chain_id, committee, signer, |_| false)?;
+        self.blocks.iter().try_for_each(|block| block.check_integrity())
+    }
+
+    /// Concatenates consecutive `segments` up to `max_block_count` blocks each, and drops the redundant certificates.
+    pub fn merge_segments(segments: impl IntoIterator<Item = Self>, max_block_count: usize) -> Vec<Self> {
+        let mut merged: Vec<Self> = Vec::new();
+        for segment in segments {
+            match merged.last_mut() {
+                Some(previous)
+                    if previous.blocks.len() + segment.blocks.len() <= max_block_count
+                        && previous.blocks.last().is_some_and(|block| block.header.next_committee.is_none()) =>
+                {
+                    previous.blocks.extend(segment.blocks);
+                    previous.certificate = segment.certificate;
+                }
+                _ => merged.push(segment),
+            }
+        }
+        merged
+    }
+}
+
+/// The state after the last committed block. A snapshot of the application stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainTip {
+    /// Identifies the run and its generation. Every signature covers it.
+    pub chain_id: Digest,
+    pub height: u64,
+    pub digest: Digest,
+    pub unix_time_ms: u64,
+    pub author: NodeId,
+    /// The committee of `height + 1`.
+    pub committee: Committee,
+    /// The committee and the certificate of `height`; `None` at genesis.
+    pub last_commit: Option<(Committee, VoteSet)>,
+}
+
+impl ChainTip {
+    pub fn from_genesis(chain_id: Digest, committee: Committee, first_proposer: NodeId, unix_time_ms: u64) -> Self {
+        Self {
+            chain_id,
+            height: 0,
+            digest: chain_id,
+            unix_time_ms,
+            author: first_proposer,
+            committee,
+            last_commit: None,
+        }
+    }
+
+    /// Advances past `segment`, which must be verified and must extend this tip.
+    pub fn apply_segment(&mut self, segment: &Segment) {
+        let Some(Block { header, .. }) = segment.blocks.last().map(Arc::as_ref) else { return };
+        self.height = header.height;
+        self.digest = header.compute_digest();
+        self.unix_time_ms = header.unix_time_ms;
+        self.author = header.author;
+        self.last_commit = Some((self.committee.clone(), segment.certificate.clone()));
+        if let Some(committee) = &header.next_committee {
+            self.committee = committee.clone();
+        }
+    }
+
+    /// Returns the proposer of `round` at the next height: the last author, and then its successors in key order.
+    pub fn get_proposer(&self, round: u32) -> NodeId {
+        let validators = self.committee.get_validators();
+        let first_index = validators.partition_point(|validator| *validator < self.author);
+        validators[(first_index + round as usize) % validators.len()]
+    }
+
+    /// Returns the time of the next block, given a `certificate` for this tip.
+    pub(crate) fn compute_next_time(&self, certificate: Option<&VoteSet>) -> u64 {
+        let mut times: Vec<_> = certificate.iter().flat_map(|set| &set.votes).map(|vote| vote.unix_time_ms).collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).map_or(self.unix_time_ms, |median| self.unix_time_ms.max(*median))
+    }
+}

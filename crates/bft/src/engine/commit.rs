@@ -1,0 +1,72 @@
+//! Extending the chain, and halting on a certified fork.
+
+use super::Engine;
+use crate::command_pool::CommandPool;
+use crate::{Application, Digest, Error, Evidence, Message, Segment};
+
+/// The number of heights for which a conflicting certificate is detected.
+const HISTORY_LENGTH: usize = 4096;
+
+impl<A: Application> Engine<A> {
+    pub(super) fn handle_segment(&mut self, mut segment: Segment) -> Result<(), Error> {
+        self.check_not_halted()?;
+        let last_height = segment.certificate.subject.height;
+        let first_height = segment.blocks.first().ok_or(Error::InvalidSegment { height: last_height })?.header.height;
+        let conflict = self.find_conflict(&segment);
+        if first_height > self.tip.height + 1 || (conflict.is_none() && last_height <= self.tip.height) {
+            return Ok(());
+        }
+        if let Some((height, local_digest)) = conflict {
+            // Only the committee of the contradicted height counts, so former validators cannot contest later heights.
+            let committee = self.history.get(&height.max(first_height)).map_or(&self.tip.committee, |entry| &entry.1);
+            segment.verify_blocks(self.tip.chain_id, committee, &*self.signer)?;
+            self.halted_height = Some(height);
+            self.state = None;
+            self.pool = CommandPool::default();
+            self.broadcast_message(Message::Segment(segment.clone()));
+            self.outputs.evidence.push(Evidence::ConflictingCertificates { height, local_digest, remote: segment });
+            return Ok(());
+        }
+        segment.blocks.retain(|block| block.header.height > self.tip.height);
+        let parent = segment.blocks.first().map(|block| (block.header.height - 1, block.header.parent_digest));
+        if parent != Some((self.tip.height, self.tip.digest)) {
+            return Err(Error::InvalidSegment { height: self.tip.height });
+        }
+        segment.verify_blocks(self.tip.chain_id, &self.tip.committee, &*self.signer)?;
+        self.commit_segment(segment);
+        Ok(())
+    }
+
+    /// Returns the first height at which `segment` names another block than the local one, and the local digest.
+    fn find_conflict(&self, segment: &Segment) -> Option<(u64, Digest)> {
+        let first = &segment.blocks.first()?.header;
+        let parent = first.height.checked_sub(1).map(|height| (height, first.parent_digest));
+        let overlap = segment.blocks.iter().take_while(|block| block.header.height <= self.tip.height);
+        let mut digests =
+            parent.into_iter().chain(overlap.map(|block| (block.header.height, block.header.compute_digest())));
+        digests.find_map(|(height, digest)| Some((height, self.find_conflicting_digest(height, digest)?)))
+    }
+
+    pub(super) fn find_conflicting_digest(&self, height: u64, digest: Digest) -> Option<Digest> {
+        self.history.get(&height).map(|entry| entry.0).filter(|local_digest| *local_digest != digest)
+    }
+
+    pub(super) fn commit_segment(&mut self, segment: Segment) {
+        for block in &segment.blocks {
+            self.application.apply_block(block);
+            self.pool.remove_committed(&block.commands);
+            self.history.insert(block.header.height, (block.header.compute_digest(), self.tip.committee.clone()));
+            if self.history.len() > HISTORY_LENGTH {
+                self.history.pop_first();
+            }
+            if block.header.author != self.tip.author {
+                self.proposer_changed_at = self.now.monotonic;
+            }
+        }
+        self.tip.apply_segment(&segment);
+        self.committed_at = self.now.monotonic;
+        self.outputs.segments.push(segment);
+        self.outputs.rejected_commands.extend(self.pool.remove_invalid(&self.application));
+        self.start_height();
+    }
+}

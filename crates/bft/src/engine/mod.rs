@@ -1,0 +1,277 @@
+//! The engine's inputs, timers and command forwarding.
+
+mod catch_up;
+mod commit;
+mod proposals;
+mod synchronization;
+mod votes;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::command_pool::CommandPool;
+use crate::config::scale_timeout;
+use crate::height_state::HeightState;
+use crate::{
+    Application, ChainTip, Committee, Config, Digest, Error, Input, Message, NodeId, Outputs, Record, Signer, Step,
+    Time, VoteKind,
+};
+use catch_up::HeightReports;
+
+/// One node's view of the chain. After each call that takes a [`Time`], execute [`Self::take_outputs`], and call
+/// [`Self::handle_timeout`] at [`Self::get_deadline`].
+pub struct Engine<A> {
+    config: Config,
+    signer: Box<dyn Signer + Send>,
+    node_id: NodeId,
+    application: A,
+    tip: ChainTip,
+    /// The digest and the deciding committee of recent heights, for detecting conflicting certificates.
+    history: BTreeMap<u64, (Digest, Committee)>,
+    /// `None` on a node outside the committee, and after a halt.
+    state: Option<HeightState>,
+    pool: CommandPool,
+    /// By requester. This node has an entry until it has caught up.
+    height_reports: BTreeMap<NodeId, HeightReports>,
+    /// The latest proposal for the height after the current one, which can arrive before the last precommits.
+    early_proposal: Option<Message>,
+    early_votes: BTreeMap<(NodeId, VoteKind), Message>,
+    halted_height: Option<u64>,
+    now: Time,
+    committed_at: Duration,
+    proposer_changed_at: Duration,
+    retry_at: Duration,
+    random_state: Digest,
+    outputs: Outputs,
+}
+
+impl<A: Application> Engine<A> {
+    /// Starts or restarts a node. `application` has applied the blocks up to `tip`, `records` is the stored log, and
+    /// both are durable. `nonce` is random, and differs at each start.
+    pub fn start(
+        config: Config,
+        signer: Box<dyn Signer + Send>,
+        application: A,
+        tip: ChainTip,
+        records: &[Record],
+        nonce: u64,
+        now: Time,
+    ) -> Result<Self, Error> {
+        let node_id = signer.get_node_id();
+        let mut engine = Self {
+            config,
+            node_id,
+            signer,
+            application,
+            history: tip
+                .last_commit
+                .iter()
+                .map(|(committee, _)| (tip.height, (tip.digest, committee.clone())))
+                .collect(),
+            tip,
+            state: None,
+            pool: CommandPool::default(),
+            height_reports: BTreeMap::from([(node_id, HeightReports::new(nonce))]),
+            early_proposal: None,
+            early_votes: BTreeMap::new(),
+            halted_height: None,
+            now,
+            committed_at: now.monotonic,
+            proposer_changed_at: now.monotonic,
+            retry_at: now.monotonic,
+            random_state: Digest::compute("nonce", &nonce),
+            outputs: Outputs::default(),
+        };
+        engine.start_height();
+        let tip_height = engine.tip.height;
+        for record in records.iter().filter(|record| record.height > tip_height) {
+            let state = engine.state.as_mut().filter(|_| record.height == tip_height + 1);
+            let state = state.ok_or(Error::MissingBlocks { record_height: record.height, tip_height })?;
+            state.apply_input(&record.input, now.monotonic);
+        }
+        Ok(engine)
+    }
+
+    /// Retransmits `command` until it is committed or rejected, or this node stops.
+    pub fn submit_command(&mut self, command: Bytes, now: Time) -> Result<(), Error> {
+        self.now = now;
+        self.check_not_halted()?;
+        self.pool.insert_command(command.clone(), true, now.monotonic, &self.application)?;
+        self.send_message([self.get_proposer()], Message::Command(command));
+        self.advance_state();
+        Ok(())
+    }
+
+    /// An error means that `message` was dropped.
+    pub fn handle_message(&mut self, sender: NodeId, message: Message, now: Time) -> Result<(), Error> {
+        self.now = now;
+        let result = self.dispatch_message(sender, message);
+        self.advance_state();
+        result
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.now = now;
+        self.advance_state();
+        if now.monotonic >= self.retry_at {
+            self.retry_at = now.monotonic + self.config.retry_interval;
+            self.retransmit_commands();
+            self.poll_peers();
+        }
+    }
+
+    /// Returns the monotonic time of the next timeout.
+    pub fn get_deadline(&self) -> Duration {
+        let deadlines = [self.get_next_timer().map(|(deadline, _)| deadline), self.get_proposal_time()];
+        deadlines.into_iter().flatten().fold(self.retry_at, Duration::min)
+    }
+
+    pub fn take_outputs(&mut self) -> Outputs {
+        std::mem::take(&mut self.outputs)
+    }
+
+    pub fn get_application(&self) -> &A {
+        &self.application
+    }
+
+    pub fn get_tip(&self) -> &ChainTip {
+        &self.tip
+    }
+
+    pub fn get_round(&self) -> u32 {
+        self.state.as_ref().map_or(0, |state| state.round)
+    }
+
+    pub fn get_proposer(&self) -> NodeId {
+        self.tip.get_proposer(self.get_round())
+    }
+
+    /// Returns whether this node is a validator that has caught up and has not halted.
+    pub fn is_voting(&self) -> bool {
+        self.state.is_some() && !self.height_reports.contains_key(&self.node_id)
+    }
+
+    fn check_not_halted(&self) -> Result<(), Error> {
+        self.halted_height.map_or(Ok(()), |height| Err(Error::Halted { height }))
+    }
+
+    fn dispatch_message(&mut self, sender: NodeId, message: Message) -> Result<(), Error> {
+        let is_early = |height| height == self.tip.height + 2 && self.tip.committee.find_index(sender).is_some();
+        match message {
+            Message::Command(command) => {
+                self.check_not_halted()?;
+                self.pool.insert_command(command, false, self.now.monotonic, &self.application)?;
+            }
+            Message::Proposal(ref proposal)
+                if is_early(proposal.block.header.height) && sender == self.get_proposer() =>
+            {
+                self.early_proposal = Some(message);
+            }
+            Message::Votes(ref set) if is_early(set.subject.height) => {
+                self.early_votes.insert((sender, set.subject.kind), message);
+            }
+            Message::Proposal(proposal) => self.handle_proposal(proposal)?,
+            Message::Votes(set) => self.handle_votes(set)?,
+            Message::Segment(segment) => self.handle_segment(segment)?,
+            Message::Inventory(inventory) => self.handle_inventory(sender, &inventory),
+            Message::HeightRequest { query, hop_count } => self.handle_height_request(sender, query, hop_count),
+            Message::HeightResponse { query, reports } => self.handle_height_response(query, reports)?,
+        }
+        Ok(())
+    }
+
+    /// Commits, votes, proposes and expires timers until nothing is due.
+    fn advance_state(&mut self) {
+        loop {
+            self.update_catch_up();
+            if let Some(segment) = self.state.as_ref().and_then(HeightState::get_decided_segment) {
+                self.commit_segment(segment);
+            } else if !self.is_voting() {
+                return;
+            } else if let Some(subject) = self.state.as_mut().and_then(HeightState::pop_unsigned_vote) {
+                self.cast_vote(subject);
+            } else if self.get_proposal_time().is_some_and(|time| time <= self.now.monotonic) {
+                self.propose_block();
+            } else if let Some((_, step)) =
+                self.get_next_timer().filter(|(deadline, _)| *deadline <= self.now.monotonic)
+            {
+                self.record_input(Input::Timeout { round: self.get_round(), step });
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn start_height(&mut self) {
+        self.height_reports
+            .retain(|node_id, _| *node_id == self.node_id || self.tip.committee.find_index(*node_id).is_some());
+        let own_index = self.tip.committee.find_index(self.node_id);
+        self.state = own_index.map(|index| HeightState::new(&self.tip, index, self.now.monotonic));
+        for message in self.early_proposal.take().into_iter().chain(std::mem::take(&mut self.early_votes).into_values())
+        {
+            // An invalid message is dropped, and the call that delivered it has already returned.
+            let _ = self.dispatch_message(self.node_id, message);
+        }
+    }
+
+    /// Every change of the height's state passes through here, so the log reproduces it.
+    fn record_input(&mut self, input: Input) {
+        let Some(state) = &mut self.state else { return };
+        state.apply_input(&input, self.now.monotonic);
+        self.outputs.records.push(Record { height: self.tip.height + 1, input });
+    }
+
+    /// Returns the time from which the next block is due.
+    fn get_block_due_time(&self) -> Duration {
+        if self.get_round() > 0 {
+            return self.committed_at;
+        }
+        let idle_deadline = self.committed_at + self.config.idle_interval;
+        let oldest = self.pool.list_commands().first();
+        oldest.map_or(idle_deadline, |pending| pending.received_at.clamp(self.committed_at, idle_deadline))
+    }
+
+    fn get_next_timer(&self) -> Option<(Duration, Step)> {
+        let state = self.state.as_ref().filter(|_| self.is_voting())?;
+        let compute_deadline = |step, started_at: Duration| match step {
+            Step::Propose => {
+                started_at.max(self.get_block_due_time()) + scale_timeout(self.config.propose_timeout, state.round)
+            }
+            Step::Precommit if state.has_quorum(state.create_subject(state.round, VoteKind::Precommit, None)) => {
+                started_at
+            }
+            Step::Prevote | Step::Precommit => started_at + scale_timeout(self.config.vote_timeout, state.round),
+        };
+        state.timers.iter().map(|(step, started_at)| (compute_deadline(*step, *started_at), *step)).min()
+    }
+
+    /// Sends delayed commands to the proposer again. Only the oldest is relayed or, if local, sent to all validators
+    /// to start their timers, so that a backlog does not multiply the traffic.
+    fn retransmit_commands(&mut self) {
+        let delayed: Vec<_> = (self.pool.list_commands().iter())
+            .take_while(|pending| pending.received_at + self.config.retry_interval <= self.now.monotonic)
+            .map(|pending| (pending.is_local, Message::Command(pending.command.clone())))
+            .collect();
+        for (index, (is_local, message)) in delayed.into_iter().enumerate() {
+            if is_local && index == 0 {
+                self.broadcast_message(message);
+            } else if is_local || index == 0 {
+                self.send_message([self.get_proposer()], message);
+            }
+        }
+    }
+
+    fn send_message(&mut self, recipients: impl IntoIterator<Item = NodeId>, message: Message) {
+        let recipients: Vec<_> = recipients.into_iter().filter(|recipient| *recipient != self.node_id).collect();
+        if !recipients.is_empty() {
+            self.outputs.messages.push((recipients, message));
+        }
+    }
+
+    fn broadcast_message(&mut self, message: Message) {
+        let committee = self.tip.committee.clone();
+        self.send_message(committee.get_validators().iter().copied(), message);
+    }
+}

@@ -1,0 +1,78 @@
+//! Anti-entropy, which repairs lost messages and relays votes across cut links.
+
+use super::Engine;
+use crate::config::ROUND_WINDOW;
+use crate::{Application, Digest, Inventory, Message, NodeId};
+
+/// The number of validators that a stalled validator polls in each retry interval.
+const STALLED_FANOUT: usize = 4;
+
+impl<A: Application> Engine<A> {
+    /// Requests from `peers` what this node lacks. The engine polls only its committee by itself, so a node whose
+    /// known validators have all left needs this call.
+    pub fn send_inventory(&mut self, peers: impl IntoIterator<Item = NodeId>) {
+        let mut inventory =
+            Inventory { tip_height: self.tip.height, tip_digest: self.tip.digest, ..Inventory::default() };
+        if let Some(state) = &self.state {
+            inventory.round = state.round;
+            inventory.proposals = state.proposals.keys().copied().collect();
+            for set in state.votes.list_vote_sets() {
+                inventory.voters.insert(set.subject, set.votes.iter().map(|vote| vote.validator_index).collect());
+            }
+        }
+        self.send_message(peers, Message::Inventory(inventory));
+    }
+
+    pub(super) fn poll_peers(&mut self) {
+        let is_stalled = self.now.monotonic >= self.get_block_due_time() + self.config.retry_interval;
+        let is_idle = self.now.monotonic >= self.committed_at + self.config.retry_interval;
+        let peers = self.select_peers(if is_stalled && self.state.is_some() { STALLED_FANOUT } else { is_idle.into() });
+        self.request_heights(&peers);
+        self.send_inventory(peers);
+    }
+
+    /// Returns up to `peer_count` consecutive validators other than this node, from a pseudorandom index.
+    pub(super) fn select_peers(&mut self, peer_count: usize) -> Vec<NodeId> {
+        self.random_state = Digest::compute("peer selection", &self.random_state);
+        let validators = self.tip.committee.get_validators();
+        let random_index = usize::from(u16::from_le_bytes([self.random_state.0[0], self.random_state.0[1]]));
+        let (before, after) = validators.split_at(random_index % validators.len());
+        after.iter().chain(before).copied().filter(|peer| *peer != self.node_id).take(peer_count).collect()
+    }
+
+    pub(super) fn handle_inventory(&mut self, sender: NodeId, inventory: &Inventory) {
+        if self.find_conflicting_digest(inventory.tip_height, inventory.tip_digest).is_some() {
+            self.outputs.block_requests.push((sender, inventory.tip_height));
+        } else if inventory.tip_height < self.tip.height {
+            self.outputs.block_requests.push((sender, inventory.tip_height + 1));
+        } else if inventory.tip_height > self.tip.height {
+            self.send_inventory([sender]);
+        } else if self.tip.committee.find_index(sender).is_some() {
+            for message in self.list_missing_messages(inventory) {
+                self.send_message([sender], message);
+            }
+        }
+    }
+
+    /// Votes precede proposals, because a second proposal of a round is accepted only after its quorum.
+    fn list_missing_messages(&self, inventory: &Inventory) -> Vec<Message> {
+        let Some(state) = &self.state else { return Vec::new() };
+        let last_round = inventory.round.saturating_add(ROUND_WINDOW);
+        let mut messages = Vec::new();
+        for mut set in state.votes.list_vote_sets() {
+            let voters = inventory.voters.get(&set.subject).map_or(&[][..], Vec::as_slice);
+            // A quorum is sent whole, so that the receiver accepts equivocators' votes in it.
+            if !state.has_quorum(set.subject) {
+                let is_in_window = set.subject.round <= last_round;
+                set.votes.retain(|vote| is_in_window && voters.binary_search(&vote.validator_index).is_err());
+            }
+            if !set.votes.is_empty() && voters.len() < self.tip.committee.get_quorum() {
+                messages.push(Message::Votes(set));
+            }
+        }
+        let proposals =
+            state.proposals.iter().filter(|(key, _)| key.0 <= last_round && !inventory.proposals.contains(key));
+        messages.extend(proposals.map(|(_, proposal)| Message::Proposal(proposal.clone())));
+        messages
+    }
+}

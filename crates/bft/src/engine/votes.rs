@@ -1,0 +1,64 @@
+//! Casting, receiving and aggregating votes.
+
+use super::Engine;
+use crate::config::ROUND_WINDOW;
+use crate::{Application, DoubleVote, Error, Evidence, Input, Message, NodeId, VoteSet, VoteSubject};
+
+impl<A: Application> Engine<A> {
+    pub(super) fn cast_vote(&mut self, subject: VoteSubject) {
+        let Some(state) = &self.state else { return };
+        let set = subject.sign_vote(self.tip.chain_id, state.own_index, self.now.unix_time_ms, &*self.signer);
+        self.outputs.requires_sync = true;
+        self.record_votes(set.clone());
+        match self.get_aggregator(subject) {
+            Some(aggregator) => self.send_message([aggregator], Message::Votes(set)),
+            None => self.broadcast_message(Message::Votes(set)),
+        }
+    }
+
+    /// Nil votes and later rounds indicate a faulty proposer, so they are broadcast in a committee of any size.
+    fn get_aggregator(&self, subject: VoteSubject) -> Option<NodeId> {
+        let is_wide = self.tip.committee.get_validators().len() > self.config.max_broadcast_validator_count;
+        (is_wide && subject.round == 0 && subject.block_digest.is_some()).then(|| self.tip.get_proposer(0))
+    }
+
+    pub(super) fn handle_votes(&mut self, mut set: VoteSet) -> Result<(), Error> {
+        let Some(state) = &self.state else { return Ok(()) };
+        let subject = set.subject;
+        let is_quorum = set.votes.len() >= self.tip.committee.get_quorum();
+        let is_in_window = is_quorum || subject.round <= state.round + ROUND_WINDOW;
+        if subject.height != self.tip.height + 1 || !is_in_window || state.has_quorum(subject) {
+            return Ok(());
+        }
+        set.verify_signatures(self.tip.chain_id, &self.tip.committee, &*self.signer, |vote| {
+            state.votes.get_vote(subject, vote.validator_index) == Some(vote)
+        })?;
+        set.votes.retain(|vote| {
+            if state.votes.get_vote(subject, vote.validator_index).is_some() {
+                return false;
+            }
+            let conflicting: Vec<_> = state.votes.find_cast_votes(subject, vote.validator_index).collect();
+            if let [first] = &conflicting[..] {
+                let second = VoteSet { subject, votes: vec![*vote] };
+                self.outputs.evidence.push(Evidence::DoubleVote(DoubleVote([first.clone(), second])));
+            }
+            // Two votes prove equivocation. More are stored only as part of a quorum.
+            is_quorum || conflicting.len() < 2
+        });
+        if !set.votes.is_empty() {
+            self.record_votes(set);
+        }
+        Ok(())
+    }
+
+    fn record_votes(&mut self, set: VoteSet) {
+        let subject = set.subject;
+        self.record_input(Input::Votes(set));
+        if let Some(state) = &self.state
+            && state.has_quorum(subject)
+            && self.get_aggregator(subject) == Some(self.node_id)
+        {
+            self.broadcast_message(Message::Votes(state.votes.get_vote_set(subject)));
+        }
+    }
+}

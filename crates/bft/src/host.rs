@@ -1,0 +1,71 @@
+//! The contract between the engine and the code that runs it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Block, Committee, Evidence, Message, NodeId, Proposal, Segment, VoteSet};
+
+/// The replicated state machine. Every result must depend only on the arguments and the applied blocks.
+pub trait Application {
+    /// Returns whether `command` has valid evidence and may follow `preceding` in the next block. Commands are
+    /// retransmitted, so this must reject one that is already applied or in `preceding`.
+    fn check_command(&self, preceding: &[Bytes], command: &Bytes) -> bool;
+
+    fn apply_block(&mut self, block: &Block);
+
+    /// Returns the committee that the state requires. The next block announces it, and it decides the block after.
+    fn get_committee(&self) -> Committee;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Time {
+    /// Time since any fixed instant, for timeouts.
+    pub monotonic: Duration,
+    /// The wall clock, which only contributes to the median block time.
+    pub unix_time_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Step {
+    Propose,
+    Prevote,
+    Precommit,
+}
+
+/// A verified input of one height's state machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Input {
+    Proposal { proposal: Arc<Proposal>, is_valid: bool },
+    Votes(VoteSet),
+    Timeout { round: u32, step: Step },
+}
+
+/// An entry of the write-ahead log. Replaying a height's records restores its round, lock and votes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub height: u64,
+    pub input: Input,
+}
+
+/// Effects that the caller executes in the order of the fields, and before those of any later `Outputs`.
+#[derive(Debug, Default)]
+#[must_use]
+pub struct Outputs {
+    /// Final blocks to append to storage. The application has applied them. Once a block is durable, the records up
+    /// to its height may be deleted.
+    pub segments: Vec<Segment>,
+    /// Records to append. A crash may lose only a suffix of the unsynced segments and records.
+    pub records: Vec<Record>,
+    /// Whether everything appended must be durable before this or any later `messages` are sent.
+    pub requires_sync: bool,
+    /// Each message with its recipients.
+    pub messages: Vec<(Vec<NodeId>, Message)>,
+    /// Peers, each with the first height that it needs. The caller sends a bounded number of stored segments.
+    pub block_requests: Vec<(NodeId, u64)>,
+    /// Commands submitted on this node that became invalid without being committed.
+    pub rejected_commands: Vec<Bytes>,
+    pub evidence: Vec<Evidence>,
+}

@@ -1,0 +1,73 @@
+//! Messages between engines. The transport authenticates the sender, and may lose, repeat or reorder messages.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Block, Digest, NodeId, Segment, Signature, VoteSet, VoteSubject};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Command(Bytes),
+    Proposal(Arc<Proposal>),
+    Votes(VoteSet),
+    Segment(Segment),
+    /// Requests the blocks, proposals and votes that the sender lacks.
+    Inventory(Inventory),
+    /// The receiver answers, and forwards the request to one validator if `hop_count` is positive.
+    HeightRequest {
+        query: HeightQuery,
+        hop_count: u8,
+    },
+    HeightResponse {
+        query: HeightQuery,
+        reports: BTreeMap<NodeId, HeightReport>,
+    },
+}
+
+/// Identifies one start of a validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeightQuery {
+    pub requester: NodeId,
+    pub nonce: u64,
+}
+
+/// A validator's committed height when it received a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeightReport {
+    pub height: u64,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub round: u32,
+    /// The earlier round in which a quorum prevoted `block`; `None` for a new block.
+    pub valid_round: Option<u32>,
+    pub block: Arc<Block>,
+    /// The precommits from which a new block's time is computed.
+    pub parent_certificate: Option<VoteSet>,
+    pub signature: Signature,
+}
+
+impl Proposal {
+    /// Returns the digest that the proposer signs.
+    pub fn compute_digest(&self, chain_id: Digest) -> Digest {
+        let fields = (chain_id, self.round, self.valid_round, &self.block.header, &self.parent_certificate);
+        Digest::compute("proposal", &fields)
+    }
+}
+
+/// A node's tip, and what it holds for the next height.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub tip_height: u64,
+    pub tip_digest: Digest,
+    pub round: u32,
+    /// The round and the block digest of each proposal.
+    pub proposals: BTreeSet<(u32, Digest)>,
+    /// Sorted validator indices.
+    pub voters: BTreeMap<VoteSubject, Vec<u16>>,
+}

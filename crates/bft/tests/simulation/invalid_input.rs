@@ -1,0 +1,110 @@
+//! Committees, certificates, proposals and commands that must be rejected.
+
+use std::sync::Arc;
+
+use shapeshift_bft::{
+    Committee, DoubleVote, Error, Input, MAX_BLOCK_BYTE_COUNT, Message, Segment, VoteKind, VoteSubject,
+};
+
+use crate::harness::adversary::{Mutation, mutate_proposal};
+use crate::harness::application::Command;
+use crate::harness::cluster::{Cluster, create_committee};
+use crate::harness::signers::Scheme;
+
+/// Returns a cluster with three blocks, in which node 4 has a validator's key and is still at genesis.
+fn create_cluster() -> Cluster {
+    let mut cluster = Cluster::start_validators(1, 4);
+    (0..2).for_each(|index| cluster.commit_command(index));
+    cluster.add_node(3);
+    cluster.start_nodes([4]);
+    cluster
+}
+
+fn deliver_message(cluster: &mut Cluster, message: Message) -> Result<(), Error> {
+    let sender = cluster.nodes[0].id;
+    cluster.call_engine(4, |engine, now| engine.handle_message(sender, message, now)).unwrap()
+}
+
+#[test]
+fn quorum_follows_the_stages() {
+    for (stage_count, replica_count, expected) in
+        [(2, 3, (4, 1)), (4, 3, (8, 3)), (4, 20, (44, 7)), (4, 21, (44, 3)), (4, 2, (6, 3))]
+    {
+        let committee = create_committee(Scheme::Hash, 0..stage_count * replica_count, replica_count);
+        assert_eq!((committee.get_quorum(), committee.get_fault_tolerance()), expected);
+        let half = (committee.get_validators(), stage_count * replica_count / 2);
+        assert!(postcard::from_bytes::<Committee>(&postcard::to_stdvec(&half).unwrap()).is_err());
+    }
+}
+
+#[test]
+fn modified_segment_neither_commits_nor_halts() {
+    let mut cluster = create_cluster();
+    let segment = cluster.nodes[0].disk.read_segments(1).remove(0);
+    let modifications: [fn(&mut Segment); 10] = [
+        |segment| segment.certificate.votes.truncate(2),
+        |segment| segment.certificate.votes[1] = segment.certificate.votes[0],
+        |segment| segment.certificate.votes[2].validator_index = 4,
+        |segment| segment.certificate.votes[1].unix_time_ms += 1,
+        |segment| segment.certificate.subject.round += 1,
+        |segment| segment.blocks.clear(),
+        |segment| segment.blocks.truncate(2),
+        |segment| drop(segment.blocks.remove(1)),
+        |segment| Arc::make_mut(&mut segment.blocks[0]).commands.clear(),
+        |segment| Arc::make_mut(&mut segment.blocks[0]).header.unix_time_ms += 1,
+    ];
+    for is_committed in [false, true] {
+        for (index, modify_segment) in modifications.iter().enumerate() {
+            let mut modified = segment.clone();
+            modify_segment(&mut modified);
+            let result = deliver_message(&mut cluster, Message::Segment(modified));
+            assert!(is_committed || result.is_err(), "modification {index} was accepted");
+        }
+        assert_eq!(deliver_message(&mut cluster, Message::Segment(segment.clone())), Ok(()));
+        assert_eq!(cluster.nodes[4].disk.segments, std::slice::from_ref(&segment));
+    }
+}
+
+#[test]
+fn proposal_and_vote_with_another_key_are_rejected() {
+    let mut cluster = create_cluster();
+    let Input::Proposal { proposal, .. } = &cluster.nodes[0].disk.records[0].input else {
+        panic!("record 0 is not a proposal")
+    };
+    let signer = &*cluster.nodes[1].signer;
+    let proposal = mutate_proposal(proposal, Mutation::RemoveCommands, &cluster.genesis, signer);
+    let other_index = cluster.genesis.committee.find_index(cluster.nodes[0].id).unwrap();
+    let vote = cluster.nodes[0].disk.segments[0].certificate.subject.sign_vote(
+        cluster.genesis.chain_id,
+        other_index,
+        0,
+        signer,
+    );
+    for message in [Message::Proposal(proposal), Message::Votes(vote)] {
+        assert_eq!(deliver_message(&mut cluster, message), Err(Error::InvalidSignature { height: 1, round: 0 }));
+    }
+}
+
+#[test]
+fn double_vote_evidence_needs_two_values_in_one_round() {
+    let cluster = create_cluster();
+    let (node, tip) = (&cluster.nodes[0], &cluster.genesis);
+    let first = node.disk.segments[0].certificate.subject;
+    let nil = VoteSubject { block_digest: None, ..first };
+    let offenders =
+        [nil, first, VoteSubject { round: 1, ..nil }, VoteSubject { kind: VoteKind::Prevote, ..nil }].map(|second| {
+            let index = tip.committee.find_index(node.id).unwrap();
+            let votes = [first, second].map(|subject| subject.sign_vote(tip.chain_id, index, 0, &*node.signer));
+            DoubleVote(votes).identify_offender(tip.chain_id, &tip.committee, &*node.signer)
+        });
+    assert_eq!(offenders, [Some(node.id), None, None, None]);
+}
+
+#[test]
+fn oversized_or_unproven_command_is_rejected() {
+    let mut cluster = create_cluster();
+    let mut submit_command =
+        |command| cluster.call_engine(0, |engine, now| engine.submit_command(command, now)).unwrap();
+    assert!(matches!(submit_command(vec![0; MAX_BLOCK_BYTE_COUNT + 1].into()), Err(Error::LimitExceeded { .. })));
+    assert!(matches!(submit_command(Command::default().to_bytes()), Err(Error::InvalidCommand(_))));
+}
