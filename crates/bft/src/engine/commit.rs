@@ -59,6 +59,8 @@ impl<A: Application> Engine<A> {
             if self.history.len() > HISTORY_LENGTH {
                 self.history.pop_first();
             }
+            // After a crash, the previous committee may be unavailable to certify this block again.
+            self.outputs.requires_sync |= block.header.next_committee.is_some();
             if block.header.author != self.tip.author {
                 self.proposer_changed_at = self.now.monotonic;
             }

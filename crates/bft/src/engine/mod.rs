@@ -247,15 +247,16 @@ impl<A: Application> Engine<A> {
         state.timers.iter().map(|(step, started_at)| (compute_deadline(*step, *started_at), *step)).min()
     }
 
-    /// Sends delayed commands to the proposer again. Only the oldest is relayed or, if local, sent to all validators
-    /// to start their timers, so that a backlog does not multiply the traffic.
+    /// Sends delayed commands to the proposer again. Only the oldest is relayed, and only the oldest local one goes to
+    /// all validators to start their timers, so that a backlog does not multiply the traffic.
     fn retransmit_commands(&mut self) {
         let delayed: Vec<_> = (self.pool.list_commands().iter())
             .take_while(|pending| pending.received_at + self.config.retry_interval <= self.now.monotonic)
             .map(|pending| (pending.is_local, Message::Command(pending.command.clone())))
             .collect();
+        let first_local_index = delayed.iter().position(|(is_local, _)| *is_local);
         for (index, (is_local, message)) in delayed.into_iter().enumerate() {
-            if is_local && index == 0 {
+            if Some(index) == first_local_index {
                 self.broadcast_message(message);
             } else if is_local || index == 0 {
                 self.send_message([self.get_proposer()], message);

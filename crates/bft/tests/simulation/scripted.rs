@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use shapeshift_bft::Evidence;
+use shapeshift_bft::{Evidence, Message};
 
 use crate::harness::adversary::Behavior;
+use crate::harness::application::Command;
 use crate::harness::checker::Violation;
 use crate::harness::cluster::{Cluster, create_committee};
 use crate::harness::signers::Scheme;
@@ -25,6 +26,10 @@ fn proposer_is_stable_until_it_crashes() {
 fn censoring_proposer_is_replaced() {
     let mut cluster = Cluster::start_validators(2, 3);
     cluster.nodes[0].behavior = Behavior::Censor;
+    // A command that only node 1 holds precedes its own in its pool.
+    let command = Command { has_evidence: true, ..Command::default() }.to_bytes();
+    let sender = cluster.nodes[0].id;
+    cluster.call_engine(1, |engine, now| engine.handle_message(sender, Message::Command(command), now));
     let id = cluster.submit_command(1, None);
     // The proposer's own commands produce blocks faster than `propose_timeout`.
     for _ in 0..50 {
@@ -60,7 +65,7 @@ fn validator_with_empty_disk_catches_up_before_voting() {
 }
 
 #[test]
-fn disjoint_committee_continues_the_chain() {
+fn disjoint_committee_continues_the_chain_after_a_restart() {
     let mut cluster = Cluster::start_validators(1, 4);
     (4..10).for_each(|key_index| cluster.add_node(key_index));
     cluster.start_nodes(4..10);
@@ -69,7 +74,8 @@ fn disjoint_committee_continues_the_chain() {
     let is_changed =
         |cluster: &Cluster| (4..10).all(|index| cluster.get_engine(index).get_tip().committee == committee);
     cluster.wait_until("the committee change", is_changed).unwrap();
-    cluster.crash_nodes(0..4);
+    cluster.crash_nodes(0..10);
+    cluster.start_nodes(4..10);
     cluster.commit_command(5);
 }
 
