@@ -21,7 +21,8 @@ pub struct Config {
     pub inclusion_timeout: Duration,
     /// The interval between retransmissions and between requests for missing votes and blocks.
     pub retry_interval: Duration,
-    /// Larger committees aggregate votes at the proposer. `journal/bft-engine.md` compares the two modes.
+    /// Larger committees aggregate votes at the proposer. At 80 validators that saves each of the others 1.3 Mbit/s and
+    /// 2% of a core, but adds 117 ms to a commit (`journal/bft-engine.md`). Lower it for slow uplinks.
     pub max_broadcast_validator_count: usize,
 }
 
@@ -33,7 +34,7 @@ impl Default for Config {
             idle_interval: Duration::from_secs(2),
             inclusion_timeout: Duration::from_secs(4),
             retry_interval: Duration::from_millis(500),
-            max_broadcast_validator_count: 32,
+            max_broadcast_validator_count: 128,
         }
     }
 }
