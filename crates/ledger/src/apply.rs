@@ -84,6 +84,7 @@ impl Ledger {
             Command::ReportDatasets { member_id, digests, partial_digests } => {
                 self.record_dataset_source(*member_id, digests, partial_digests)
             }
+            Command::Contradiction(report) => self.record_contradiction(*report),
             Command::Verdict(verdict) => self.record_verdict(verdict),
             Command::Save(save) => self.save_version(save, earlier_plans).map(|()| self.execute_verdicts()),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
@@ -103,6 +104,7 @@ impl Ledger {
             incarnation_index: self.index,
             is_available: false,
             quarantine: None,
+            is_contradicted: false,
         };
         self.members.insert(member_id, member);
         self.member_ids.insert(public_key, member_id);
@@ -142,7 +144,7 @@ impl Ledger {
         member.registration_count = registration_count;
         addresses.into_iter().for_each(|addresses| member.addresses = addresses.to_vec());
         if member.incarnation != incarnation {
-            (member.incarnation, member.incarnation_index) = (incarnation, self.index);
+            (member.incarnation, member.incarnation_index, member.is_contradicted) = (incarnation, self.index, false);
             if let Some(saved) = &mut self.saved {
                 saved.stages[member.stage_index].holders.remove(&member_id);
             }

@@ -77,6 +77,8 @@ pub enum Command {
     RetireWitnessSets {
         confirmed_index: u64,
     },
+    /// Excludes a replica's process from the answers of all gateways.
+    Contradiction(crate::Contradiction),
     /// Lists the required datasets of which a member has a whole copy or an object store. Needs `Feature::LongRunRules`.
     ReportDatasets {
         member_id: MemberId,
@@ -94,6 +96,7 @@ impl Command {
     pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
         match self {
             Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
+            Self::Contradiction(_) => ledger.replicas[0].contains(&proposer),
             Self::Checkpoint(command) => command.accepts_proposer(ledger, proposer),
             Self::ReportDatasets { member_id, digests, partial_digests } => {
                 *member_id == proposer

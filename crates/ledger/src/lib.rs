@@ -11,6 +11,7 @@ pub mod checkpoints;
 mod command;
 mod compact;
 pub mod config;
+mod contradictions;
 mod dataset_sources;
 pub mod disk_budget;
 mod entry;
@@ -42,6 +43,7 @@ use shapeshift_formats::{compression, encoding, feature, identity, merkle, migra
 pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
 pub use self::config::RunConfig;
+pub use self::contradictions::Contradiction;
 pub use self::entry::{Entry, extend_history};
 pub use self::genesis::{Genesis, GenesisContents};
 pub use self::lineage::{DeliveredHistory, Lineage};
@@ -88,6 +90,9 @@ pub struct Member {
     /// Why a reachable replica that follows the saved version is not available. It still votes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quarantine: Option<QuarantineCause>,
+    /// Whether two operators have contradicted an inference result of `incarnation`, which then computes no answers.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub is_contradicted: bool,
 }
 
 /// The newest version that is durable in every stage.

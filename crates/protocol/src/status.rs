@@ -287,7 +287,7 @@ pub struct ServingStatus {
     pub has_unstored_charges: bool,
     /// How often this gateway has rebuilt a sequence's caches on a new route.
     pub failover_count: u64,
-    /// The replicas that this gateway avoids because two other operators have contradicted their results.
+    /// The replicas that answers avoid because two other operators have contradicted their results.
     #[serde(default)]
     pub wrong_replicas: Vec<PublicKey>,
     /// Sequences with a key-value cache on this node.

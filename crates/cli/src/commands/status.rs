@@ -144,6 +144,11 @@ fn print_status(status: &Status, is_node: bool) {
     status.pending_changes.iter().for_each(|change| print_line(&format!("Later:  {change}")));
     status.wait_reasons.iter().for_each(|reason| print_line(&format!("Waits:  {reason}")));
     status.warnings.iter().for_each(|warning| print_line(&format!("Notice: {warning}")));
+    for identity in &status.serving.wrong_replicas {
+        print_line(&format!(
+            "Notice: two operators have contradicted an answer of {identity}; it serves again after a restart"
+        ));
+    }
     if !status.stages.is_empty() {
         print_line("\nStage  Replicas  Available  Others  Guarded  Vetted");
     }

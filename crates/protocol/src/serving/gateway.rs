@@ -314,7 +314,7 @@ impl Gateway {
         self.lease.expire_leases(context);
         self.lease.stored_charges.store_charges(context, &self.requests);
         self.lease.stored_charges.propose_replaced_charges(context);
-        self.suspects.remove_expired(context.now);
+        self.suspects.handle_tick(context);
         self.unpaid_work.remove_expired(context.now);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));
         self.pacing.record_tick(context.now);

@@ -31,12 +31,14 @@ pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Opt
 }
 
 /// Returns the available replicas of `stage_index`, and its quarantined ones too if an answer needs their operators.
+/// A contradicted replica is never among them.
 pub(super) fn get_serving_replicas(ledger: &Ledger, stage_index: usize) -> impl Iterator<Item = MemberId> + '_ {
-    let operators: BTreeSet<_> =
-        ledger.get_available_replicas(stage_index).map(|member_id| get_vouching_operator(ledger, member_id)).collect();
+    let replicas = ledger.replicas[stage_index].iter().copied().filter(|id| !ledger.is_contradicted(*id));
+    let available_replicas = replicas.clone().filter(|id| ledger.is_available(*id));
+    let operators = BTreeSet::from_iter(available_replicas.map(|id| get_vouching_operator(ledger, id)));
     let lacks_operators = verifies_answers(ledger) && operators.len() < REQUIRED_OPERATOR_COUNT;
     let is_serving = move |id: &MemberId| ledger.is_available(*id) || (lacks_operators && ledger.is_live(*id));
-    ledger.replicas[stage_index].iter().copied().filter(is_serving)
+    replicas.filter(is_serving)
 }
 
 /// Returns the number of an attempt's first lane, and the index of the lane with `stream_number`.

@@ -255,7 +255,9 @@ impl Router {
             )
         };
         let replicas = context.ledger.replicas[self.get_target_stage(context)].difference(&failed_peers).copied();
-        let Some(peer) = replicas.filter(|peer| context.ledger.admission.is_active(*peer)).min_by_key(get_cost) else {
+        let may_serve =
+            |peer: &MemberId| context.ledger.admission.is_active(*peer) && !context.ledger.is_contradicted(*peer);
+        let Some(peer) = replicas.filter(may_serve).min_by_key(get_cost) else {
             return report_failure(context, stream, failure);
         };
         self.peers.entry(peer).or_default().load += STREAM_LOAD;

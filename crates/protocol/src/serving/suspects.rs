@@ -2,15 +2,18 @@
 //!
 //! The likely cause of a non-finite result is the replica in which it arose, but a huge finite input from its
 //! predecessor has the same effect, so both get a penalty. Routes prefer the lowest penalties.
-//! A replica that two other operators have contradicted gets a higher penalty, for longer.
 //! A penalty never excludes a replica: a prompt that overflows on all of them does not block other requests.
+//! A replica that two other operators have contradicted gets the highest penalty, and is reported to the ledger, which
+//! excludes it for all gateways.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use super::lease::PROPOSAL_RETRY_INTERVAL;
+use crate::context::Context;
 use crate::identity::PublicKey;
-use crate::ledger::{Ledger, MemberId};
+use crate::ledger::{Command, Contradiction, Ledger, MemberId};
 
 /// Bounds the list in a chunk.
 pub(super) const MAX_SUSPECT_COUNT: usize = 64;
@@ -20,15 +23,14 @@ pub const SUSPICION_DURATION: Duration = Duration::from_secs(120);
 const PENALTIES: [u32; 2] = [16, 1];
 /// Exceeds the penalties that failures can add up to within `SUSPICION_DURATION`.
 const WRONG_RESULT_PENALTY: u32 = 1 << 24;
-/// After this long a wrong replica is tried again, which costs two traversals if it is still wrong.
-const WRONG_RESULT_DURATION: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct Suspects {
     /// Each replica's total penalty, and the time of its last failure.
     penalties: BTreeMap<MemberId, (u32, Instant)>,
-    /// When each wrong replica was last contradicted.
-    wrong_result_times: BTreeMap<MemberId, Instant>,
+    /// The contradicted process of each wrong replica.
+    wrong_incarnations: BTreeMap<MemberId, u64>,
+    report_time: Option<Instant>,
 }
 
 impl Suspects {
@@ -56,24 +58,39 @@ impl Suspects {
         }
     }
 
-    /// Records that two operators have contradicted `member_id`, and returns whether that is new.
-    pub fn record_wrong_result(&mut self, member_id: MemberId, now: Instant) -> bool {
-        self.wrong_result_times.insert(member_id, now).is_none()
+    /// Records that two operators have contradicted `member_id`, and returns whether that is new for its process.
+    pub fn record_wrong_result(&mut self, member_id: MemberId, ledger: &Ledger) -> bool {
+        let incarnation = ledger.members[&member_id].incarnation;
+        self.wrong_incarnations.insert(member_id, incarnation) != Some(incarnation)
     }
 
     pub fn list_wrong_replicas(&self, ledger: &Ledger) -> Vec<PublicKey> {
-        self.wrong_result_times.keys().filter_map(|id| Some(ledger.members.get(id)?.public_key)).collect()
+        let is_wrong = |id: &&MemberId| ledger.is_contradicted(**id) || self.wrong_incarnations.contains_key(id);
+        ledger.replicas.iter().flatten().filter(is_wrong).map(|id| ledger.members[id].public_key).collect()
     }
 
-    pub fn remove_expired(&mut self, now: Instant) {
-        self.wrong_result_times.retain(|_, time| now - *time < WRONG_RESULT_DURATION);
+    /// Proposes the contradictions that the ledger lacks, and removes what has expired.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let (ledger, now) = (context.ledger, context.now);
+        self.wrong_incarnations
+            .retain(|id, incarnation| ledger.members.get(id).is_some_and(|member| member.incarnation == *incarnation));
+        if self.report_time.is_none_or(|time| now - time >= PROPOSAL_RETRY_INTERVAL) {
+            let reports = self
+                .wrong_incarnations
+                .iter()
+                .map(|(&member_id, &incarnation)| Contradiction { member_id, incarnation });
+            for report in reports.filter(|report| ledger.accepts_contradiction(*report)) {
+                self.report_time = Some(now);
+                context.propose(Command::Contradiction(report));
+            }
+        }
         self.penalties.retain(|_, (_, time)| now - *time < SUSPICION_DURATION);
     }
 
     /// Returns the highest penalties for a stream, which add the lowest one for each entry of its `blocked_replicas`.
     pub fn list_penalties(&self, blocked_replicas: &[MemberId]) -> Vec<(MemberId, u32)> {
         let totals = self.penalties.iter().map(|(member_id, (total, _))| (*member_id, *total));
-        let wrong_replicas = self.wrong_result_times.keys().map(|member_id| (*member_id, WRONG_RESULT_PENALTY));
+        let wrong_replicas = self.wrong_incarnations.keys().map(|member_id| (*member_id, WRONG_RESULT_PENALTY));
         let mut penalties = BTreeMap::from_iter(totals.chain(wrong_replicas));
         for member_id in blocked_replicas {
             let total = penalties.entry(*member_id).or_default();

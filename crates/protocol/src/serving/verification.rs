@@ -60,7 +60,7 @@ impl Verifier {
         for stage_index in 0..context.ledger.get_stage_count() {
             let hops: Vec<AttestedHop> = lanes.iter().map(|(hops, _)| hops[stage_index]).collect();
             let mut votes: BTreeMap<Transcript, BTreeMap<_, MemberId>> = BTreeMap::new();
-            for hop in &hops {
+            for hop in hops.iter().filter(|hop| !context.ledger.is_contradicted(hop.member_id)) {
                 let operator = get_vouching_operator(context.ledger, hop.member_id);
                 votes.entry(hop.output).or_default().insert(operator, hop.member_id);
             }

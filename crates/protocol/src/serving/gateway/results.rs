@@ -74,7 +74,7 @@ impl Gateway {
             stream.disputants = None;
         }
         for member_id in wrong_replicas {
-            if self.suspects.record_wrong_result(member_id, context.now) {
+            if self.suspects.record_wrong_result(member_id, context.ledger) {
                 (stream.failure_count, self.detection_time) = (0, Some(context.now));
                 context.emit_event(Event::WrongResult { member: context.ledger.members[&member_id].public_key });
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::ledger::{Command, QuarantineCause};
+use shapeshift_protocol::ledger::{Command, Contradiction, QuarantineCause};
 
 use super::*;
 
@@ -89,18 +89,55 @@ fn known_issue_two_equally_wrong_replicas_give_no_wrong_answer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only one gateway learns of a wrong inference result")]
-fn known_issue_replica_with_wrong_answers_becomes_unavailable() {
+fn contradicted_replica_serves_no_gateway_until_it_restarts() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);
     let request_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
     cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
-    let wrong_replica = cluster.scale_outputs(cluster.find_busy_nodes(2)[0], 0.5);
+    let wrong_index = cluster.find_busy_nodes(2)[0];
+    let wrong_replica = cluster.scale_outputs(wrong_index, 0.5);
     cluster.verify_answer(request_id);
+    cluster.finish_request(0, request_id, 60);
     assert_eq!(cluster.get_status(0).serving.wrong_replicas, [wrong_replica]);
     cluster.run_for(Duration::from_secs(20));
-    let is_available = cluster.ledger.find_member_id(&wrong_replica).is_some_and(|id| cluster.ledger.is_available(id));
-    assert!(!is_available, "known issue: only one gateway learns of a wrong inference result");
+    let member_id = cluster.ledger.find_member_id(&wrong_replica).unwrap();
+    cluster.alter_message = Box::new(move |message| {
+        let ServingMessage::Results { results, .. } = message else { return };
+        assert!(results.iter().all(|result| !result.route.contains(&member_id)), "the wrong replica has served");
+    });
+    for gateway_index in (0..REPLICA_COUNT).cycle().take(4 * REPLICA_COUNT) {
+        let request_id = cluster.start_answer(gateway_index);
+        cluster.verify_answer(request_id);
+        cluster.finish_request(gateway_index, request_id, 60);
+    }
+    assert!(
+        (0..STAGE_COUNT * REPLICA_COUNT)
+            .all(|index| cluster.get_status(index).serving.wrong_replicas == [wrong_replica])
+    );
+
+    cluster.restart_node(wrong_index);
+    cluster.run_until(|cluster| {
+        (0..REPLICA_COUNT).all(|index| cluster.get_status(index).serving.wrong_replicas.is_empty())
+    });
+}
+
+#[test]
+fn false_contradictions_leave_two_operators_in_every_stage() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let members = cluster.ledger.members.iter();
+    let reports = Vec::from_iter(
+        members.map(|(&member_id, member)| Contradiction { member_id, incarnation: member.incarnation }),
+    );
+    assert!(
+        !cluster.ledger.accepts_contradiction(Contradiction { incarnation: !reports[0].incarnation, ..reports[0] })
+    );
+    let mut ledger = cluster.ledger.clone();
+    let entry = ledger.encode_entry(&Vec::from_iter(reports.into_iter().map(Command::Contradiction)));
+    ledger.apply_entry(ledger.index + 1, &entry).unwrap();
+    cluster.forge_ledger(|forged| forged.members = ledger.members.clone());
+    cluster.run_until(|cluster| cluster.get_status(0).serving.wrong_replicas.len() == STAGE_COUNT);
+    let request_id = cluster.start_answer(0);
+    cluster.verify_answer(request_id);
 }
 
 /// A replica of the last stage could hide a wrong predecessor by reporting the digests of the other lane.
