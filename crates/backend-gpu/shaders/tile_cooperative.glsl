@@ -37,10 +37,17 @@ void initialize_tiles() {
 #define get_component_column(index) (uint(positions[index]) % TILE_SIZE)
 #define get_component_row(index) (uint(positions[index]) / TILE_SIZE)
 
+RoundedTile round_tile(SumTile tile) {
+#if defined(F16)
+    UNROLL(index, COMPONENT_COUNT) tile[index] = expose_overflow(tile[index]);
+#endif
+    return RoundedTile(tile);
+}
+
 // Rounds `tile` to the element type. The group must own the shared memory at `scratch_offset`.
 LeftTile convert_to_left(SumTile tile, uint scratch_offset) {
     LeftTile left;
-    coopMatStore(RoundedTile(tile), shared_vectors, scratch_offset, TILE_VECTOR_COUNT + 1, ROW_MAJOR);
+    coopMatStore(round_tile(tile), shared_vectors, scratch_offset, TILE_VECTOR_COUNT + 1, ROW_MAJOR);
     synchronize_group();
     LOAD_TILE(left, scratch_offset, TILE_VECTOR_COUNT + 1, false);
     synchronize_group();
@@ -61,5 +68,5 @@ void write_sums(SumTile tile, uint64_t address, uint offset, uint stride) {
 
 void write_tile(SumTile tile, uint64_t address, uint offset, uint stride) {
     Vectors vectors = Vectors(address);
-    coopMatStore(RoundedTile(tile), vectors.values, offset / VECTOR_LENGTH, stride / VECTOR_LENGTH, ROW_MAJOR);
+    coopMatStore(round_tile(tile), vectors.values, offset / VECTOR_LENGTH, stride / VECTOR_LENGTH, ROW_MAJOR);
 }

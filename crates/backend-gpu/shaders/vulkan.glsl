@@ -38,6 +38,15 @@ vec2 decode_pair(uint bits) {
     return uintBitsToFloat(uvec2(bits << 16, bits & 0xffff0000));
 }
 #elif defined(F16)
-#define encode_pair packHalf2x16
+// A driver may round toward zero, which turns an overflow into 65,504. Infinity converts exactly in every rounding mode.
+float expose_overflow(float value) {
+    uint bits = floatBitsToUint(value);
+    return abs(value) >= 65520.0 ? uintBitsToFloat((bits & 0x80000000u) | 0x7f800000u) : value;
+}
+
+uint encode_pair(vec2 pair) {
+    return packHalf2x16(vec2(expose_overflow(pair.x), expose_overflow(pair.y)));
+}
+
 #define decode_pair unpackHalf2x16
 #endif

@@ -3,8 +3,8 @@
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use shapeshift_model::{
-    CodecConfig, GradientCodec, GradientSum, InferenceRequest, KeyValueCache, Layout, ModelConfig, ModelError,
-    OptimizerConfig, PartialUpdate, Seed, StageInput, StageState, StageWeights, TrainingPrecision,
+    CodecConfig, GradientCodec, GradientSum, InferenceRequest, KeyValueCache, Layout, MatrixRole, ModelConfig,
+    ModelError, OptimizerConfig, PartialUpdate, Seed, StageInput, StageState, StageWeights, TrainingPrecision,
     compute_squared_norm,
 };
 
@@ -18,6 +18,7 @@ use crate::{DeviceError, ElementType};
 /// About five times the error of bf16 operands.
 const MAX_RELATIVE_ERROR: f64 = 0.04;
 const MAX_F32_RELATIVE_ERROR: f64 = 1e-3;
+const OVERFLOWING_WEIGHT: f32 = 1e5;
 
 impl From<ModelError> for DeviceError {
     fn from(error: ModelError) -> Self {
@@ -109,6 +110,19 @@ pub fn check_passes(
         let describe_failure = || format!("the gradient of {} has the relative error {error:.2e}", matrix.name);
         check_condition(context, error <= max_error, describe_failure)
     })
+}
+
+/// Checks that a pass in f16 reports a weight beyond that type's range, instead of computing with the largest value.
+pub fn check_overflow_detection(context: &Context, Example { state, tokens }: &Example) -> Result<(), DeviceError> {
+    let weights = state.get_weights();
+    let mut values = weights.as_slice().to_vec();
+    let heads = weights.get_layout().get_matrices().iter().filter(|matrix| matrix.role == MatrixRole::Head);
+    heads.for_each(|head| values[head.offset] = OVERFLOWING_WEIGHT);
+    let weights = StageWeights::new(weights.get_config(), 0, values)?;
+    let result =
+        Stage::new(context, &weights, ElementType::F16).compute_loss(StageInput::Tokens(tokens), tokens, 1.0, 1.0);
+    let is_detected = matches!(result, Err(DeviceError::ActivationOverflow));
+    check_condition(context, is_detected, || format!("the weight {OVERFLOWING_WEIGHT} causes no overflow in f16"))
 }
 
 /// Checks that an update has the CPU's bits, also where values are subnormal.

@@ -7,7 +7,9 @@ use shapeshift_model::{StageState, StageWeights, TrainingPrecision};
 use crate::bases::ResidentBases;
 use crate::context::Context;
 use crate::scaling::DynamicScaling;
-use crate::self_test::{check_exact_inference, check_exact_update, check_passes, list_examples};
+use crate::self_test::{
+    check_exact_inference, check_exact_update, check_overflow_detection, check_passes, list_examples,
+};
 use crate::stage::{DeviceWeights, Stage};
 use crate::{Adapter, DeviceError, ElementType};
 
@@ -44,6 +46,9 @@ impl Session {
         let (mut context, training_type) = (Context::open(adapter)?, adapter.properties.get_operand_type());
         let examples = list_examples(&context);
         examples.iter().try_for_each(|example| check_passes(&context, example, training_type))?;
+        if training_type == ElementType::F16 {
+            check_overflow_detection(&context, &examples[0])?;
+        }
         if training_type != ElementType::F32 {
             examples.iter().try_for_each(|example| check_passes(&context, example, ElementType::F32))?;
         }
