@@ -42,7 +42,7 @@ pub use memory_estimate::DeviceWorkload;
 pub use placement::GpuDevice;
 pub use profile::GpuProfile;
 pub use recovery::DeviceStatus;
-pub use selection::{DeviceSelection, find_adapter};
+pub use selection::{AvailableGpu, DeviceSelection, find_adapter};
 pub use self_test::{compute_relative_error, generate_values};
 pub use speed::{BlockSpeed, create_benchmark_stage};
 pub use tensor::ElementType;

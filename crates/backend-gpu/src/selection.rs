@@ -53,10 +53,26 @@ impl DeviceSelection {
         self != Self::Cpu && !(self.is_auto() && parameter_count <= MAX_AUTO_CPU_PARAMETER_COUNT)
     }
 
-    /// Returns the GPU on which a stage of `parameter_count` weights would run, without testing it.
-    pub fn find_gpu(self, parameter_count: usize) -> Option<DeviceProperties> {
+    /// Returns the GPU on which a stage of `parameter_count` weights would run, without its self-test.
+    pub fn find_gpu(self, parameter_count: usize) -> Option<AvailableGpu> {
         let candidates = self.permits_gpu(parameter_count).then(|| self.list_candidates())?;
-        Some(candidates.ok()?.into_iter().next()?.properties)
+        AvailableGpu::find_first(candidates.ok()?)
+    }
+}
+
+/// A GPU whose driver can be opened.
+pub struct AvailableGpu {
+    pub properties: DeviceProperties,
+    /// What this process can allocate beside other programs, or all memory if the driver reports no budget.
+    pub free_bytes: usize,
+}
+
+impl AvailableGpu {
+    pub(crate) fn find_first(adapters: Vec<Adapter>) -> Option<Self> {
+        adapters.into_iter().find_map(|Adapter { properties, open_driver }| {
+            let free_bytes = open_driver().ok()?.query_free_bytes().unwrap_or(properties.memory_bytes);
+            Some(Self { properties, free_bytes })
+        })
     }
 }
 

@@ -30,8 +30,10 @@ pub(crate) fn check_capacity(
     let processor = Processor::describe_local(config, limits, gpu.is_some() || settings.get_emulated_gpu().is_some());
     let models = Vec::from_iter(stages.iter().map(|index| MemoryModel::new(config, *index, processor)));
     if let Some(gpu) = gpu {
-        let gpu_bytes = models.iter().map(|model| model.estimate_gpu_bytes(gpu.get_operand_type())).max().unwrap_or(0);
-        check_resource("GPU memory", gpu_bytes, "the memory of --device", Some(gpu.memory_bytes as u64))?;
+        let gpu_bytes =
+            models.iter().map(|model| model.estimate_gpu_bytes(gpu.properties.get_operand_type())).max().unwrap_or(0);
+        check_resource("GPU memory", gpu_bytes, "the memory of --device", Some(gpu.properties.memory_bytes as u64))?;
+        check_resource("GPU memory", gpu_bytes, "the free memory of --device", Some(gpu.free_bytes as u64))?;
     }
     let memory_bytes = models.iter().map(MemoryModel::estimate_required_bytes).max().unwrap_or(0);
     let disk_bytes = stages.iter().map(|index| estimate_disk_bytes(config, *index)).max().unwrap_or(0);

@@ -20,6 +20,8 @@ use crate::shaders::{Program, ProgramKey};
 use crate::tensor::Tensor;
 use crate::{DeviceError, ElementType};
 
+/// CUDA 12.0. Older drivers cannot load NVRTC 12's code, and may lack functions without which `cudarc` panics.
+const MIN_DRIVER_VERSION: i32 = 12_000;
 /// The first architecture with bf16 matrix instructions.
 pub const MIN_ARCHITECTURE: i32 = 80;
 pub const HOPPER_ARCHITECTURE: i32 = 90;
@@ -45,6 +47,14 @@ pub fn list_adapters() -> Result<Vec<Adapter>, DeviceError> {
     // SAFETY: this only loads the vendor's libraries.
     if !unsafe { sys::is_culib_present() && nvrtc::sys::is_culib_present() && cublas::sys::is_culib_present() } {
         return Ok(Vec::new());
+    }
+    let mut driver_version = 0;
+    // SAFETY: every driver has this function, and it needs no initialization.
+    unsafe { sys::cuDriverGetVersion(&mut driver_version).result()? };
+    if driver_version < MIN_DRIVER_VERSION {
+        return Err(DeviceError::Driver(format!(
+            "the CUDA driver's version is {driver_version}, but must be at least {MIN_DRIVER_VERSION}"
+        )));
     }
     result::init()?;
     let mut adapters = Vec::new();
@@ -111,6 +121,9 @@ impl CudaDriver {
             };
             driver.bind_context()?;
             driver.library = cublas::result::create_handle()?;
+            // By default, a product with a bf16 output may add its partial sums in bf16.
+            let math_mode = cublas::sys::cublasMath_t::CUBLAS_MATH_DISALLOW_REDUCED_PRECISION_REDUCTION;
+            cublas::sys::cublasSetMathMode(driver.library, math_mode).result()?;
             driver.staging_memory = result::malloc_host(STAGING_BYTE_COUNT, sys::CU_MEMHOSTALLOC_DEVICEMAP)?.cast();
             driver.staging_memory.write_bytes(0, STAGING_BYTE_COUNT);
             Ok(driver)
