@@ -64,3 +64,6 @@ every attempt to obtain a GPU machine failed.
 | Fused f32 attention spilled 2,700 to 7,900 registers | Products with each head's scores, and one row kernel | Spreading an f32 tile over a subgroup: a third tile format that no GPU was available to tune |
 | Every f32 kernel needed f64 | A second f32 variant for the passes, which need not have the CPU's bits | |
 | Intel Arc has no square tiles | It trains in f32 | Composing 16 x 16 tiles from smaller ones, whose register use only hardware could judge |
+| The capacity check counted a Vulkan 1.2 card, and a card's whole heap | Open the driver, and read its budget | Filtering by version, which misses other missing features |
+| `cudarc` panics on a driver without `cuDeviceGetUuid_v2` | List no CUDA device below driver 12.0, which NVRTC 12's code needs anyway. Only compiled | Probing each symbol |
+| cuBLAS may add partial sums in bf16 | Its math mode forbids that. Only compiled | |
