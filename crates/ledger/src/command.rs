@@ -83,7 +83,7 @@ pub enum Command {
     ReportDatasets {
         member_id: MemberId,
         digests: BTreeSet<Digest>,
-        /// The datasets of which it has only some shards. Needs `Feature::ReturnRules`.
+        /// The datasets of which it has only some shards, and those of `digests` that it has not hashed. Needs `Feature::ReturnRules`.
         #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
         partial_digests: BTreeSet<Digest>,
     },

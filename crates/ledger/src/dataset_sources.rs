@@ -34,12 +34,31 @@ impl Ledger {
             || self.former_dataset_sources.get(&member_id).is_some_and(|digests| digests.contains(&digest))
     }
 
-    /// Returns the required datasets without a live source that satisfies `remains`.
+    /// Whether `member_id` has no shard of `digest`, but an object store in which it has checked only the shards' sizes.
+    pub fn is_unverified_dataset_source(&self, member_id: MemberId, digest: Digest) -> bool {
+        let records = [&self.dataset_sources, &self.former_dataset_sources];
+        records.iter().all(|record| record.get(&member_id).is_some_and(|digests| digests.contains(&digest)))
+    }
+
+    fn list_live_sources(&self, digest: Digest) -> impl Iterator<Item = MemberId> {
+        self.dataset_sources.keys().copied().filter(move |id| self.is_dataset_source(*id, digest) && self.is_live(*id))
+    }
+
+    /// Returns the live members that have hashed every shard of `digest`.
+    pub fn list_verified_sources(&self, digest: Digest) -> impl Iterator<Item = MemberId> {
+        self.list_live_sources(digest).filter(move |id| !self.is_unverified_dataset_source(*id, digest))
+    }
+
+    /// Returns the required datasets without a live source that satisfies `remains`. An unverified source replaces only
+    /// other unverified ones.
     pub fn list_sourceless_datasets(&self, remains: impl Fn(MemberId) -> bool) -> BTreeSet<Digest> {
+        let leavers = self.dataset_sources.keys().chain(self.former_dataset_sources.keys()).filter(|id| !remains(**id));
         let mut digests = self.list_required_datasets();
-        for (_, supplied) in self.dataset_sources.iter().filter(|(id, _)| self.is_live(**id) && remains(**id)) {
-            digests.retain(|digest| !supplied.contains(digest));
-        }
+        digests.retain(|&digest| {
+            let is_unverified = |id| self.is_unverified_dataset_source(id, digest);
+            let loses_shards = leavers.clone().any(|id| self.may_hold_dataset(*id, digest) && !is_unverified(*id));
+            self.list_live_sources(digest).all(|id| !remains(id) || (loses_shards && is_unverified(id)))
+        });
         digests
     }
 
@@ -59,14 +78,7 @@ impl Ledger {
             return Err(Refusal::UnknownMember(member_id));
         }
         let required_digests = self.list_required_datasets();
-        let former_digests = required_digests.difference(digests).filter(|digest| {
-            if self.is_active(Feature::ReturnRules) {
-                partial_digests.contains(digest)
-            } else {
-                self.may_hold_dataset(member_id, **digest)
-            }
-        });
-        self.former_dataset_sources.insert(member_id, former_digests.copied().collect());
+        self.former_dataset_sources.insert(member_id, partial_digests & &required_digests);
         self.dataset_sources.insert(member_id, digests & &required_digests);
         for sources in [&mut self.dataset_sources, &mut self.former_dataset_sources] {
             sources.retain(|id, digests| !digests.is_empty() && self.admission.is_active(*id));

@@ -205,6 +205,7 @@ pub struct Ledger {
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     dataset_sources: BTreeMap<MemberId, BTreeSet<Digest>>,
     /// The datasets that each member no longer reports in `dataset_sources`, for example because one shard is corrupt.
+    /// For a dataset in both, see [`Self::is_unverified_dataset_source`].
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     former_dataset_sources: BTreeMap<MemberId, BTreeSet<Digest>>,
 }

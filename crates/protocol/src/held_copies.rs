@@ -21,11 +21,24 @@ pub(crate) struct HeldDatasets {
     pub had_shards_without_ledger: bool,
     /// See `Node::set_held_datasets`. `None` until its first call.
     pub digests: Option<BTreeSet<Digest>>,
+    /// See `Ledger::is_unverified_dataset_source`.
+    pub unverified_digests: BTreeSet<Digest>,
 }
 
 impl HeldDatasets {
+    /// Returns the held datasets for which no other source can replace this node, which is `member_id`.
+    pub fn list_irreplaceable_digests(&self, ledger: &Ledger, member_id: MemberId) -> BTreeSet<Digest> {
+        let sourceless_digests = ledger.list_sourceless_datasets(|id| id != member_id);
+        let mut digests = self.list_required_digests(ledger);
+        digests.retain(|digest| {
+            let has_verified_source = ledger.list_verified_sources(*digest).any(|id| id != member_id);
+            sourceless_digests.contains(digest) || !(has_verified_source || self.unverified_digests.contains(digest))
+        });
+        digests
+    }
+
     /// Returns the held datasets that `ledger` requires and can record as partial copies.
-    pub fn list_required_digests(&self, ledger: &Ledger) -> BTreeSet<Digest> {
+    fn list_required_digests(&self, ledger: &Ledger) -> BTreeSet<Digest> {
         let digests = self.digests.as_ref().filter(|_| ledger.is_active(Feature::ReturnRules));
         digests.map(|digests| digests & &ledger.list_required_datasets()).unwrap_or_default()
     }

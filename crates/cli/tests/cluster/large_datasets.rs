@@ -299,6 +299,36 @@ fn url_that_lacks_one_shard_is_no_source() {
 }
 
 #[test]
+fn last_local_copy_waits_until_every_shard_at_the_url_is_intact() {
+    let workspace = Workspace::new();
+    let name = prepare_dataset_with_distinct_shards(&workspace);
+    let [directory, store_directory] = ["dataset", "store"].map(|name| workspace.get_path(name));
+    copy_directory(&directory, &store_directory);
+    let intact_bytes = std::fs::read(directory.join(&name)).unwrap();
+    std::fs::write(store_directory.join(&name), vec![0; intact_bytes.len()]).unwrap();
+    let mut nodes = start_run_with_one_source(&workspace, &start_empty_store(&workspace));
+    wait_until("three holders", || count_dataset_holders(&workspace) == 3);
+    assert_refused_departure(&mut nodes[0], "a whole copy of the dataset");
+
+    std::fs::write(store_directory.join(&name), intact_bytes).unwrap();
+    let mut source = workspace.spawn_process("node --data-dir voter-0");
+    workspace.wait_for_available_replica("voter-0");
+    send_signal(source.get_id(), rustix::process::Signal::TERM);
+    source.wait_for_success();
+}
+
+#[test]
+fn member_without_shards_leaves_while_the_url_is_unverified() {
+    let workspace = Workspace::new();
+    let ((directory, _), option) = (prepare_large_dataset(&workspace), start_empty_store(&workspace));
+    std::os::unix::fs::symlink(directory, workspace.get_path("store")).unwrap();
+    let mut nodes = start_run_with_options(&workspace, &option, &option);
+    wait_until("three sources", || count_dataset_holders(&workspace) == 3);
+    send_signal(nodes[0].get_id(), rustix::process::Signal::TERM);
+    nodes[0].wait_for_success();
+}
+
+#[test]
 fn only_holder_of_a_copy_that_was_never_whole_does_not_leave() {
     let workspace = Workspace::new();
     let name = prepare_dataset_with_distinct_shards(&workspace);

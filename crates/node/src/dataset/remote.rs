@@ -73,10 +73,9 @@ impl RemoteSources {
         }
     }
 
-    /// Requires the object store to serve all bytes of the shards of `manifest`.
-    pub fn queue_shards_for_verification(&self, manifest: &DatasetManifest) {
-        let files = manifest.training.iter().chain(&manifest.validation).map(|shard| manifest.get_shard_file(shard));
-        self.unverified_ranges.lock().extend(files.map(|file| (file.clone(), 0..file.byte_count)));
+    /// Requires the object store to serve all bytes of `files`.
+    pub fn queue_files_for_verification(&self, files: Vec<DatasetFile>) {
+        self.unverified_ranges.lock().extend(files.into_iter().map(|file| (file.clone(), 0..file.byte_count)));
     }
 
     pub fn has_unverified_ranges(&self) -> bool {

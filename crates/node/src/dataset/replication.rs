@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -50,8 +51,14 @@ pub(crate) struct Replication {
     corrupt_files: BTreeSet<DatasetFile>,
     /// Otherwise absent files are only ever read remotely.
     keeps_whole_copy: bool,
-    /// Whether this node has every file, or an object store that serves this dataset.
+    /// Whether this node has every file, or an object store that has served every shard intact.
     pub(super) is_source: watch::Sender<bool>,
+    /// Whether the object store has every shard with its size, and only `defers_store_verification` prevents `is_source`.
+    pub(super) has_unverified_store: watch::Sender<bool>,
+    /// While it is set, the shards of a large dataset are not downloaded for hashing.
+    pub(super) defers_store_verification: Arc<AtomicBool>,
+    /// The leading shards of the manifest that `queue_store_batch` has queued.
+    queued_store_shard_count: usize,
     /// See `ShardScan::has_found_shard`.
     pub(super) has_shard_in_store: watch::Sender<bool>,
     shard_scan: ShardScan,
@@ -226,9 +233,6 @@ impl Replication {
     ) -> Self {
         // Pinned checkpoints can occupy a part of the working space, and a run relies on every copy of a small dataset.
         locations.copy_budget.working_space.take_if(|_| manifest.count_token_bytes() <= MAX_EAGER_BYTES);
-        if manifest.count_token_bytes() <= MAX_EAGER_BYTES {
-            sources.queue_shards_for_verification(&manifest);
-        }
         let mut replication = Self {
             locations,
             manifest,
@@ -240,6 +244,9 @@ impl Replication {
             corrupt_files: BTreeSet::new(),
             keeps_whole_copy: false,
             is_source: watch::Sender::default(),
+            has_unverified_store: watch::Sender::default(),
+            defers_store_verification: Arc::default(),
+            queued_store_shard_count: 0,
             has_shard_in_store: watch::Sender::default(),
             shard_scan: ShardScan::default(),
             verified_shard_count: 0,
@@ -435,6 +442,21 @@ impl Replication {
         (false, COPY_RETRY_INTERVAL)
     }
 
+    /// Queues the next batch of shards for `verify_store_range`, if one is due. Returns whether all have been queued.
+    fn queue_store_batch(&mut self) -> bool {
+        let shard_count = self.manifest.training.len() + self.manifest.validation.len();
+        let is_deferred = || {
+            self.defers_store_verification.load(Ordering::Relaxed)
+                && self.manifest.count_token_bytes() > MAX_EAGER_BYTES
+        };
+        if self.queued_store_shard_count < shard_count && !self.sources.has_unverified_ranges() && !is_deferred() {
+            let (files, end_index) = list_batch_files(&self.manifest, self.queued_store_shard_count);
+            self.sources.queue_files_for_verification(files);
+            self.queued_store_shard_count = end_index;
+        }
+        self.queued_store_shard_count == shard_count
+    }
+
     /// Verifies the next range that the object store must serve intact, if one is due. Returns whether it was intact.
     async fn verify_store_range(&mut self, report_corruption: impl Fn(String)) -> bool {
         if !self.sources.has_unverified_ranges() || self.store_retry.is_some_and(|(time, _)| Instant::now() < time) {
@@ -486,8 +508,13 @@ impl Replication {
             if is_in_store && !self.is_complete() && self.verify_store_range(&report_corruption).await {
                 check_delay = Duration::ZERO;
             }
-            let is_source = has_intact_copy || (is_in_store && !self.sources.has_unverified_ranges());
-            self.is_source.send_if_modified(|previous| std::mem::replace(previous, is_source) != is_source);
+            let is_store_queued = self.queue_store_batch();
+            let has_store = is_in_store && !self.sources.has_unverified_ranges();
+            let is_source = has_intact_copy || (has_store && is_store_queued);
+            for (sender, value) in [(&self.is_source, is_source), (&self.has_unverified_store, has_store && !is_source)]
+            {
+                sender.send_if_modified(|previous| std::mem::replace(previous, value) != value);
+            }
             let copied_file = self.pending_files.front().filter(|_| Instant::now() >= next_copy_time).cloned();
             if copied_file.is_none() {
                 tokio::time::sleep(POLL_INTERVAL.min(check_delay)).await;

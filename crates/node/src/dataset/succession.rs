@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -64,6 +65,10 @@ struct TrackedDataset {
     has_shard: Option<bool>,
     /// See `Replication::has_shard_in_store`.
     has_shard_in_store: bool,
+    /// See `Replication::has_unverified_store`.
+    has_unverified_store: bool,
+    /// Shared with the `Replication`.
+    defers_store_verification: Arc<AtomicBool>,
     _task: JoinSet<()>,
 }
 
@@ -129,13 +134,20 @@ impl TrackedState {
                 .iter()
                 .filter(|(_, tracked)| tracked.has_shard == Some(true) || tracked.has_shard_in_store);
             let digests = held.map(|(digest, _)| *digest).collect();
-            handle.post_call(|driver| driver.node.set_held_datasets(digests));
+            let unverified =
+                self.datasets.iter().filter(|(_, it)| it.has_unverified_store && it.has_shard == Some(false));
+            let unverified_digests = unverified.map(|(digest, _)| *digest).collect();
+            handle.post_call(|driver| driver.node.set_held_datasets(digests, unverified_digests));
         }
     }
 
-    fn send_datasets(&self, handle: &NodeHandle) {
+    fn send_partial_datasets(&self, handle: &NodeHandle) {
         let partial = self.datasets.iter().filter(|(_, tracked)| !tracked.is_source);
         handle.send_input(Input::PartialDatasets(partial.map(|(digest, _)| *digest).collect()));
+    }
+
+    fn send_datasets(&self, handle: &NodeHandle) {
+        self.send_partial_datasets(handle);
         handle.send_input(Input::Datasets(self.datasets.values().filter_map(|it| it.dataset.clone()).collect()));
     }
 }
@@ -186,7 +198,15 @@ impl DatasetTracker {
         state.ordered_digests.clone_from(&digests);
         let removed_count = state.datasets.extract_if(.., |digest, _| !digests.contains(digest)).count();
         for digest in &digests {
-            state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
+            let tracked = state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
+            let is_verified =
+                |id| ledger.is_dataset_source(id, *digest) && !ledger.is_unverified_dataset_source(id, *digest);
+            // The store may have to replace this node's own shards, or the last verified source. A leaver is not live.
+            let is_needed = match ledger.list_verified_sources(*digest).count() {
+                0 => tracked.has_shard == Some(true) || ledger.members.keys().copied().any(is_verified),
+                source_count => source_count == 1,
+            };
+            tracked.defers_store_verification.store(!is_needed, Ordering::Relaxed);
         }
         if removed_count > 0 {
             state.send_datasets(&self.handle);
@@ -266,6 +286,8 @@ impl DatasetTracker {
         let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
         let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
         let search = poll_local_shards(self.locations.select_dataset(digest), handle.clone(), state.clone());
+        let defers_store_verification = Arc::new(AtomicBool::new(true));
+        let shared_flag = defers_store_verification.clone();
         let mut task = spawn_owned_task(async move {
             wait_for_state(&state, |state| state.may_open_dataset(digest)).await;
             let start_serving = |dataset| {
@@ -274,7 +296,7 @@ impl DatasetTracker {
                 }
                 handle.post_call(|driver| driver.follow_datasets());
             };
-            let (dataset, replication) = match loader.open_dataset(start_serving).await {
+            let (dataset, mut replication) = match loader.open_dataset(start_serving).await {
                 Ok(opened) => opened,
                 Err(error) => return handle.post_call(|driver| driver.state.failure = Some(error)),
             };
@@ -285,23 +307,29 @@ impl DatasetTracker {
             }
             let report_corruption =
                 |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
-            let mut is_source = replication.is_source.subscribe();
-            let report_source = async {
-                while let Some(state) = is_source.changed().await.ok().and(state.upgrade()) {
+            replication.defers_store_verification = shared_flag;
+            let [mut is_source, mut has_shard_in_store, mut has_unverified_store] =
+                [&replication.is_source, &replication.has_shard_in_store, &replication.has_unverified_store]
+                    .map(watch::Sender::subscribe);
+            let report_changes = async {
+                loop {
+                    let result = tokio::select! {
+                        result = is_source.changed() => result,
+                        result = has_shard_in_store.changed() => result,
+                        result = has_unverified_store.changed() => result,
+                    };
+                    let Some(state) = result.ok().and(state.upgrade()) else { return };
                     let mut state = state.lock();
-                    state.datasets.entry(digest).and_modify(|tracked| tracked.is_source = *is_source.borrow());
-                    state.send_datasets(&handle);
-                }
-            };
-            let mut has_shard_in_store = replication.has_shard_in_store.subscribe();
-            let report_shard = async {
-                while let Some(state) = has_shard_in_store.changed().await.ok().and(state.upgrade()) {
-                    let mut state = state.lock();
-                    state.datasets.entry(digest).and_modify(|it| it.has_shard_in_store = *has_shard_in_store.borrow());
+                    state.datasets.entry(digest).and_modify(|tracked| {
+                        tracked.is_source = *is_source.borrow();
+                        tracked.has_shard_in_store = *has_shard_in_store.borrow();
+                        tracked.has_unverified_store = *has_unverified_store.borrow();
+                    });
+                    state.send_partial_datasets(&handle);
                     state.send_held_datasets(&handle);
                 }
             };
-            tokio::join!(replication.maintain_copy(report_corruption), report_source, report_shard);
+            tokio::join!(replication.maintain_copy(report_corruption), report_changes);
         });
         task.spawn(search);
         TrackedDataset {
@@ -311,6 +339,8 @@ impl DatasetTracker {
             is_source: false,
             has_shard: None,
             has_shard_in_store: false,
+            has_unverified_store: false,
+            defers_store_verification,
             _task: task,
         }
     }

@@ -365,15 +365,14 @@ async fn store_of_a_large_dataset_is_no_source_once_a_read_has_found_wrong_bytes
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: only the sizes of a large dataset's unread shards are checked")]
-async fn known_issue_store_with_wrong_bytes_in_an_unread_shard_of_a_large_dataset_is_no_source() {
+async fn store_with_wrong_bytes_in_an_unread_shard_of_a_large_dataset_is_no_source() {
     let root = tempfile::tempdir().unwrap();
     prepare_corrupt_dataset(&root.path().join("store"));
     enlarge_dataset(&root.path().join("store"));
     let mut outputs = start_replication(open_with_store(root.path(), |_| false).await.1);
     assert!(
         outputs.wait_for_corruption().await.is_some(),
-        "known issue: only the sizes of a large dataset's unread shards are checked"
+        "only the sizes of a large dataset's unread shards are checked"
     );
 }
 

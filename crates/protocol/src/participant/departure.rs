@@ -100,8 +100,7 @@ impl Participant {
         if held_datasets.had_shards_without_ledger && held_datasets.digests.is_none() {
             return Some("this node has not yet listed its datasets".to_owned());
         }
-        let digests =
-            &held_datasets.list_required_digests(ledger) & &ledger.list_sourceless_datasets(|id| id != member_id);
+        let digests = held_datasets.list_irreplaceable_digests(ledger, member_id);
         digests.first().map(|digest| format!("without this node, {}", describe_sourceless_dataset(*digest)))
     }
 

@@ -24,8 +24,10 @@ impl DatasetReporter {
         if is_recent || !context.is_registered() || !ledger.can_report_datasets(member_id) {
             return;
         }
-        let is_supplied =
-            |digest: &Digest| self.open_digests.contains(digest) && !self.partial_digests.contains(digest);
+        let is_unverified = |digest: &Digest| context.environment.held_datasets.unverified_digests.contains(digest);
+        let is_supplied = |digest: &Digest| {
+            is_unverified(digest) || (self.open_digests.contains(digest) && !self.partial_digests.contains(digest))
+        };
         let mut digests = ledger.list_required_datasets();
         let is_recorded = |digest: &Digest| ledger.may_hold_dataset(member_id, *digest);
         // The ledger's record stands until the driver has listed the shards.
@@ -34,9 +36,11 @@ impl DatasetReporter {
         let is_held =
             |digest: &Digest| held_digests.as_ref().map_or_else(|| is_recorded(digest), |it| it.contains(digest));
         let mut unsupplied = digests.iter().filter(|digest| has_rules && !is_supplied(digest));
-        let partial_digests = unsupplied.clone().copied().filter(is_held).collect();
+        let partial_digests =
+            unsupplied.clone().copied().filter(is_held).chain(digests.iter().copied().filter(is_unverified)).collect();
         if unsupplied.any(|digest| is_held(digest) != is_recorded(digest))
             || digests.iter().any(|digest| is_supplied(digest) != ledger.is_dataset_source(member_id, *digest))
+            || digests.iter().any(|it| is_unverified(it) != ledger.is_unverified_dataset_source(member_id, *it))
         {
             digests.retain(is_supplied);
             self.report_time = Some(now);
