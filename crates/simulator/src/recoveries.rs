@@ -10,7 +10,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::message::FeedMessage;
 use shapeshift_protocol::version::Position;
-use shapeshift_protocol::{Input, Ledger, Message, read_stored_ledger};
+use shapeshift_protocol::{Input, Ledger, Message, PublicKey, read_stored_ledger};
 use shapeshift_storage::read_contents;
 
 use crate::machine::MachineIndex;
@@ -31,6 +31,8 @@ pub(crate) struct Recovery {
     start_index: u64,
     proposal: Option<Proposal>,
     submission_count: u32,
+    /// The founders accept a loss only after a node has reported that it cannot be ruled out.
+    accepts_loss: bool,
     founder_time: Duration,
 }
 
@@ -63,7 +65,15 @@ impl World {
         }
         let is_recovered = self.consensus.ledger.get_generation_number() > 0;
         if !is_recovered && recovery.submission_count.is_multiple_of(SUBMISSION_COUNT) {
-            recovery.proposal = Some(self.draw_recovery_proposal(recovery.submission_count / SUBMISSION_COUNT));
+            recovery.proposal =
+                Some(self.draw_recovery_proposal(recovery.submission_count / SUBMISSION_COUNT, recovery.accepts_loss));
+        }
+        if !is_recovered
+            && !recovery.accepts_loss
+            && self.has_loss_refusal()
+            && let Some(voters) = recovery.proposal.as_ref().and_then(Proposal::get_recovery_voters)
+        {
+            (recovery.proposal, recovery.accepts_loss) = (Some(self.sign_recovery(voters.to_vec(), true)), true);
         }
         recovery.submission_count += 1;
         let proposal = self.faults.recovery.insert(recovery).proposal.clone().filter(|_| !is_recovered);
@@ -75,7 +85,7 @@ impl World {
         }
     }
 
-    fn draw_recovery_proposal(&mut self, proposal_index: u32) -> Proposal {
+    fn draw_recovery_proposal(&mut self, proposal_index: u32, accepts_loss: bool) -> Proposal {
         let mut voters: Vec<_> =
             (0..self.machines.len()).filter(|index| self.machines[*index].stage_index == Some(0)).collect();
         voters.shuffle(&mut self.rng);
@@ -88,7 +98,22 @@ impl World {
         voters.sort_by_key(|index| proposal_index > 1 && self.holds_lost_entries(*index));
         self.trace(0, format_args!("the founders name the voters {voters:?}"));
         let voters = voters.iter().map(|index| self.machines[*index].public_key).collect();
-        self.scenario.sign_proposal(FounderAction::Recover { generation: 1, voters }, self.rng.random(), self.now)
+        self.sign_recovery(voters, accepts_loss)
+    }
+
+    fn sign_recovery(&mut self, voters: Vec<PublicKey>, accepts_loss: bool) -> Proposal {
+        self.scenario.sign_proposal(
+            FounderAction::create_recovery(1, voters, accepts_loss),
+            self.rng.random(),
+            self.now,
+        )
+    }
+
+    fn has_loss_refusal(&self) -> bool {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes
+            .flat_map(|process| process.node.get_status().warnings)
+            .any(|warning| warning.contains("--accept-loss"))
     }
 
     fn lacks_vetted_members(&self, stage_index: usize) -> bool {

@@ -212,6 +212,10 @@ enum Action {
         /// The number of this recovery: 1 for the run's first.
         #[arg(long, value_name = "N", default_value_t = 1)]
         generation: u64,
+        /// Recover even if unreachable nodes may have confirmed later saves, deposits, charges or revocations, which are
+        /// then lost. Without it, such a recovery is refused.
+        #[arg(long)]
+        accept_loss: bool,
     },
 }
 
@@ -438,7 +442,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Prices { prompt, completion } => {
             FounderAction::Metering(MeteringCommand::SetPrices(Prices { prompt, completion }))
         }
-        Action::Recover { voters, generation } => FounderAction::Recover { generation, voters },
+        Action::Recover { voters, generation, accept_loss } => {
+            FounderAction::create_recovery(generation, voters, accept_loss)
+        }
     };
     propose_action(action)
 }

@@ -151,11 +151,19 @@ impl Ledger {
 impl Proposal {
     /// Returns the new voters if this is a recovery. The first of them carries it out.
     pub fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
-        if let FounderAction::Recover { voters, .. } = &self.terms.action { Some(voters) } else { None }
+        self.get_recovery_terms().map(|(_, voters)| voters)
     }
 
     /// Returns the number of the generation that this proposal starts, if it is a recovery.
     pub(super) fn get_recovery_generation(&self) -> Option<u64> {
-        if let FounderAction::Recover { generation, .. } = self.terms.action { Some(generation) } else { None }
+        self.get_recovery_terms().map(|(generation, _)| generation)
+    }
+
+    fn get_recovery_terms(&self) -> Option<(u64, &[PublicKey])> {
+        match &self.terms.action {
+            FounderAction::Recover { generation, voters }
+            | FounderAction::RecoverAcceptingLoss { generation, voters } => Some((*generation, voters)),
+            _ => None,
+        }
     }
 }

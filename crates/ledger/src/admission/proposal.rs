@@ -92,6 +92,8 @@ pub enum FounderAction {
     ReleaseCheckpointAt(Position),
     /// Like `RevokeMachine`, for an operator without a member. `vetting` proves that the signer is an operator.
     RevokeFirstMachine { vetting: Box<Vetting>, machine: PublicKey },
+    /// Like `Recover`, even if the members that answer cannot rule out the loss of confirmed entries.
+    RecoverAcceptingLoss { generation: u64, voters: Vec<PublicKey> },
 }
 
 impl FounderAction {
@@ -119,6 +121,19 @@ impl FounderAction {
             }
             _ => None,
         }
+    }
+
+    /// Returns a recovery, which may discard confirmed entries only with `accepts_loss`.
+    pub fn create_recovery(generation: u64, voters: Vec<PublicKey>, accepts_loss: bool) -> Self {
+        if accepts_loss {
+            Self::RecoverAcceptingLoss { generation, voters }
+        } else {
+            Self::Recover { generation, voters }
+        }
+    }
+
+    pub fn accepts_loss(&self) -> bool {
+        matches!(self, Self::RecoverAcceptingLoss { .. })
     }
 
     /// Whether executing the action twice has twice the effect.
@@ -333,6 +348,13 @@ impl fmt::Display for FounderAction {
                 write!(formatter, "release the checkpoint of step {step} and epoch {epoch}")
             }
             Self::ScheduleChange(change) => write!(formatter, "train with {change}"),
+            Self::RecoverAcceptingLoss { generation, voters } => {
+                let recovery = Self::Recover { generation: *generation, voters: voters.clone() };
+                write!(
+                    formatter,
+                    "{recovery}, and accept the loss of confirmed saves, deposits, charges and revocations"
+                )
+            }
             Self::Recover { generation, voters } => {
                 let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();
                 write!(formatter, "recover as generation {generation} with the voters {}", voters.join(", "))

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 
 use super::role::take_timeout;
-use super::suspension::get_recovery_rank;
+use super::suspension::{describe_possible_loss, get_recovery_rank};
 use crate::context::Context;
 use crate::feature::Feature;
 use crate::ledger::admission::{Proposal, get_majority_size};
@@ -407,7 +407,13 @@ impl Survey {
         (self.describe_missing_ledger(ledger, now))
             .or_else(|| self.describe_missing_answer(ledger, now))
             .or_else(|| self.describe_missing_version(ledger, now))
+            .or_else(|| self.describe_unaccepted_loss(ledger))
             .or_else(|| self.describe_missing_submission(ledger))
+    }
+
+    fn describe_unaccepted_loss(&self, ledger: &Ledger) -> Option<String> {
+        (!self.proposal.terms.action.accepts_loss() && self.may_lose_entries(ledger))
+            .then(|| describe_possible_loss(false))
     }
 
     fn awaits_promises(&self, now: Instant) -> bool {

@@ -24,9 +24,19 @@ const PROMISE_LOG_NAME: &str = "promise.log";
 const LEASE_DURATION: Duration = Duration::from_secs(4);
 /// How often a member that has promised asks peers for the next generation.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const LOSS_WARNING: &str = "the recovery cannot rule out that silent nodes, or restarted ones with an old disk, have \
-    confirmed later saves, deposits or charges, and would give those up; to keep them, interrupt the submission now \
-    and start the missing nodes";
+
+/// Describes a recovery that may discard confirmed entries, which is refused without `accepts_loss`.
+pub(super) fn describe_possible_loss(accepts_loss: bool) -> String {
+    let consequence = if accepts_loss {
+        "would give those up; to keep them, interrupt the submission now and start the missing nodes"
+    } else {
+        "is refused; start the missing nodes, or if they are permanently lost, sign `propose recover --accept-loss`"
+    };
+    format!(
+        "the recovery cannot rule out that silent nodes, or restarted ones with an old disk, have confirmed later \
+         saves, deposits or charges, and {consequence}"
+    )
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Promise {
@@ -48,6 +58,7 @@ struct Lease {
     rank: (u64, [u8; 16]),
     deadline: Instant,
     may_lose_entries: bool,
+    accepts_loss: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -85,7 +96,8 @@ impl Suspension {
             return false;
         }
         let (generation_number, deadline) = (ledger.get_generation_number(), now + LEASE_DURATION);
-        self.lease = Some(Lease { generation_number, rank, deadline, may_lose_entries });
+        let accepts_loss = proposal.terms.action.accepts_loss();
+        self.lease = Some(Lease { generation_number, rank, deadline, may_lose_entries, accepts_loss });
         true
     }
 
@@ -148,7 +160,7 @@ impl Suspension {
     pub fn describe_wait(&self, ledger: &Ledger, now: Instant, is_surveying: bool, status: &mut Status) {
         let reason = match self.get_lease(ledger, now) {
             Some(lease) => {
-                status.warnings.extend(lease.may_lose_entries.then(|| LOSS_WARNING.to_owned()));
+                status.warnings.extend(lease.may_lose_entries.then(|| describe_possible_loss(lease.accepts_loss)));
                 "a founders' recovery has stopped the run; its first voter's status says more".to_owned()
             }
             None if self.get_promise_state(ledger).is_some() => format!(

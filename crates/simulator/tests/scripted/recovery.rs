@@ -65,6 +65,11 @@ fn recover_run(cluster: &mut TestCluster, voter: usize) {
     cluster.execute_action(voter, FounderAction::Recover { generation: 1, voters });
 }
 
+fn recover_accepting_loss(cluster: &mut TestCluster, voter: usize) {
+    let voters = vec![cluster.nodes[voter].identity];
+    cluster.execute_action(voter, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
+}
+
 #[test]
 fn restarted_replica_reads_a_version_from_its_disk_that_is_saved_after_the_restart() {
     let mut cluster = TestCluster::form(create_config(3, 3));
@@ -835,19 +840,43 @@ fn recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted() {
     assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.total_steps), (0, 20_000));
 }
 
-/// Silent nodes cannot be told from lost ones, so a recovery from minorities gives up what only they have confirmed.
 #[test]
-#[should_panic(expected = "known issue: a recovery from minorities has lost a confirmed entry")]
-fn known_issue_recovery_from_minorities_keeps_confirmed_entries() {
+fn recovery_from_minorities_is_refused_and_keeps_confirmed_entries() {
     let mut cluster = create_paused_cluster(2, 3);
     let witnesses = confirm_entry_without_minority(&mut cluster);
-    recover_run(&mut cluster, 0);
+    let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] };
+    let proposal = cluster.run.create_proposal(action, 2);
+    for _ in 0..90 {
+        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(get_generation_number(&cluster, 0), 0);
+    assert!(cluster.get_status(0).wait_reasons.iter().any(|reason| reason.contains("--accept-loss")));
+    cluster.wait_until(|cluster| !has_warning(cluster, 0));
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witnesses[0]));
+    assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.total_steps), (0, 20_000));
+}
+
+#[test]
+fn recovery_that_accepts_a_loss_supersedes_confirmed_entries() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let expected_total_steps = cluster.ledger.total_steps;
+    let witnesses = confirm_entry_without_minority(&mut cluster);
+    recover_accepting_loss(&mut cluster, 0);
     cluster.partition.clear();
     cluster.wait_until(|cluster| [1, 2, witnesses[1]].iter().all(|index| has_superseded_ledger(cluster, *index)));
-    assert_eq!(
-        cluster.ledger.total_steps, 20_000,
-        "known issue: a recovery from minorities has lost a confirmed entry"
-    );
+    assert_eq!(cluster.ledger.total_steps, expected_total_steps);
+}
+
+#[test]
+fn signatures_of_a_recovery_do_not_cover_the_acceptance_of_a_loss() {
+    let mut driver = LedgerDriver::form(create_config(2, 3), 1);
+    let voters = Vec::from_iter(driver.ledger.admission.get_voters().iter().copied());
+    let mut proposal = driver.run.create_proposal(FounderAction::create_recovery(1, voters.clone(), false), 2);
+    assert!(proposal.verify_signatures(&driver.ledger.genesis).is_ok());
+    proposal.terms.action = FounderAction::create_recovery(1, voters, true);
+    assert!(proposal.verify_signatures(&driver.ledger.genesis).is_err());
 }
 
 #[test]
