@@ -19,3 +19,8 @@
   test confirms `total_steps=20000` and ends with 10000. It first waits for the superseded ledgers, so it would need
   another wait after a fix. The argument covers only a recovery that gets confirmed, and does not excuse a loss to one
   that never was.
+
+**Later fix.** A warning with a 7 s delay still lost a deposit in a script. Such a recovery is now refused unless the founders
+sign `--accept-loss`. That is a separate action, because a new field would change the signed bytes of stored recoveries. Returning
+nodes list the lost proposal IDs; amounts would need a new ledger record. The expected failure became
+`recovery::recovery_from_minorities_is_refused_and_keeps_confirmed_entries`.

@@ -5,6 +5,7 @@
 - **Cause:** A name that matched no account counted as the executed one, because a replaced founder's names match none after `reseal-names`.
 - **Fix:** It counts as another account whenever its tags are comparable with those of the executed account's name.
 - **Limit:** Two names have no common key if an author was not a founder when the other sealed. `submit` has no founder's key, so it cannot
-  compare them, and still reports only that the ID was executed.
+  compare them, and fails with an error that says so, even for the correct name. Storing a digest of each executed name was rejected, because
+  it would not cover IDs that earlier releases have executed.
 - **Test:** `proposals::deposit_to_an_unknown_account_is_not_reported_as_executed`.
-  The limit has `proposals::known_issue_replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed`.
+  The limit has `proposals::replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed`.

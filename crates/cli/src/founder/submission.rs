@@ -160,8 +160,14 @@ fn execute_proposal(
     let record = match record.filter(|record| is_retry(&ledger, record)) {
         Some(record) => record,
         None if was_executed => {
-            crate::runtime::block_on(wait_for_commit(directory, proposal))
-                .and_then(|ledger| check_executed_action(&ledger, proposal, description))?;
+            let ledger = crate::runtime::block_on(wait_for_commit(directory, proposal))?;
+            check_executed_action(&ledger, proposal, description)?;
+            ensure!(
+                !ledger.has_unresolved_account(proposal),
+                "cannot verify which account the proposal with the ID {id} has changed, because the account name in \
+                 this one is sealed for earlier founders; nothing was submitted. Create it again with a present \
+                 founder's key and `propose --id {id}`, which compares the accounts and applies nothing twice"
+            );
             return Ok(Execution::Replayed);
         }
         None => PendingProposal::create(directory, proposal, has_new_id)?,

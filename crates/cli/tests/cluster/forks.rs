@@ -93,8 +93,9 @@ fn recover_side(workspace: &Workspace, side: &[NodeEntry], generation: u64) {
     let voters = String::from_iter(side[..3].iter().map(|voter| format!(" --voter {}", voter.identity)));
     let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
     let directory = &side[0].data_dir;
-    workspace
-        .run_successfully(&format!("propose recover{voters} --generation {generation} --data-dir {directory} {keys}"));
+    // Only the first generation starts during the partition.
+    let options = format!("--generation {generation}{}", if generation == 1 { " --accept-loss" } else { "" });
+    workspace.run_successfully(&format!("propose recover{voters} {options} --data-dir {directory} {keys}"));
 }
 
 /// Recovers on both sides of a partition, heals it, and returns the sides once every node reports the fork.

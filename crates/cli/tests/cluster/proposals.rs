@@ -543,13 +543,17 @@ fn deposit_to_an_unknown_account_is_not_reported_as_executed() {
     for action in ["pause", &run.prepare_replacement("founder-0"), "reseal-names"] {
         run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
         run.workspace.assert_failure(&misspelled, "another action was already executed");
-        run.workspace.assert_failure(&original, "already executed, so nothing has changed");
+        let expected_error = if action == "reseal-names" {
+            "cannot verify which account"
+        } else {
+            "already executed, so nothing has changed"
+        };
+        run.workspace.assert_failure(&original, expected_error);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a replaced founder's name is not comparable with a resealed one")]
-fn known_issue_replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed() {
+fn replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed() {
     let run = MockRun::start();
     let [original, misspelled] = ["alice", "alcie"].map(|name| {
         let command = format!("propose account {name} --deposit 5 --id order --genesis genesis.json {FOUNDER_KEYS}");
@@ -560,11 +564,18 @@ fn known_issue_replaced_founders_deposit_to_an_unknown_account_is_not_reported_a
     for action in [&run.prepare_replacement("founder-0"), "reseal-names"] {
         run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
     }
-    let message = String::from_utf8(run.workspace.run_command(&misspelled).stderr).unwrap();
-    assert!(
-        !message.contains("already executed, so nothing has changed"),
-        "known issue: a replaced founder's name is not comparable with a resealed one"
-    );
+    for command in [&misspelled, &original] {
+        run.workspace.assert_failure(command, "cannot verify which account");
+    }
+    for (name, expected_error) in
+        [("alice", "already executed, so nothing has changed"), ("alcie", "another action was already executed")]
+    {
+        let keys = "--key founder-2.key --key founder-1.key";
+        let proposal = run
+            .workspace
+            .run_successfully(&format!("propose account {name} --deposit 5 --id order --genesis genesis.json {keys}"));
+        run.workspace.assert_failure(&format!("submit --data-dir node {proposal}"), expected_error);
+    }
 }
 
 #[test]

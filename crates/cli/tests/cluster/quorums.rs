@@ -159,7 +159,7 @@ fn recovery_continues_after_several_stages_have_lost_their_majorities() {
     stages.iter().flat_map(|nodes| &nodes[..3]).for_each(NodeEntry::kill_process);
 
     let voters: String = stages[0][3..].iter().map(|node| format!("--voter {} ", node.identity)).collect();
-    workspace.run_successfully(&format!("propose recover {voters} --data-dir cluster"));
+    workspace.run_successfully(&format!("propose recover --accept-loss {voters} --data-dir cluster"));
     assert_eq!(fetch_probe(), expected_probe);
     workspace.run_successfully("propose rotation-interval 500ms --data-dir cluster");
     workspace.run_successfully("propose resume --data-dir cluster");

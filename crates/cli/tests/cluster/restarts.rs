@@ -213,7 +213,7 @@ fn stops_at_a_fork_and_keeps_both_histories_until_the_founders_choose() {
     run.wait_for_reason(&run.restored[0].data_dir, "the ledger has forked");
     let _holders = run.start_nodes(&run.holders);
     let voters = [&run.holders, &run.restored, &run.lagging].map(|nodes| format!("--voter {}", nodes[0].identity));
-    workspace.run_successfully(&format!("propose recover {} --data-dir cluster", voters.join(" ")));
+    workspace.run_successfully(&format!("propose recover --accept-loss {} --data-dir cluster", voters.join(" ")));
     for node in &nodes {
         assert_eq!(get_saved_step(&workspace.wait_for_available_replica(&node.data_dir)), saved_step);
     }
@@ -234,7 +234,7 @@ fn resumes_a_restarted_bare_majority_only_after_a_recovery() {
     run.wait_for_reason(&run.restored[0].data_dir, "cannot rule out an old disk");
 
     let voters = format!("--voter {} --voter {}", run.holders[0].identity, run.restored[0].identity);
-    run.workspace.run_successfully(&format!("propose recover {voters} --data-dir cluster"));
+    run.workspace.run_successfully(&format!("propose recover --accept-loss {voters} --data-dir cluster"));
     run.workspace.wait_for_progress(&run.restored[1].data_dir);
     run.workspace.check_history();
 }

@@ -37,7 +37,10 @@ fn erase_billing_key(action: &FounderAction) -> Cow<'_, FounderAction> {
 impl Ledger {
     /// Whether a proposal with the ID of `proposal` has taken effect. It may have had another action.
     pub fn has_executed_proposal(&self, proposal: &Proposal) -> bool {
-        let id = proposal.terms.id;
+        self.has_executed_id(proposal.terms.id)
+    }
+
+    pub fn has_executed_id(&self, id: [u8; 16]) -> bool {
         self.admission.executed_proposals.contains(&id) || self.admission.executed_actions.contains_key(&id)
     }
 
@@ -59,6 +62,17 @@ impl Ledger {
             };
             !has_same_effect || has_other_account
         })
+    }
+
+    /// Whether the sealed name in `proposal` matches no account, as a replaced founder's does after resealing.
+    pub fn has_unresolved_account(&self, proposal: &Proposal) -> bool {
+        proposal.terms.action.get_sealed_name().is_some_and(|name| self.metering.find_account_id(name).is_none())
+    }
+
+    /// Returns the IDs of the proposals that this ledger has executed and `other` has not.
+    pub fn list_proposals_missing_from(&self, other: &Self) -> Vec<[u8; 16]> {
+        let ids = self.admission.executed_actions.keys().map(|id| **id);
+        ids.chain(self.admission.executed_proposals.iter().copied()).filter(|id| !other.has_executed_id(*id)).collect()
     }
 
     /// Whether `action` repeats `proposal`. Once that is executed, it also recognizes a name that has been resealed.

@@ -29,6 +29,8 @@ use crate::stored_records::{CHECKED_AT_START, RecordError};
 const FORK_LOG_NAME: &str = "fork.log";
 /// Each ledger that this node has replaced with one that lacks some of its entries, in the format of `ledger.log`.
 const SUPERSEDED_LEDGER_LOG_NAME: &str = "superseded-ledger.log";
+/// Bounds the size of a status.
+const MAX_LISTED_PROPOSAL_COUNT: usize = 100;
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 const NOTIFIED_VOTER_COUNT: usize = 3;
 
@@ -116,11 +118,27 @@ pub(super) struct SupersededHistory {
     saved_step: u64,
     /// A fork resolves itself only if nobody has confirmed those entries, whereas a recovery may not know.
     is_recovery: bool,
+    lost_proposal_ids: Vec<[u8; 16]>,
+}
+
+impl SupersededHistory {
+    /// Lists the lost proposals that `ledger` has not executed again.
+    pub fn describe_lost_proposals(&self, ledger: &Ledger) -> Option<String> {
+        let ids = Vec::from_iter(self.lost_proposal_ids.iter().filter(|id| !ledger.has_executed_id(**id)));
+        (self.is_recovery && !ids.is_empty()).then(|| {
+            format!(
+                "a recovery has lost {} deposits or other proposals; repeat each `propose` or `top-up` with its --id \
+                 (at most {MAX_LISTED_PROPOSAL_COUNT} are listed): {}",
+                ids.len(),
+                Vec::from_iter(ids.iter().take(MAX_LISTED_PROPOSAL_COUNT).map(hex::encode)).join(", ")
+            )
+        })
+    }
 }
 
 impl fmt::Display for SupersededHistory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { ledger_index, saved_step, is_recovery } = self;
+        let Self { ledger_index, saved_step, is_recovery, .. } = self;
         let cause =
             if *is_recovery { "a recovery has given up" } else { "the run has lost, before their confirmation," };
         write!(
@@ -247,7 +265,9 @@ impl Participant {
             environment.emit_event(Event::HistorySetAside { saved, other_saved });
             let (ledger_index, saved_step) = (ledger.index, ledger.get_saved_step());
             let is_recovery = ledger.compare_generation(other.index).is_lt() || ledger.has_unconfirmed_recovery();
-            self.superseded_history = Some(SupersededHistory { ledger_index, saved_step, is_recovery });
+            let lost_proposal_ids = ledger.list_proposals_missing_from(other);
+            self.superseded_history =
+                Some(SupersededHistory { ledger_index, saved_step, is_recovery, lost_proposal_ids });
         }
         if self.process.feed.install_ledger(environment, endorsed) {
             let (ledger, member_id) = (self.get_ledger(), self.process.member_id);

@@ -38,6 +38,9 @@ impl Participant {
         status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));
         status.wait_reasons.extend(self.fork_survey.as_ref().and_then(|survey| survey.describe_refusal()));
         status.warnings.extend(self.superseded_history.as_ref().map(ToString::to_string));
+        status.warnings.extend(
+            self.superseded_history.as_ref().and_then(|history| history.describe_lost_proposals(self.get_ledger())),
+        );
         status.warnings.extend(self.deferred_recovery.as_ref().map(|deferred| deferred.describe_conflict(ledger)));
         status.wait_reasons.splice(..0, self.admission_loss.as_ref().map(|_| ADMISSION_LOSS_WAIT_REASON.to_owned()));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);

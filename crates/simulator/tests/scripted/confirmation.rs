@@ -140,7 +140,7 @@ fn create_rival_recoveries(is_first_confirmed: bool) -> (TestCluster, usize) {
 
     cluster.is_consensus_stopped = true;
     let voters = vec![cluster.nodes[0].identity];
-    let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+    let proposal = cluster.run.create_proposal(FounderAction::RecoverAcceptingLoss { generation: 1, voters }, 2);
     cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
     cluster.wait_until(|cluster| has_warning(cluster, 0));
     cluster.run_for(Duration::from_secs(8));
@@ -165,7 +165,7 @@ fn create_rival_recoveries(is_first_confirmed: bool) -> (TestCluster, usize) {
     cluster.restart_node(1);
     cluster.run_for(Duration::from_secs(5));
     let voters = vec![cluster.nodes[1].identity];
-    cluster.execute_action(1, FounderAction::Recover { generation: 1, voters });
+    cluster.execute_action(1, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
     [2, lost].into_iter().for_each(|index| cluster.restart_node(index));
     cluster.execute_action(1, FounderAction::Resume);
     cluster.wait_for_steps(5);
@@ -296,6 +296,6 @@ fn status_names_only_a_recovery_if_no_absent_replica_can_end_the_wait() {
     assert!(reason.contains("propose recover") && !reason.contains("propose remove"), "{reason}");
 
     let voters = cluster.nodes[..3].iter().map(|node| node.identity).collect();
-    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters });
+    cluster.execute_action(0, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
     assert!(confirm_ledger(&mut cluster, 0));
 }

@@ -40,7 +40,8 @@ fn interrupt_recovery(mut cluster: TestCluster) -> (TestCluster, usize) {
     let witness = cluster.list_replicas(1)[2];
     (cluster.partition, cluster.is_generation_pinned) = ([RECOVERY_VOTER, witness].into(), true);
     let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
-    let proposal = Box::new(cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2));
+    let proposal =
+        Box::new(cluster.run.create_proposal(FounderAction::RecoverAcceptingLoss { generation: 1, voters }, 2));
     cluster.handle_input(RECOVERY_VOTER, Input::SubmitProposal(proposal.clone()));
     cluster.wait_until(|cluster| has_warning(cluster, RECOVERY_VOTER));
     cluster.run_for(Duration::from_secs(8));
@@ -127,7 +128,7 @@ fn last_holders_of_a_stage_follow_a_recovery_from_the_generation_that_they_defer
         assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
         cluster.is_generation_pinned = false;
         let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
-        cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 2, voters });
+        cluster.execute_action(RECOVERY_VOTER, FounderAction::RecoverAcceptingLoss { generation: 2, voters });
         cluster.wait_until(|cluster| (3..6).all(|index| index == witness || cluster.is_serving(index)));
     }
 }
@@ -141,7 +142,7 @@ fn continue_after_confirmed_recovery(config: RunConfig) -> (TestCluster, [usize;
     let old_term = cluster.term;
     cluster.partition = (0..6).filter(|index| !minority.contains(index)).collect();
     let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
-    cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 1, voters });
+    cluster.execute_action(RECOVERY_VOTER, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
     assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
 
     minority.into_iter().for_each(|index| cluster.stop_node(index));
@@ -254,7 +255,7 @@ fn recovery_that_the_warning_names_does_not_fork_from_the_witnesses_of_an_unconf
     cluster.partition.clear();
 
     let voters = cluster.nodes[..2].iter().map(|node| node.identity).collect();
-    let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+    let proposal = cluster.run.create_proposal(FounderAction::RecoverAcceptingLoss { generation: 1, voters }, 2);
     cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
     cluster.wait_until(|cluster| get_generation_number(cluster, 0) == Some(1));
     cluster.is_generation_pinned = false;
@@ -284,7 +285,7 @@ fn recover_from_checkpoint_of_lost_replicas() -> TestCluster {
     assert_eq!(restart_recovery_voter(&mut cluster), [RECOVERY_VOTER]);
     cluster.is_generation_pinned = false;
     let voters = vec![cluster.nodes[RECOVERY_VOTER].identity];
-    cluster.execute_action(RECOVERY_VOTER, FounderAction::Recover { generation: 2, voters });
+    cluster.execute_action(RECOVERY_VOTER, FounderAction::RecoverAcceptingLoss { generation: 2, voters });
     cluster
 }
 

@@ -95,7 +95,7 @@ fn recovery_of_the_confirmed_history_needs_no_ledger_of_the_other() {
 
 /// Names voter 2 first, whose history lacks an extension to 20,000 steps.
 fn assert_recovery_is_refused(cluster: &mut TestCluster) {
-    let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[2].identity] };
+    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[2].identity] };
     let proposal = cluster.run.create_proposal(action, 2);
     for _ in 0..40 {
         cluster.handle_input(2, Input::SubmitProposal(Box::new(proposal.clone())));
@@ -162,7 +162,10 @@ fn recovered_run_tells_the_voters_that_it_has_dropped_about_its_generation() {
 }
 
 fn recover_with_voter(cluster: &mut TestCluster, index: usize, generation: u64) {
-    cluster.execute_action(index, FounderAction::Recover { generation, voters: vec![cluster.nodes[index].identity] });
+    cluster.execute_action(
+        index,
+        FounderAction::RecoverAcceptingLoss { generation, voters: vec![cluster.nodes[index].identity] },
+    );
 }
 
 /// Admits volunteers until each stage has `replica_count` of them, and returns them.
@@ -371,7 +374,7 @@ fn create_two_recoveries() -> TestCluster {
     let witness = cluster.list_replicas(1)[2];
     cluster.partition = [1, 2, witness].into();
     recover_with_voter(&mut cluster, 0, 1);
-    let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[1].identity] };
+    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[1].identity] };
     let proposal = cluster.run.create_proposal(action, 2);
     for _ in 0..60 {
         cluster.handle_input(1, Input::SubmitProposal(Box::new(proposal.clone())));
@@ -441,7 +444,7 @@ fn unused_recovery_ends_a_generation_only_through_a_voter_that_it_names() {
     let mut cluster = TestCluster::form(create_config(2, 4));
     let (witnesses, outsider_key) = (cluster.list_replicas(1), cluster.run.create_key());
     let (named_voter, outsider) = (cluster.nodes[2].identity, outsider_key.get_public_key());
-    let action = FounderAction::Recover { generation: 1, voters: vec![named_voter] };
+    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![named_voter] };
     let create_proof =
         |recovery| RecoveryProof { founder_changes: vec![], recovery, voter_set_index: 1, changes: vec![] };
     let unsigned_proof = create_proof(cluster.run.create_proposal(action.clone(), 1));

@@ -162,7 +162,7 @@ fn known_issue_identity_keeps_its_stage_after_a_recovery_without_its_admission()
 
     (0..cluster.nodes.len()).filter(|index| !survivors.contains(index)).for_each(|index| cluster.stop_node(index));
     let voters = vec![cluster.nodes[survivors[0]].identity];
-    cluster.execute_action(survivors[0], FounderAction::Recover { generation: 1, voters });
+    cluster.execute_action(survivors[0], FounderAction::RecoverAcceptingLoss { generation: 1, voters });
     assert!(joiners.iter().all(|index| cluster.get_member_id(*index).is_none()));
     cluster.partition.clear();
     for index in joiners {

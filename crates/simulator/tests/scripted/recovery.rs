@@ -863,10 +863,22 @@ fn recovery_that_accepts_a_loss_supersedes_confirmed_entries() {
     let mut cluster = create_paused_cluster(2, 3);
     let expected_total_steps = cluster.ledger.total_steps;
     let witnesses = confirm_entry_without_minority(&mut cluster);
+    let minority_ledger = cluster.get_process(0).unwrap().get_ledger().unwrap();
+    let [lost_id] = cluster.ledger.list_proposals_missing_from(minority_ledger).try_into().unwrap();
     recover_accepting_loss(&mut cluster, 0);
     cluster.partition.clear();
     cluster.wait_until(|cluster| [1, 2, witnesses[1]].iter().all(|index| has_superseded_ledger(cluster, *index)));
     assert_eq!(cluster.ledger.total_steps, expected_total_steps);
+
+    let find_warning = |cluster: &TestCluster| {
+        cluster
+            .get_status(1)
+            .warnings
+            .into_iter()
+            .find(|warning| warning.contains("has lost 1 deposits or other proposals"))
+    };
+    let expected_id = String::from_iter(lost_id.map(|byte| format!("{byte:02x}")));
+    assert!(find_warning(&cluster).unwrap().ends_with(&expected_id));
 }
 
 #[test]
