@@ -108,7 +108,7 @@ fn restarted_replica_reads_a_version_from_its_disk_that_is_saved_after_the_resta
 #[test]
 fn recovery_makes_a_learner_of_stage_0_a_voter() {
     let (mut cluster, learner) = create_cluster_without_voters();
-    recover_run(&mut cluster, learner);
+    recover_accepting_loss(&mut cluster, learner);
     assert_eq!(cluster.list_replicas(0), [learner]);
     let successor = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(successor));
@@ -127,7 +127,7 @@ fn stage_whose_ledger_names_only_lost_voters_finds_the_recovered_run() {
                 Message::Admission(AdmissionMessage::LedgerIndexRequest | AdmissionMessage::RetentionRequest { .. })
             )
     });
-    recover_run(&mut cluster, learner);
+    recover_accepting_loss(&mut cluster, learner);
     replicas.into_iter().for_each(|index| cluster.stop_node(index));
     cluster.run_for(Duration::from_secs(30));
 
@@ -173,8 +173,12 @@ fn recovery_refuses_open_and_removed_members_and_those_of_other_stages() {
 }
 
 pub fn submit_recovery(cluster: &mut TestCluster, voters: &[usize]) {
+    submit_recovery_action(cluster, voters, false);
+}
+
+fn submit_recovery_action(cluster: &mut TestCluster, voters: &[usize], accepts_loss: bool) {
     let identities = voters.iter().map(|index| cluster.nodes[*index].identity).collect();
-    let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters: identities }, 2);
+    let proposal = cluster.run.create_proposal(FounderAction::create_recovery(1, identities, accepts_loss), 2);
     cluster.handle_input(voters[0], Input::SubmitProposal(Box::new(proposal)));
 }
 
@@ -578,7 +582,7 @@ fn each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm()
             "propose remove" => cluster.execute_action(0, FounderAction::RemoveIdentity(identities[1])),
             _ => {
                 let voters = cluster.nodes[..3].iter().map(|node| node.identity).collect();
-                cluster.execute_action(0, FounderAction::Recover { generation: 1, voters });
+                cluster.execute_action(0, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
             }
         }
         assert!(running.iter().all(|index| confirm_ledger(&mut cluster, *index)), "remedy={remedy}");
@@ -592,7 +596,7 @@ fn sole_survivors_confirm_after_the_lost_nodes_have_returned_together() {
     let mut cluster = create_paused_cluster(2, 3);
     let lost = [&[1, 2], &cluster.list_replicas(1)[1..]].concat();
     lost.iter().for_each(|index| cluster.stop_node(*index));
-    recover_run(&mut cluster, 0);
+    recover_accepting_loss(&mut cluster, 0);
     assert!(confirm_ledger(&mut cluster, 0));
 
     // The survivors' sets stay unretired, and the returning nodes unverified, until all have joined.
@@ -702,7 +706,7 @@ fn voter_of_an_unconfirmed_recovery_from_sole_survivors_follows_another_of_the_s
         lost_witnesses.iter().copied().chain(first_voters.len()..3).for_each(|index| cluster.stop_node(index));
         cluster.is_consensus_stopped = true;
         let voters = first_voters.iter().map(|index| cluster.nodes[*index].identity).collect();
-        let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+        let proposal = cluster.run.create_proposal(FounderAction::RecoverAcceptingLoss { generation: 1, voters }, 2);
         cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
         cluster.wait_until(|cluster| has_warning(cluster, 0));
         cluster.run_for(Duration::from_secs(8));
@@ -713,7 +717,7 @@ fn voter_of_an_unconfirmed_recovery_from_sole_survivors_follows_another_of_the_s
         cluster.restart_node(1);
         cluster.run_for(Duration::from_secs(5));
         cluster.is_consensus_stopped = false;
-        recover_run(&mut cluster, 1);
+        recover_accepting_loss(&mut cluster, 1);
         lost_witnesses.iter().chain(&[2]).for_each(|index| cluster.restart_node(*index));
         cluster.execute_action(1, FounderAction::Resume);
         cluster.wait_for_steps(2);
@@ -733,14 +737,14 @@ fn confirmed_recovery_from_sole_survivors_with_old_disks_forks_from_another_of_t
     let witnesses = cluster.list_replicas(1);
     witnesses[1..].iter().chain(&[1, 2]).for_each(|index| cluster.stop_node(*index));
     let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(witnesses[0]));
-    recover_run(&mut cluster, 0);
+    recover_accepting_loss(&mut cluster, 0);
     assert!(confirm_ledger(&mut cluster, 0));
 
     [0, witnesses[0]].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.edit_disk(witnesses[0], |contents| *contents = old_disk);
     (cluster.ledger, cluster.leader) = (old_ledger, None);
     [1, witnesses[0]].into_iter().for_each(|index| cluster.restart_node(index));
-    recover_run(&mut cluster, 1);
+    recover_accepting_loss(&mut cluster, 1);
     assert!(confirm_ledger(&mut cluster, 1));
     cluster.restart_node(0);
     cluster.wait_until(|cluster| [0, 1].iter().all(|index| cluster.read_disk(*index).logs.contains_key("fork.log")));
@@ -800,7 +804,7 @@ fn recovery_waits_for_the_only_holder_of_a_confirmed_entry() {
     cluster.interceptor = Box::new(|_, _, message| {
         !matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_)))
     });
-    let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] };
+    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] };
     let proposal = cluster.run.create_proposal(action, 2);
     for _ in 0..30 {
         cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
@@ -819,7 +823,7 @@ pub fn has_warning(cluster: &TestCluster, index: usize) -> bool {
 fn recovery_that_is_interrupted_after_its_warning_does_not_continue_when_the_silent_nodes_return() {
     let mut cluster = create_paused_cluster(2, 3);
     confirm_entry_without_minority(&mut cluster);
-    submit_recovery(&mut cluster, &[0]);
+    submit_recovery_action(&mut cluster, &[0], true);
     cluster.wait_until(|cluster| has_warning(cluster, 0));
     cluster.partition.clear();
     cluster.run_for(Duration::from_secs(70));
@@ -832,7 +836,7 @@ fn recovery_that_is_interrupted_after_its_warning_does_not_continue_when_the_sil
 fn recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted() {
     let mut cluster = create_paused_cluster(2, 3);
     let witnesses = confirm_entry_without_minority(&mut cluster);
-    submit_recovery(&mut cluster, &[0]);
+    submit_recovery_action(&mut cluster, &[0], true);
     cluster.wait_until(|cluster| has_warning(cluster, 0) && has_warning(cluster, witnesses[0]));
     cluster.wait_until(|cluster| !has_warning(cluster, 0));
     cluster.partition.clear();

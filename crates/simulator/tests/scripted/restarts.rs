@@ -122,7 +122,10 @@ fn recover_with_sole_survivors() -> (TestCluster, usize) {
     cluster.run_for(Duration::from_secs(2));
     let witness = cluster.list_replicas(1)[0];
     (1..cluster.nodes.len()).filter(|index| *index != witness).for_each(|index| cluster.stop_node(index));
-    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] });
+    cluster.execute_action(
+        0,
+        FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] },
+    );
     cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witness));
     cluster.run_for(Duration::from_secs(3));
     (cluster, witness)
@@ -156,7 +159,10 @@ fn restarted_sole_survivors_advise_the_recovery_that_resumes_them() {
     for reasons in [0, witness].map(|index| cluster.get_status(index).wait_reasons.join("; ")) {
         assert!(reasons.contains("propose recover") && !reasons.contains("missing voters"), "{reasons}");
     }
-    cluster.execute_action(0, FounderAction::Recover { generation: 2, voters: vec![cluster.nodes[0].identity] });
+    cluster.execute_action(
+        0,
+        FounderAction::RecoverAcceptingLoss { generation: 2, voters: vec![cluster.nodes[0].identity] },
+    );
     cluster.is_consensus_stopped = false;
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(3);
