@@ -16,10 +16,11 @@ pub enum Message {
     Segment(Segment),
     /// Requests the blocks, proposals and votes that the sender lacks.
     Inventory(Inventory),
-    /// The receiver answers, and forwards the request to one validator if `hop_count` is positive.
+    /// The receiver answers unless it has the same reporters, and forwards the query if `hop_count` is positive.
     HeightRequest {
         query: HeightQuery,
-        hop_count: u8,
+        hop_count: usize,
+        reporters_digest: Digest,
     },
     HeightResponse {
         query: HeightQuery,

@@ -10,17 +10,26 @@ use crate::{
     Application, Digest, Error, HeightQuery, HeightReport, MAX_VALIDATOR_COUNT, Message, NodeId, SignedDigest,
 };
 
-const MAX_HOP_COUNT: u8 = 3;
-
 /// The reports for one validator's latest start.
 pub(super) struct HeightReports {
     nonce: u64,
+    /// If positive, this node sends the query to some peers at its next retry.
+    hop_count: usize,
     reports: BTreeMap<NodeId, HeightReport>,
 }
 
 impl HeightReports {
     pub fn new(nonce: u64) -> Self {
-        Self { nonce, reports: BTreeMap::new() }
+        Self { nonce, hop_count: 0, reports: BTreeMap::new() }
+    }
+
+    fn hash_reporters(&self) -> Digest {
+        Digest::compute("reporters", &self.reports.keys().collect::<Vec<_>>())
+    }
+
+    fn create_request(&self, requester: NodeId, hop_count: usize) -> Message {
+        let query = HeightQuery { requester, nonce: self.nonce };
+        Message::HeightRequest { query, hop_count, reporters_digest: self.hash_reporters() }
     }
 }
 
@@ -29,17 +38,34 @@ fn hash_report(chain_id: Digest, query: HeightQuery, height: u64) -> Digest {
 }
 
 impl<A: Application> Engine<A> {
-    /// Queries the validators that have not reported, and asks `relays` to forward the query.
+    /// Queries the validators that have not reported, and forwards other validators' queries to `relays`.
     pub(super) fn request_heights(&mut self, relays: &[NodeId]) {
-        let Some(own) = self.height_reports.get(&self.node_id).filter(|_| self.state.is_some()) else { return };
-        let query = HeightQuery { requester: self.node_id, nonce: own.nonce };
-        let mut recipients = self.tip.committee.get_validators().to_vec();
-        recipients.retain(|peer| !own.reports.contains_key(peer));
-        self.send_message(recipients, Message::HeightRequest { query, hop_count: 0 });
-        self.send_message(relays.iter().copied(), Message::HeightRequest { query, hop_count: MAX_HOP_COUNT });
+        if let Some(own) = self.height_reports.get(&self.node_id).filter(|_| self.state.is_some()) {
+            let mut recipients = self.tip.committee.get_validators().to_vec();
+            let request = own.create_request(self.node_id, recipients.len());
+            recipients.retain(|peer| relays.contains(peer) || !own.reports.contains_key(peer));
+            self.send_message(recipients, request);
+        }
+        let requests: Vec<_> = self
+            .height_reports
+            .iter_mut()
+            .filter_map(|(requester, known)| {
+                let hop_count = std::mem::take(&mut known.hop_count).checked_sub(1)?;
+                Some(known.create_request(*requester, hop_count))
+            })
+            .collect();
+        for request in requests {
+            self.send_message(relays.iter().copied(), request);
+        }
     }
 
-    pub(super) fn handle_height_request(&mut self, sender: NodeId, query: HeightQuery, hop_count: u8) {
+    pub(super) fn handle_height_request(
+        &mut self,
+        sender: NodeId,
+        query: HeightQuery,
+        hop_count: usize,
+        reporters_digest: Digest,
+    ) {
         if query.requester == self.node_id || self.tip.committee.find_index(query.requester).is_none() {
             return;
         }
@@ -49,12 +75,11 @@ impl<A: Application> Engine<A> {
             height: self.tip.height,
             signature: self.signer.sign_digest(hash_report(self.tip.chain_id, query, self.tip.height)),
         });
-        self.send_message([sender], Message::HeightResponse { query, reports: known.reports.clone() });
-        self.height_reports.insert(query.requester, known);
-        if let Some(hop_count) = hop_count.min(MAX_HOP_COUNT).checked_sub(1) {
-            let peers = self.select_peers(1);
-            self.send_message(peers, Message::HeightRequest { query, hop_count });
+        known.hop_count = known.hop_count.max(hop_count).min(self.tip.committee.get_validators().len());
+        if known.hash_reporters() != reporters_digest {
+            self.send_message([sender], Message::HeightResponse { query, reports: known.reports.clone() });
         }
+        self.height_reports.insert(query.requester, known);
     }
 
     pub(super) fn handle_height_response(

@@ -176,7 +176,9 @@ impl<A: Application> Engine<A> {
             Message::Votes(set) => self.handle_votes(set)?,
             Message::Segment(segment) => self.handle_segment(segment)?,
             Message::Inventory(inventory) => self.handle_inventory(sender, &inventory),
-            Message::HeightRequest { query, hop_count } => self.handle_height_request(sender, query, hop_count),
+            Message::HeightRequest { query, hop_count, reporters_digest } => {
+                self.handle_height_request(sender, query, hop_count, reporters_digest)
+            }
             Message::HeightResponse { query, reports } => self.handle_height_response(query, reports)?,
         }
         Ok(())

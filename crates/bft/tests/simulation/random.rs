@@ -43,9 +43,3 @@ fn checker_detects_unchecked_evidence() {
     let is_invalid_command = |violation: &Violation| matches!(violation, Violation::InvalidCommand { .. });
     assert!(find_violation(Some(PlantedBug::UncheckedEvidence), is_invalid_command).is_some());
 }
-
-/// In this seed, all nodes crash directly after the block that announces a smaller committee.
-#[test]
-fn committee_change_survives_a_crash_of_all_nodes() {
-    assert_eq!(run_scenario(817, None).err(), None);
-}

@@ -74,8 +74,18 @@ fn disjoint_committee_continues_the_chain_after_a_restart() {
     let is_changed =
         |cluster: &Cluster| (4..10).all(|index| cluster.get_engine(index).get_tip().committee == committee);
     cluster.wait_until("the committee change", is_changed).unwrap();
+    cluster.nodes.iter_mut().for_each(|node| node.disk.roll_back_writes(node.disk.count_unsynced_writes()));
     cluster.crash_nodes(0..10);
     cluster.start_nodes(4..10);
+    cluster.commit_command(5);
+}
+
+#[test]
+fn bare_quorum_in_a_line_topology_commits_after_a_restart() {
+    let mut cluster = Cluster::start_validators(2, 4);
+    cluster.crash_nodes(0..8);
+    cluster.network.cut_links_where(8, |sender, receiver| sender.abs_diff(receiver) > 1);
+    cluster.start_nodes(0..6);
     cluster.commit_command(5);
 }
 

@@ -27,8 +27,12 @@ impl Disk {
         }
     }
 
+    pub fn count_unsynced_writes(&self) -> usize {
+        self.writes.len() - self.synced_write_count
+    }
+
     pub fn lose_unsynced_suffix(&mut self, rng: &mut impl Rng) {
-        self.roll_back_writes(rng.random_range(0..=self.writes.len() - self.synced_write_count));
+        self.roll_back_writes(rng.random_range(0..=self.count_unsynced_writes()));
     }
 
     pub fn roll_back_writes(&mut self, write_count: usize) {
