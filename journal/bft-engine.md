@@ -1,0 +1,85 @@
+# Tendermint, or signatures on top of Raft
+
+A Raft commit is not final here, because disks can be old and voters can lie. `crates/bft` runs Malachite's Tendermint
+driver with a quorum `q` that a majority of each of four stages meets. The fallback, had it been too slow, was to keep
+Raft for ordering and let nothing take effect without `q` signatures.
+
+**Decision: use the engine.** At 80 validators it takes 3% of a core, and an isolated commit takes about one round trip
+more than Raft's. The node does not use it yet.
+
+## Measurements
+
+`cargo run -p shapeshift-bft --example measure_bft`, at `opt-level = 2` on a loaded AMD EPYC.
+
+- **Real:** every validator's engine, Ed25519, encoded message sizes, and the duration of each call, which delays its outputs.
+- **Simulated:** time, 100 Mbit/s uplinks, 80 ms round trips, 70 bytes of headers a packet, and 5 ms a sync.
+- **Absent:** sockets, QUIC, serialization time, downlink limits, loss, training traffic, and the cost of commands' evidence.
+
+The load is ten 4 KiB commands a second, submitted on the proposer. Times are medians in ms; ranges span three runs.
+
+| Validators, votes | Isolated commit: proposer, all | Under load: proposer, all | Failover | Mbit/s: proposer, others | % of a core: proposer, others |
+| --- | --- | --- | --- | --- | --- |
+| 16, broadcast | 139-140, 140 | 207-209, 207-209 | 1818 | 6.3, 0.30 | 0.9-1.0, 0.9-1.0 |
+| 16, aggregated | 185, 227 | 278-280, 324-326 | 2229 | 7.1, 0.02 | 0.6-0.7, 0.4-0.5 |
+| 80, broadcast | 164-165, 166 | 267-272, 269-273 | 2097 | 41.0, 1.29 | 3.1, 3.0 |
+| 80, aggregated | 220, 283 | 385-392, 452-460 | 1938-1967 | 51.9, 0.01 | 1.9-2.1, 1.0-1.1 |
+
+Raft's [recorded figures](first-release-measurements.md) have round trips of 80 to 120 ms, other sizes and another
+harness, and were not measured again. The engine's rows are one run with those round trips (`measure_bft 40`).
+
+| | Isolated commit | On all | Failover | Leader's Mbit/s |
+| --- | --- | --- | --- | --- |
+| Raft, 20 voters | 109 | 169 | 1767 | 6.4 |
+| Engine, 16 | 172 | 177 | 2272 | 6.0 |
+| Raft, 64 voters | 111 | 171 | 1777 | 21.2 |
+| Engine, 80 | 194 | 197 | 2121 | 38.4 |
+
+One follower verified the chain of 80 validators. The total is **extrapolated** to 560 followers at 5.7 blocks/s. The
+validators add 2.4 cores.
+
+| Blocks per certificate | Microseconds per block | Cores for 560 followers |
+| --- | --- | --- |
+| 1 | 1173-1562 | 3.7-5.0 |
+| 4 | 317-346 | 1.0-1.1 |
+| 16 | 94-119 | 0.3-0.4 |
+
+The fallback was not built. Signing after a Raft commit takes at least four one-way delays, against the engine's three.
+Its followers verify the same certificates, and a lying leader could split the signatures so that no entry reaches `q`.
+
+Two costs remain. Heights are sequential, so under load a command first waits for the current block, which can exceed
+the budget of one round trip for a first token. And the proposer sends each block to every validator: 41% of its uplink.
+
+## Choices and wrong guesses
+
+- We expected 80 validators to need aggregation. It adds two one-way delays and loads the busiest uplink, so votes are
+  broadcast up to 128 validators. That limit is an estimate. Aggregation through several leads was not built.
+- `ed25519-zebra` verifies by ZIP 215, under which a vote that is valid alone is also valid in a batch.
+- Malachite ignores an equivocator's second vote, so the engine stores votes itself and passes it whole quorums.
+- A block's time is the median of its parent's precommits. It lags by one block, about 2 s when idle.
+
+## Simulation
+
+`simulate_bft FIRST_SEED SEED_COUNT` runs up to 16 validators with equivocation, duplicated keys, rolled-back logs,
+committee changes, crashes and partitions. One seed in 16 uses Ed25519, and the others a keyed hash. Of 200 seeds, a
+quorum of `q - 1` forked 10, a lost lock forked 5, and unchecked evidence committed a forged command in 7. The harness
+plants these through the committee, the log and the validity hook, not in the engine's source.
+
+| Liveness bug | Found by | Fix |
+| --- | --- | --- |
+| Catch-up needed direct links to a quorum | 203 of 300 seeds | Signed height reports, relayed by a random walk |
+| The walk missed distant validators, also without its limit of three hops | 7 of 15,000 seeds | Every receiver forwards the query at its next retry |
+| A crash lost the block that announced a committee | Seed 817 | That block is synced |
+| A proposer could censor a node whose oldest command was not its own | Review | The oldest local command is broadcast |
+
+## Integration plan
+
+1. Implement `Application` on the ledger: evidence and duplicates in `check_command`, the four stages in `get_committee`.
+   Derive `chain_id` from the run and its generation, so that a signed restart invalidates older votes.
+2. Own one `Engine` in `protocol`, with the proposer as coordinator. The node and the simulator execute its `Outputs`,
+   and the simulator's model of Raft goes. Snapshots store the `ChainTip`; a halt is stored too.
+3. Send segments to followers through the relay tree, merged where latency allows. Send proposals through it as well.
+4. Add what the engine lacks: a read barrier, a voluntary change of proposer, the gate's signatures of more than two
+   thirds, blocks with only the digests of private commands, and per-peer rate limits. Limit how long departed
+   validators can halt nodes with a conflicting certificate; today that is 4,096 heights.
+5. Migrate the stopped ledger into a genesis state. Delete `crates/consensus`, witnesses, confirmations, pledges and fork
+   surveys. Then measure training and the first token on real processes.
