@@ -50,12 +50,13 @@ pub(super) struct LossTrend {
 }
 
 impl LossTrend {
-    pub fn new(loss: f32) -> Self {
+    /// Without `collects_baseline`, the first loss alone is the baseline.
+    pub fn new(loss: f32, collects_baseline: bool) -> Self {
         Self {
             smoothed_loss: loss,
             min_smoothed_loss: loss,
             consecutive_spike_count: 0,
-            partial_baseline: Some(PartialBaseline::default()),
+            partial_baseline: collects_baseline.then(PartialBaseline::default),
             pooled_step_count: 0,
         }
     }
