@@ -86,6 +86,8 @@ pub enum Feature {
     ReturnRules,
     /// Rules for which replicas count as holders of a version, and which nodes as sources of a dataset.
     HolderRules,
+    /// The ledger excludes a replica from all answers once two operators have contradicted it.
+    Contradictions,
 }
 
 impl Feature {

@@ -42,7 +42,7 @@ impl Ledger {
             Feature::MachineClaims | Feature::TakeoverWeights => {}
             Feature::VerifiedAnswers | Feature::DetailedAnswers | Feature::Operators => {}
             Feature::OperationCredit => self.metering.weight_credit_by_operations(&self.genesis.config.model),
-            Feature::Reachability => {}
+            Feature::Reachability | Feature::Contradictions => {}
             // Unsaved steps have no checksums, and may have used a replaced version.
             Feature::VersionChecksums => self.abort_attempt(),
             Feature::StageMetrics | Feature::AttentionSettings => {}

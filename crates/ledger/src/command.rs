@@ -96,7 +96,9 @@ impl Command {
     pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
         match self {
             Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
-            Self::Contradiction(_) => ledger.replicas[0].contains(&proposer),
+            Self::Contradiction(report) => {
+                ledger.replicas[0].contains(&proposer) && ledger.accepts_contradiction(*report)
+            }
             Self::Checkpoint(command) => command.accepts_proposer(ledger, proposer),
             Self::ReportDatasets { member_id, digests, partial_digests } => {
                 *member_id == proposer
