@@ -35,6 +35,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Folding only the boundary](boundary-folds.md)
 - [Haar against structured transforms](transforms.md)
 - [A balanced 8B configuration](balanced-8b.md)
+- [The scale model of the 8B recipe](recipe-small.md)
 - [Narrow boundaries, and the 8B configuration](narrow-boundary.md)
 - [Bit widths, mean removal, entropy coding and narrow boundaries](codecs.md)
 - [Whitened, entropy-coded activations and gradients](row-codec.md)
@@ -64,6 +65,8 @@ the code of its time; [docs/](../docs) describes the present.
 ## Control plane
 
 - [Election timing](consensus-elections.md)
+- [Tendermint, or signatures on top of Raft](bft-engine.md)
+- [One set of rules, and the fixes that wait for it](pending-rule-changes.md)
 - [Failover on long links](failover.md)
 - [Training across a lasting partial partition](reachability.md)
 - [Who gets no work](quarantine.md)

@@ -60,7 +60,8 @@ the budget of one round trip for a first token. And the proposer sends each bloc
 ## Simulation
 
 `simulate_bft FIRST_SEED SEED_COUNT` runs up to 16 validators with equivocation, duplicated keys, rolled-back logs,
-committee changes, crashes and partitions. One seed in 16 uses Ed25519, and the others a keyed hash. Of 200 seeds, a
+committee changes, crashes and partitions. 11,000 new seeds from 300,000 pass; the measurements and the rates of
+planted bugs predate the last fix of catch-up. One seed in 16 uses Ed25519, and the others a keyed hash. Of 200 seeds, a
 quorum of `q - 1` forked 10, a lost lock forked 5, and unchecked evidence committed a forged command in 7. The harness
 plants these through the committee, the log and the validity hook, not in the engine's source.
 

@@ -1,0 +1,24 @@
+# One set of rules, and the fixes that wait for it
+
+## Problem
+
+Feature gates keep the bugs of old protocol versions executable. But a stored ledger is a snapshot and a tail of entries, and each
+node's snapshot has another index, so replaying the tails under new rules can give different states.
+
+## What failed
+
+The gates of checkpoints and metering were deleted first (24fbee8a, 2987c1b8), and the fixes for divergence and charges were built
+on that. The migration was not tested in time, and without it stored runs would replay under other rules, so 42b5a563 restores
+the gates. The migration has to be merged first, or in the same step.
+
+## Unmerged patches
+
+Each names its `base-commit`. Apply it there with `git apply --index`, commit and rebase. Revert 42b5a563 first, and delete a patch
+once it is merged. None has passed the whole test suite.
+
+| Patch | Design |
+| --- | --- |
+| [migration](patches/migration.patch) | A `migration` crate replays a released tail under the present rules, and an `AdoptState` entry gives all nodes one state. The gates of admission, witnesses and forks remain, as does `Feature::Contradictions`. It must also set `Checkpoint.is_unchecked` for checkpoints within one depth of the saved step |
+| [checked-versions](patches/checked-versions.patch) | A version answers only after `CheckpointCommand::ReportCheck` or later losses vouch for it, and the best checkpoint never expires |
+| [replicated-charges](patches/replicated-charges.patch) | Charges are stored at delivery and copied to a peer, statements are never deleted, and a gateway without a recent confirmation refuses requests |
+| [slow-coordinator](patches/slow-coordinator.patch) | Histories and logs are written on their own threads, and a stalling coordinator transfers the leadership. It does not need the others |
