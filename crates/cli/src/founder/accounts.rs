@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::ledger::Ledger;
@@ -43,11 +42,8 @@ impl Founders {
         Ok(key)
     }
 
-    /// Without `ledger`, the run is assumed to have the newest protocol version that this process may use.
-    fn create_sealer<'a>(&'a self, genesis: &'a Genesis, ledger: Option<&Ledger>) -> anyhow::Result<NameSealer<'a>> {
-        let max_version = shapeshift_node::get_max_protocol_version()?;
-        let sealer = NameSealer::new(genesis, self.get_first_key(genesis)?);
-        Ok(sealer.limit_protocol_version(ledger.map_or(max_version, Ledger::get_protocol_version)))
+    fn create_sealer<'a>(&'a self, genesis: &'a Genesis) -> anyhow::Result<NameSealer<'a>> {
+        Ok(NameSealer::new(genesis, self.get_first_key(genesis)?))
     }
 
     /// Decrypts a name that may be sealed for earlier founders.
@@ -60,7 +56,7 @@ impl Founders {
     /// Returns the actions that seal every account's name for the present founders.
     pub fn create_resealing_actions(&self, ledger: &Ledger) -> anyhow::Result<Vec<FounderAction>> {
         let genesis = &ledger.genesis;
-        let sealer = self.create_sealer(genesis, Some(ledger))?;
+        let sealer = self.create_sealer(genesis)?;
         let reseal_name = |name: &SealedName| Ok((name.clone(), sealer.seal_name(&self.decrypt_name(genesis, name)?)?));
         let pairs: anyhow::Result<Vec<_>> = ledger.metering.get_sealed_names().values().map(reseal_name).collect();
         let pairs = pairs.context("pass the key of a founder from before the replacement")?;
@@ -118,7 +114,7 @@ impl Founders {
         ledger: Option<&Ledger>,
         update: &AccountUpdate,
     ) -> anyhow::Result<SealedName> {
-        let mut sealed_name = self.create_sealer(genesis, ledger)?.seal_name(&update.member)?;
+        let mut sealed_name = self.create_sealer(genesis)?.seal_name(&update.member)?;
         if let Some(ledger) = ledger
             && let Some(account_id) = self.find_account(ledger, update)?
         {
@@ -142,7 +138,6 @@ impl Founders {
 
     /// Returns the ID of the account that `update` changes, or `None` if it creates one.
     fn find_account(&self, ledger: &Ledger, update: &AccountUpdate) -> anyhow::Result<Option<String>> {
-        ensure!(ledger.is_active(Feature::Accounting), MeteringError::UpgradePending);
         let (member, names) = (&update.member, self.decrypt_names(ledger)?);
         if let Some((account_id, _)) = names.iter().find(|(_, name)| *name == member) {
             return Ok(Some(account_id.clone()));

@@ -93,7 +93,7 @@ impl CheckpointState {
         }
     }
 
-    /// Converts checkpoints from before [`crate::feature::Feature::SafetyRules`]. Their `is_abandoned` is reliable
+    /// Converts checkpoints from before 0.4.0. Their `is_abandoned` is reliable
     /// only if it is false, so the other relations are inferred from the positions.
     pub(super) fn infer_ancestors(&mut self) {
         // An epoch belongs to one timeline.

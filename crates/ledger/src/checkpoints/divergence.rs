@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::Checkpoint;
 use super::loss_trend::{LossSample, LossTrend, MAX_LOSS, MIN_SAMPLE_TARGET_COUNT};
 use crate::Ledger;
-use crate::feature::Feature;
 use crate::version::Position;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,12 +55,12 @@ impl fmt::Display for Divergence {
 impl Ledger {
     /// Records the mean `loss` of the saved step's `target_count` targets. Returns whether the last sample is a spike.
     pub(super) fn record_training_loss(&mut self, loss: f32, target_count: u64) -> bool {
-        let (config, has_safety_rules) = (self.get_config().checkpoints.clone(), self.is_active(Feature::SafetyRules));
+        let config = self.get_config().checkpoints.clone();
         let (step, mut loss) = (self.get_saved_step(), if loss.abs() < MAX_LOSS { loss } else { MAX_LOSS });
         if let Some(sample) = self.complete_sample(loss, target_count) {
             loss = sample.compute_mean();
             let sequence_count = sample.target_count.div_ceil(self.get_config().model.sequence_length as u64);
-            let trend = self.checkpoints.loss_trend.get_or_insert(LossTrend::new(loss, has_safety_rules));
+            let trend = self.checkpoints.loss_trend.get_or_insert(LossTrend::new(loss));
             trend.add_sample(loss, sequence_count, (step + 1).saturating_sub(sample.first_step), &config);
         } else if step != self.total_steps {
             return self.checkpoints.loss_trend.is_some_and(|trend| trend.consecutive_spike_count > 0);
@@ -73,11 +72,10 @@ impl Ledger {
         let first_step = (step + 1).saturating_sub(consecutive_spike_count).saturating_sub(pooled_step_count);
         let is_trend_high = smoothed_loss > trend.compute_limit(&config);
         // After the last step, a spike cannot subside.
-        let is_repeated =
-            consecutive_spike_count > 1 && step < self.total_steps && self.is_active(Feature::ReturnRules);
+        let is_repeated = consecutive_spike_count > 1 && step < self.total_steps;
         if consecutive_spike_count >= config.divergence_step_count || (step == self.total_steps && is_trend_high) {
             self.pause_diverged_run(first_step, Symptom::Loss { loss, min_smoothed_loss });
-        } else if (is_trend_high && has_safety_rules) || is_repeated {
+        } else if is_trend_high || is_repeated {
             self.checkpoints.fallback_position = fallback_position.or_else(|| self.find_best_checkpoint(first_step));
         }
         true
@@ -110,7 +108,7 @@ impl Ledger {
         let get_loss = |checkpoint: &Checkpoint| checkpoint.loss_trend.map_or(MAX_LOSS, |trend| trend.smoothed_loss);
         let is_lost = |checkpoint: &Checkpoint| {
             let lacks_holder = |stage_index| self.get_checkpoint_holders(checkpoint, stage_index).next().is_none();
-            self.is_active(Feature::HolderRules) && (0..self.get_stage_count()).any(lacks_holder)
+            (0..self.get_stage_count()).any(lacks_holder)
         };
         let best = candidates.rev().min_by(|first, second| {
             is_lost(first).cmp(&is_lost(second)).then(get_loss(first).total_cmp(&get_loss(second)))
@@ -133,9 +131,8 @@ impl Ledger {
 
     /// The founders accept the saved version, and its loss as the new baseline.
     pub(crate) fn dismiss_divergence(&mut self) {
-        let has_holder_rules = self.is_active(Feature::HolderRules);
         let state = &mut self.checkpoints;
-        if state.fallback_position.take().is_some() && has_holder_rules {
+        if state.fallback_position.take().is_some() {
             (state.loss_trend, state.pending_sample) = (None, None);
         }
         if state.divergence.take().is_some() {

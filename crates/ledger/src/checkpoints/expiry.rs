@@ -2,7 +2,6 @@
 
 use super::{Checkpoint, CheckpointKind, CheckpointState};
 use crate::Ledger;
-use crate::feature::Feature;
 use crate::version::Position;
 
 impl CheckpointState {
@@ -59,13 +58,7 @@ impl Ledger {
     /// Returns the indices of the complete periodic checkpoints that count toward the expiry of the one at `index`.
     fn list_successor_indices(&self, index: usize) -> impl Iterator<Item = usize> + Clone {
         let (state, checkpoint) = (&self.checkpoints, &self.checkpoints.retained[index]);
-        let is_later = move |(other_index, other): &(usize, &Checkpoint)| {
-            if self.is_active(Feature::SafetyRules) {
-                return state.is_successor(other, checkpoint);
-            }
-            *other_index > index
-                && (checkpoint.kind == CheckpointKind::Periodic || other.saved.position > checkpoint.saved.position)
-        };
+        let is_later = move |(_, other): &(usize, &Checkpoint)| state.is_successor(other, checkpoint);
         let later = state.retained.iter().enumerate().filter(is_later);
         later.filter(|(_, other)| other.is_complete && state.counts_as_periodic(other)).map(|(index, _)| index)
     }
@@ -93,8 +86,7 @@ impl Ledger {
             (0..self.get_stage_count())
                 .all(|stage_index| self.get_checkpoint_holders(&retained[*index], stage_index).next().is_some())
         };
-        let indices = (0..retained.len()).filter(|_| self.is_active(Feature::LongRunRules));
-        indices.filter(|index| self.is_checkpoint_expired(*index) && has_holders(index)).find_map(|index| {
+        (0..retained.len()).filter(|index| self.is_checkpoint_expired(*index) && has_holders(index)).find_map(|index| {
             let mut successors = self.list_successor_indices(index);
             let is_replaced =
                 successors.clone().filter(has_holders).count() >= self.get_config().checkpoints.periodic_count;

@@ -50,13 +50,12 @@ pub(super) struct LossTrend {
 }
 
 impl LossTrend {
-    /// Without `collects_baseline`, the first loss alone is the baseline.
-    pub fn new(loss: f32, collects_baseline: bool) -> Self {
+    pub fn new(loss: f32) -> Self {
         Self {
             smoothed_loss: loss,
             min_smoothed_loss: loss,
             consecutive_spike_count: 0,
-            partial_baseline: collects_baseline.then(PartialBaseline::default),
+            partial_baseline: Some(PartialBaseline::default()),
             pooled_step_count: 0,
         }
     }

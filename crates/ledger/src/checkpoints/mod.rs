@@ -23,7 +23,6 @@ use self::refusals::{RefusalPairs, StepRefusals};
 pub use self::rollback::{Cancellation, Rollback};
 use crate::admission::{FounderAction, Proposal};
 use crate::amendments::{DataPosition, MAX_SKIPPED_POSITION};
-use crate::feature::Feature;
 use crate::version::{Position, Version};
 use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, Save, SavedVersion};
 
@@ -99,7 +98,7 @@ pub struct CheckpointState {
     /// Step `n` trains on the batch that step `n + skipped_step_count` would have had.
     pub skipped_step_count: u64,
     loss_trend: Option<LossTrend>,
-    /// Those since the last saved step, before [`Feature::SafetyRules`].
+    /// Those since the last saved step, in a ledger of 0.3.0.
     refusals: RefusalPairs,
     /// That of the saved version. Without scheduled changes it follows from the step and `skipped_step_count`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -124,7 +123,6 @@ pub struct CheckpointState {
     /// The ledger index at which the last checkpoint was taken.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     last_checkpoint_index: u64,
-    /// Needs [`Feature::LongRunRules`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pending_pins: BTreeMap<Position, PendingPin>,
 }
@@ -177,7 +175,7 @@ pub enum CheckpointCommand {
         attempt: u64,
     },
     /// The member has the version of a pending pin, or of the checkpoint that undoes the pending rollback, neither in memory
-    /// nor on disk. Needs [`Feature::LongRunRules`].
+    /// nor on disk.
     ReportLostPin {
         member_id: MemberId,
         position: Position,
@@ -186,8 +184,7 @@ pub enum CheckpointCommand {
 
 impl CheckpointCommand {
     pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId) -> bool {
-        ledger.is_active(Feature::Checkpoints)
-            && ledger.is_quorum_member(proposer)
+        ledger.is_quorum_member(proposer)
             && match *self {
                 Self::ReportFiles { member_id, .. } => member_id == proposer,
                 Self::CompleteRollback { .. } => true,
@@ -292,13 +289,11 @@ impl Ledger {
     /// Runs after every entry, because holders, settings and the checkpoints in use may have changed.
     pub(crate) fn cancel_impossible_rollback(&mut self) {
         self.cancel_sourceless_rollback();
-        if self.is_active(Feature::SafetyRules) {
-            self.renew_replaced_checkpoint();
-            self.expire_checkpoints();
-        }
+        self.renew_replaced_checkpoint();
+        self.expire_checkpoints();
     }
 
-    /// Converts the checkpoints of a run that began without [`Feature::SafetyRules`].
+    /// Converts the checkpoints of a run that began before 0.4.0.
     pub(crate) fn convert_checkpoints(&mut self) {
         let pairs = std::mem::take(&mut self.checkpoints.refusals);
         if !pairs.is_empty() {
@@ -315,18 +310,10 @@ impl Ledger {
 
     /// Runs after the initial weights or an update were saved.
     pub(crate) fn record_saved_step(&mut self, save: &Save) {
-        if !self.is_active(Feature::Checkpoints) {
-            return;
-        }
-        self.checkpoints.refusals.clear();
         self.checkpoints.step_refusals.retain(|step, _| *step > save.position.step);
-        let has_safety_rules = self.is_active(Feature::SafetyRules);
-        // A batch of conversations may have no target, and then has a loss of 0.
-        let is_counted = |loss: &f32| *loss != 0.0 || has_safety_rules || !self.is_active(Feature::ScheduledChanges);
-        let ignored_count = save.ignored_target_count.filter(|_| has_safety_rules).unwrap_or(0);
+        let ignored_count = save.ignored_target_count.unwrap_or(0);
         let target_count = (self.get_config().training.batch_tokens as u64).saturating_sub(ignored_count);
-        let training_loss = save.training_loss.filter(is_counted);
-        let is_spike = training_loss.is_some_and(|loss| self.record_training_loss(loss, target_count));
+        let is_spike = save.training_loss.is_some_and(|loss| self.record_training_loss(loss, target_count));
         let interval = self.get_config().checkpoints.interval_steps.unwrap_or((self.total_steps / 10).clamp(10, 500));
         if !is_spike && self.get_saved_step().is_multiple_of(interval) {
             self.add_periodic_checkpoint();
@@ -348,11 +335,10 @@ impl Ledger {
         let Some(mut saved) = self.saved.clone() else { return };
         saved.stages.iter_mut().for_each(|stage| stage.holders.clear());
         let CheckpointState { skipped_step_count, loss_trend, .. } = self.checkpoints;
-        let is_recorded = self.is_active(Feature::SafetyRules);
-        self.checkpoints.last_checkpoint_index = if is_recorded { self.index } else { 0 };
+        self.checkpoints.last_checkpoint_index = self.index;
         self.checkpoints.retained.push(Checkpoint {
-            ancestors: if is_recorded { self.checkpoints.collect_saved_ancestors() } else { Ancestors::new() },
-            first_warmup_step: self.get_first_warmup_step().filter(|step| is_recorded && *step <= saved.position.step),
+            ancestors: self.checkpoints.collect_saved_ancestors(),
+            first_warmup_step: self.get_first_warmup_step().filter(|step| *step <= saved.position.step),
             saved,
             kind,
             is_complete: false,
@@ -413,7 +399,7 @@ impl Ledger {
         };
         let is_ambiguous =
             epochs.len() > 1 && candidates.clone().all(|(index, _)| self.checkpoints.retained[index].is_abandoned);
-        if epoch.is_none() && is_ambiguous && self.is_active(Feature::ScheduledChanges) {
+        if epoch.is_none() && is_ambiguous {
             return Err(CheckpointRefusal::AmbiguousStep { step, epochs });
         }
         let epoch = epoch.unwrap_or(last_epoch);

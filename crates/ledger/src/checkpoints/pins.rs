@@ -8,13 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cancellation, Checkpoint, CheckpointKind, CheckpointState};
 use crate::admission::Proposal;
-use crate::feature::Feature;
 use crate::version::Position;
 use crate::{Ledger, MemberId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PendingPin {
-    /// Empty if the checkpoint was pinned before [`Feature::LongRunRules`].
+    /// Empty if the checkpoint was pinned before 0.4.0.
     proposal_ids: BTreeSet<[u8; 16]>,
     /// The replicas that have the version neither in memory nor on disk.
     lacking_members: BTreeSet<MemberId>,
@@ -44,8 +43,7 @@ impl Ledger {
     /// Whether a report of `member_id` that it lacks the pending pin at `position` would change the ledger.
     pub(super) fn awaits_pin_loss_report(&self, position: Position, member_id: MemberId) -> bool {
         let is_reported = |pin: &PendingPin| pin.lacking_members.contains(&member_id);
-        self.is_active(Feature::LongRunRules)
-            && self.is_quorum_replica(member_id)
+        self.is_quorum_replica(member_id)
             && self.get_saved_position() != Some(position)
             && self.list_pending_pins().any(|checkpoint| checkpoint.saved.position == position)
             && !self.checkpoints.pending_pins.get(&position).is_some_and(is_reported)
@@ -63,11 +61,9 @@ impl Ledger {
     }
 
     pub(super) fn record_pin(&mut self, position: Position, proposal: &Proposal, was_periodic: bool) {
-        if self.is_active(Feature::LongRunRules) {
-            let pin = self.checkpoints.pending_pins.entry(position).or_default();
-            pin.proposal_ids.insert(proposal.terms.id);
-            pin.was_periodic |= was_periodic;
-        }
+        let pin = self.checkpoints.pending_pins.entry(position).or_default();
+        pin.proposal_ids.insert(proposal.terms.id);
+        pin.was_periodic |= was_periodic;
     }
 
     pub(super) fn record_lost_pin(&mut self, position: Position, member_id: MemberId) {

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::divergence::Symptom;
-use crate::feature::Feature;
 use crate::{Ledger, MemberId};
 
 /// Refused tensors from this many replicas of one stage, or from its quorum, are not due to their hardware.
@@ -35,22 +34,15 @@ impl Ledger {
 
     /// Compares a report of an invalid tensor with the others of `step`. Returns whether they exonerate `sender`.
     pub(crate) fn diagnose_refusal(&mut self, reporter: MemberId, sender: MemberId, step: Option<u64>) -> bool {
-        let has_safety_rules = self.is_active(Feature::SafetyRules);
-        if !self.is_active(Feature::Checkpoints) || !(has_safety_rules || self.is_quorum_replica(reporter)) {
-            return false;
-        }
-        let step = step.filter(|_| has_safety_rules).unwrap_or(self.get_saved_step() + 1);
+        let step = step.unwrap_or(self.get_saved_step() + 1);
         if self.checkpoints.divergence.is_some() || !self.get_open_steps().contains(&step) {
             return self.checkpoints.divergence.is_some();
         }
         if !self.is_quorum_replica(reporter) || !self.is_quorum_replica(sender) {
-            return has_safety_rules && self.repeat_refused_work(reporter, sender, step);
+            return self.repeat_refused_work(reporter, sender, step);
         }
         let [reporter_stage_index, sender_stage_index] = [reporter, sender].map(|id| self.members[&id].stage_index);
-        let pairs = match &mut self.checkpoints {
-            state if has_safety_rules => &mut state.step_refusals.entry(step).or_default().pairs,
-            state => &mut state.refusals,
-        };
+        let pairs = &mut self.checkpoints.step_refusals.entry(step).or_default().pairs;
         pairs.insert((reporter, sender));
         let mut pairs = pairs.clone();
         pairs.retain(|(_, id)| self.get_member_stage(*id) == Some(sender_stage_index));

@@ -1,21 +1,19 @@
 //! The checkpoint of the saved version, without which a pending rollback could not be undone.
 
 use super::{Checkpoint, CheckpointKind};
-use crate::feature::Feature;
 use crate::version::Position;
 use crate::{Ledger, MemberId};
 
 impl Ledger {
     fn find_replaced_checkpoint(&self) -> Option<&Checkpoint> {
-        let last = self.checkpoints.list_ancestors().next_back().filter(|_| self.is_active(Feature::SafetyRules));
+        let last = self.checkpoints.list_ancestors().next_back();
         last.filter(|checkpoint| checkpoint.saved.position.step == self.get_saved_step())
     }
 
     /// Whether a replica of the stage follows the saved version. A second machine gets the vote after an eviction.
     pub(super) fn holds_saved_version(&self, stage_index: usize) -> bool {
         self.count_available_quorum_replicas(stage_index) > 0
-            || (self.is_active(Feature::SafetyRules)
-                && self.get_available_replicas(stage_index).any(|member_id| self.is_quorum_member(member_id)))
+            || self.get_available_replicas(stage_index).any(|member_id| self.is_quorum_member(member_id))
     }
 
     /// Returns the checkpoint of the saved version while fewer than two members of the stage have written it.
@@ -42,8 +40,7 @@ impl Ledger {
         let Some(rollback) = &self.checkpoints.rollback else { return false };
         let stage_index = self.get_member_stage(member_id).filter(|_| self.is_replica(member_id));
         let unwritten = stage_index.and_then(|stage_index| self.find_unwritten_replaced_checkpoint(stage_index));
-        self.is_active(Feature::LongRunRules)
-            && self.get_saved_position() != Some(position)
+        self.get_saved_position() != Some(position)
             && unwritten.is_some_and(|checkpoint| checkpoint.saved.position == position)
             && !rollback.loss_reports.contains(&(position, member_id))
     }
@@ -60,10 +57,7 @@ impl Ledger {
     /// A pending rollback may have relied on a pinned or periodic checkpoint that was dropped since. This runs directly after
     /// each drop, because a later command of the same entry can complete the rollback.
     pub(super) fn add_missing_replaced_checkpoint(&mut self) {
-        if self.is_active(Feature::LongRunRules)
-            && self.checkpoints.rollback.is_some()
-            && self.find_replaced_checkpoint().is_none()
-        {
+        if self.checkpoints.rollback.is_some() && self.find_replaced_checkpoint().is_none() {
             self.add_checkpoint(CheckpointKind::Superseded);
         }
     }
@@ -79,8 +73,8 @@ impl Ledger {
                 || rollback.loss_reports.contains(&(checkpoint.saved.position, member_id))
         };
         // An unavailable holder is worth waiting for only if some stage could not write a new checkpoint.
-        let ignores_unavailable_holders = self.is_active(Feature::LongRunRules)
-            && (0..self.get_stage_count()).all(|stage_index| self.holds_saved_version(stage_index));
+        let ignores_unavailable_holders =
+            (0..self.get_stage_count()).all(|stage_index| self.holds_saved_version(stage_index));
         let is_source = |member_id: &MemberId| self.is_available(*member_id) || !ignores_unavailable_holders;
         let is_lost = |stage_index| {
             let mut writers = self.get_available_replicas(stage_index).filter(|id| self.is_quorum_member(*id));

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, CheckpointKind, CheckpointRefusal, CheckpointState};
 use crate::admission::{FounderAction, Proposal};
-use crate::feature::Feature;
 use crate::version::Position;
 use crate::{Ledger, MemberId, Refusal};
 
@@ -26,10 +25,10 @@ pub struct Rollback {
     skipped_step_count: u64,
     /// The members that have verified the checkpoint, hold it durably, and have not restarted since.
     pub prepared_members: BTreeSet<MemberId>,
-    /// `None` if the rollback began before [`Feature::SafetyRules`].
+    /// `None` if the rollback began before 0.4.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) proposal_id: Option<[u8; 16]>,
-    /// The replicas that lack the checkpoint of the replaced version, with its position. Needs [`Feature::LongRunRules`].
+    /// The replicas that lack the checkpoint of the replaced version, with its position.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) loss_reports: BTreeSet<(Position, MemberId)>,
 }
@@ -114,7 +113,7 @@ impl Ledger {
         let was_paused = self.is_paused || self.checkpoints.is_paused_after_rollback;
         // `Extend` must not continue a diverged run, whose containment is suspended.
         self.set_schedule(self.get_saved_step(), self.checkpoints.divergence.is_some());
-        self.checkpoints.is_paused_after_rollback = was_paused && self.is_active(Feature::SafetyRules);
+        self.checkpoints.is_paused_after_rollback = was_paused;
     }
 
     /// Returns why the executed `proposal` of a rollback or a pin has not taken effect, unless it has or is pending.
@@ -125,7 +124,7 @@ impl Ledger {
         else {
             return cancelled_proposals.get(&proposal.terms.id).copied();
         };
-        // Before `Feature::SafetyRules`, the ledger records only the last rollback's outcome, without an ID.
+        // A ledger of 0.3.0 records only the last rollback's outcome, without an ID.
         let unattributed =
             cancellation.filter(|last| last.step == step && cancelled_proposals.values().all(|other| other.is_pin));
         cancelled_proposals.get(&proposal.terms.id).copied().or(unattributed)
@@ -148,27 +147,19 @@ impl Ledger {
         if skipped_step_count > MAX_SKIPPED_STEP_COUNT {
             return Err(CheckpointRefusal::TooManySkippedSteps(skipped_step_count));
         }
-        let has_safety_rules = self.is_active(Feature::SafetyRules);
-        if has_safety_rules {
-            if !self.can_skip_batches(checkpoint, newly_skipped_count) {
-                return Err(CheckpointRefusal::TooManySkippedSequences(newly_skipped_count));
-            }
-            self.end_pending_rollback(None, Some(step));
-        } else {
-            self.checkpoints.retain_rollback_target(position);
+
+        if !self.can_skip_batches(checkpoint, newly_skipped_count) {
+            return Err(CheckpointRefusal::TooManySkippedSequences(newly_skipped_count));
         }
+        self.end_pending_rollback(None, Some(step));
         if self.find_current_checkpoint().is_none() {
-            if has_safety_rules {
-                self.drop_unused_superseded_checkpoint(Some(position));
-            } else {
-                self.checkpoints.retained.retain(|checkpoint| checkpoint.kind != CheckpointKind::Superseded);
-            }
+            self.drop_unused_superseded_checkpoint(Some(position));
             self.add_checkpoint(CheckpointKind::Superseded);
         }
         self.abort_attempt();
         self.checkpoints.cancellation = None;
         let (attempt, prepared_members, loss_reports) = (self.attempt, BTreeSet::new(), BTreeSet::new());
-        let proposal_id = has_safety_rules.then_some(proposal.terms.id);
+        let proposal_id = Some(proposal.terms.id);
         self.checkpoints.rollback =
             Some(Rollback { attempt, position, skipped_step_count, prepared_members, proposal_id, loss_reports });
         Ok(())
@@ -186,9 +177,7 @@ impl Ledger {
     pub(crate) fn cancel_rollback(&mut self, lost_stage_index: Option<usize>) {
         if let Some(cancellation) = self.end_pending_rollback(lost_stage_index, None) {
             self.checkpoints.cancellation = Some(cancellation);
-            if self.is_active(Feature::SafetyRules) {
-                self.drop_unused_superseded_checkpoint(None);
-            }
+            self.drop_unused_superseded_checkpoint(None);
             self.abort_attempt();
         }
     }
@@ -245,19 +234,11 @@ impl Ledger {
         let (previous_mixture, target) = (self.get_mixture(), self.checkpoints.retained[index].clone());
         let newly_skipped_count = rollback.skipped_step_count.saturating_sub(target.skipped_step_count);
         let newly_skipped_count = newly_skipped_count.min(MAX_SKIPPED_STEP_COUNT);
-        let (has_safety_rules, mut replaced_position) = (self.is_active(Feature::SafetyRules), None);
-        if has_safety_rules {
-            self.checkpoints.retain_rollback_target(rollback.position);
-            replaced_position = self.checkpoints.supersede_saved_version(self.get_saved_step());
-            self.checkpoints.select_timeline(&target);
-            self.metering.record_rollback();
-            self.restore_warmup(&target);
-        } else {
-            for (offset, checkpoint) in self.checkpoints.retained[index..].iter_mut().enumerate() {
-                checkpoint.is_abandoned = offset > 0;
-            }
-            self.checkpoints.retained.rotate_left(index + 1);
-        }
+        self.checkpoints.retain_rollback_target(rollback.position);
+        let replaced_position = self.checkpoints.supersede_saved_version(self.get_saved_step());
+        self.checkpoints.select_timeline(&target);
+        self.metering.record_rollback();
+        self.restore_warmup(&target);
         let Checkpoint { mut saved, loss_trend, data_position, .. } = target;
         for (stage_index, stage) in saved.stages.iter_mut().enumerate() {
             stage.holders = self.list_prepared_members(&rollback, stage_index);
@@ -283,12 +264,8 @@ impl Ledger {
         (self.saved, self.total_steps) = (Some(saved), self.total_steps.max(step));
         (self.plans, self.depth_change, self.serving.validation) = Default::default();
         self.apply_due_changes(&previous_mixture);
-        if has_safety_rules {
-            self.skip_scheduled_batches(newly_skipped_count);
-            self.checkpoints.record_skipped_batches(step);
-        } else {
-            self.skip_batches(newly_skipped_count);
-        }
+        self.skip_scheduled_batches(newly_skipped_count);
+        self.checkpoints.record_skipped_batches(step);
         self.abort_attempt();
         // The checkpoint's boundaries are still in the bases of its own epoch.
         self.begin_rotation(self.next_epoch, step)

@@ -122,7 +122,7 @@ pub struct Account {
     /// The most top log-probabilities a token that the member may request.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub max_top_count: u8,
-    /// The rollbacks since the account's creation and `Feature::SafetyRules`. After one, a step has other weights.
+    /// The rollbacks since the account's creation. After one, a step has other weights.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub(super) rollback_count: u64,
     pub(super) receipts: Receipts,
@@ -166,16 +166,16 @@ pub struct Receipt {
     #[serde(with = "serde_bytes")]
     pub fingerprint: [u8; 8],
     pub charged_tokens: TokenCounts,
-    /// The step that produced the last answer. `None` before `Feature::StepBoundReceipts`.
+    /// The step that produced the last answer. `None` in a migrated receipt that lacks it.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub step: Option<u64>,
     /// The account's `rollback_count` when that answer began.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub rollback_count: u64,
-    /// How often another step has answered since the first charge. Zero before `Feature::LongRunRules`.
+    /// How often another step has answered since the first charge.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub step_change_count: u8,
-    /// Whether the answer of `step` is paid up to a stop token or a stop string. Needs `Feature::ReturnRules`.
+    /// Whether the answer of `step` is paid up to a stop token or a stop string.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub has_stopped: bool,
 }
@@ -191,7 +191,7 @@ impl Receipts {
         self.by_key.len()
     }
 
-    /// Returns the receipt of a request whose prompt has `prompt_tokens`. Before `Feature::SafetyRules`, a later choice
+    /// Returns the receipt of a request whose prompt has `prompt_tokens`. Up to release 0.3.0, a later choice
     /// had one of its own.
     pub fn find_receipt(
         &self,
@@ -266,17 +266,6 @@ impl Receipts {
             has_stopped: false,
         };
         !self.by_key.contains_key(&key) && self.set_receipt(key, empty_receipt)
-    }
-
-    /// Forgets the choices that another step has answered than `choice`, which was charged last.
-    pub fn forget_other_steps(&mut self, choice: LaterChoice) {
-        if let Some(charges) = self.later_choices.get_mut(&choice.first_choice.key)
-            && let Some(version) = charges.other_steps.remove(&choice.index)
-        {
-            (charges.step, charges.rollback_count) = version;
-            charges.completion_tokens.truncate(usize::from(choice.index) + 1);
-            charges.completion_tokens.iter_mut().take(choice.index.into()).for_each(|count| *count = 0);
-        }
     }
 
     pub fn remove_oldest(&mut self) {

@@ -2,7 +2,7 @@
 //!
 //! The attempts under one idempotency key pay once, and concurrent attempts share one step and one hold. Another step, or
 //! the same one after a rollback, gives another answer. Such an attempt needs the funds of a new request, and their
-//! number is bounded. Before `Feature::LongRunRules` it pays in full.
+//! number is bounded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,7 @@ pub struct ReservationRequest {
     pub limit: TokenCounts,
     /// Present if the client sent an `Idempotency-Key`.
     pub idempotency: Option<Idempotency>,
-    /// `None` before `Feature::SafetyRules`.
+    /// `None` for the first choice, and without an idempotency key.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub later_choice: Option<LaterChoice>,
 }
@@ -42,7 +42,7 @@ pub struct Reservation {
     held_tokens: TokenCounts,
     limit: TokenCounts,
     idempotency: Option<Idempotency>,
-    /// The version that must compute the answer. `None` before `Feature::StepBoundReceipts`.
+    /// The version that must compute the answer.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub position: Option<Position>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
@@ -50,14 +50,14 @@ pub struct Reservation {
     /// The account's `rollback_count` when `position` was selected.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     rollback_count: u64,
-    /// What earlier attempts had paid at any step. `None` without an idempotency key and before `Feature::LongRunRules`.
+    /// What earlier attempts had paid at any step. `None` without an idempotency key.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     paid_tokens: Option<TokenCounts>,
     /// Whether an earlier attempt has paid for the answer of this step up to its stop, so that this one needs no funds.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     is_prepaid: bool,
     /// A copy of the receipt's tokens after the charges of other attempts since this reservation, which can outlive
-    /// that receipt. Zero before `Feature::HolderRules`.
+    /// that receipt.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     receipt_tokens: TokenCounts,
 }
@@ -94,9 +94,9 @@ pub struct AvailableVersions {
     pub newest: Position,
     /// The versions of the answers in progress.
     pub pinned: BTreeSet<Position>,
-    /// Whether a charge also counts for the answers of other versions: from `Feature::LongRunRules`.
+    /// Whether a charge also counts for the answers of other versions.
     pub shares_charges: bool,
-    /// Whether an attempt shares only a hold that covers its limit: from `Feature::ReturnRules`.
+    /// Whether an attempt shares only a hold that covers its limit.
     pub checks_shared_hold: bool,
 }
 
@@ -310,7 +310,7 @@ impl Metering {
     }
 
     /// Holds quota and balance until the result is passed to [`Metering::settle_reservation`]. `versions` is `None`
-    /// before `Feature::StepBoundReceipts`.
+    /// before the first save.
     pub fn reserve_tokens(
         &mut self,
         request: &ReservationRequest,
@@ -413,13 +413,6 @@ impl Metering {
         }
     }
 
-    /// Before `Feature::LongRunRules`, the charge for `choice` leaves its request only the receipts of one step.
-    pub(crate) fn forget_other_steps(&mut self, member: &str, choice: LaterChoice) {
-        if let Some(account) = self.accounts.get_mut(member) {
-            account.receipts.forget_other_steps(choice);
-        }
-    }
-
     /// Charges for what no earlier attempt has paid, up to `reservation.held_tokens`, and returns those tokens.
     fn charge_tokens(&mut self, reservation: &Reservation, completion_tokens: u64) -> Option<TokenCounts> {
         let Reservation { prices, held_tokens, limit, idempotency, position, later_choice, rollback_count, .. } =
@@ -435,7 +428,7 @@ impl Metering {
             receipt.step_change_count.saturating_add(has_other_answer.into())
         });
         let (idempotency, mut paid_tokens) = match (idempotency, receipt) {
-            // Before `Feature::StepBoundReceipts`, two different requests could run concurrently under one key.
+            // Another request has used the key since this reservation was released.
             (Some(own), Some(receipt)) if own.fingerprint != receipt.fingerprint => (None, TokenCounts::default()),
             (_, Some(receipt)) => (idempotency, receipt.charged_tokens),
             // Non-zero if the receipt was evicted while this retry ran.

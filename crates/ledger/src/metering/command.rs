@@ -7,7 +7,6 @@ use humantime_serde::re::humantime::format_rfc3339_seconds;
 use serde::{Deserialize, Serialize};
 
 use super::{KeyHash, Metering, MeteringError, Prices, SealedName};
-use crate::feature::Feature;
 use crate::identity::{PublicKey, compute_digest};
 use crate::view::RunView;
 
@@ -16,7 +15,7 @@ use crate::view::RunView;
 pub enum MeteringCommand {
     /// Sets the prices of requests that are reserved from now on.
     SetPrices(Prices),
-    /// Creates or changes an account by its plaintext name. It is refused once [`Feature::Accounting`] is active.
+    /// Creates or changes an account by its plaintext name. Release 0.1.0 signed it, and the ledger refuses it.
     UpdateAccount(AccountUpdate),
     /// Changes an account, or creates it if [`AccountUpdate::may_create_account`].
     UpdateSealedAccount {
@@ -167,25 +166,21 @@ impl MeteringCommand {
 impl Metering {
     /// Applies a command whose founder signatures the caller has verified.
     pub(crate) fn apply_command(&mut self, run: RunView, command: &MeteringCommand) -> Result<(), MeteringError> {
-        match (command, run.is_active(Feature::Accounting)) {
-            (MeteringCommand::SetPrices(prices), _) => self.prices = *prices,
-            (MeteringCommand::UpdateAccount(update), false) => self.update_account(update)?,
-            (MeteringCommand::UpdateAccount(_), true) => return Err(MeteringError::PlaintextName),
-            (_, false) => return Err(MeteringError::UpgradePending),
-            (MeteringCommand::UpdateSealedAccount { update, has_checked_names }, true) => {
-                let may_create = *has_checked_names || self.names.is_empty() || !run.is_active(Feature::LongRunRules);
+        match command {
+            MeteringCommand::SetPrices(prices) => self.prices = *prices,
+            MeteringCommand::UpdateAccount(_) => return Err(MeteringError::PlaintextName),
+            MeteringCommand::UpdateSealedAccount { update, has_checked_names } => {
+                let may_create = *has_checked_names || self.names.is_empty();
                 self.update_sealed_account(run, update, *has_checked_names, may_create)?
             }
-            (MeteringCommand::CreateSealedAccount(update), true) => {
-                self.update_sealed_account(run, update, false, true)?
-            }
-            (MeteringCommand::GrantTopLogProbabilities { member, max_count }, true) => {
+            MeteringCommand::CreateSealedAccount(update) => self.update_sealed_account(run, update, false, true)?,
+            MeteringCommand::GrantTopLogProbabilities { member, max_count } => {
                 self.find_account_mut(member)?.max_top_count = *max_count;
             }
-            (MeteringCommand::ReverseDeposit { member, amount }, true) => self.reverse_deposit(member, *amount)?,
-            (MeteringCommand::ReversePayouts(payouts), true) => self.reverse_payouts(payouts)?,
-            (MeteringCommand::RecordPayouts(payouts), true) => self.record_payouts(payouts)?,
-            (MeteringCommand::ClosePeriod { unix_time }, true) => self.close_period(*unix_time, None)?,
+            MeteringCommand::ReverseDeposit { member, amount } => self.reverse_deposit(member, *amount)?,
+            MeteringCommand::ReversePayouts(payouts) => self.reverse_payouts(payouts)?,
+            MeteringCommand::RecordPayouts(payouts) => self.record_payouts(payouts)?,
+            MeteringCommand::ClosePeriod { unix_time } => self.close_period(*unix_time, None)?,
         }
         Ok(())
     }

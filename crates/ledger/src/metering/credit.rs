@@ -8,7 +8,6 @@ use shapeshift_model::ModelConfig;
 use super::revenue::{RevenueOffset, RevenuePool};
 use super::stage_costs::StageCosts;
 use super::{Metering, MeteringError};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::segments::Segmented;
 use crate::view::RunView;
@@ -147,15 +146,15 @@ impl Metering {
             let computed_tokens = save.computed_tokens.iter().filter(|(member_id, _)| is_in_stage(member_id));
             let mut token_counts = Vec::from_iter(computed_tokens.map(|(member_id, count)| (*member_id, *count)));
             let total_count = token_counts.iter().map(|(_, count)| *count).fold(0, u64::saturating_add);
-            if !run.is_active(Feature::LongRunRules) || total_count != config.training.batch_tokens as u64 {
+            if total_count != config.training.batch_tokens as u64 {
                 // A stage can finish a step and become unavailable before the other stages let it be saved.
-                token_counts = stage.list_token_counts(config, save.position.step, run.is_active(Feature::SafetyRules));
+                token_counts = stage.list_token_counts(config, save.position.step, true);
             }
             for (member_id, token_count) in token_counts {
                 if let Some(operator) = run.get_operator(member_id) {
                     self.add_training_tokens(operator, stage_index, token_count);
                     // A verdict for a false accusation aborts no step, so the member's earlier work is saved after it.
-                    if run.is_active(Feature::HolderRules) && has_verdict(member_id) {
+                    if has_verdict(member_id) {
                         self.cancel_work(operator, self.compute_training_work(stage_index, token_count));
                     }
                 }

@@ -10,7 +10,6 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 
 use super::MeteringError;
-use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::view::RunView;
@@ -18,6 +17,8 @@ use crate::view::RunView;
 pub(super) const MAX_MEMBER_NAME_LENGTH: usize = 64;
 /// The ephemeral key and the authenticator of a sealed box.
 const SEAL_OVERHEAD_BYTES: usize = 48;
+/// The lowest protocol version of a genesis whose sealed names all state their set of founders.
+const FIRST_FOUNDER_SET_VERSION: u32 = 34;
 
 /// An account's name, encrypted for the founders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,14 +98,6 @@ impl<'a> NameSealer<'a> {
         }
     }
 
-    /// Seals in the format of `protocol_version`, whose builds may not read the set of founders.
-    pub fn limit_protocol_version(mut self, protocol_version: u32) -> Self {
-        if protocol_version < Feature::SafetyRules.get_protocol_version() {
-            self.founder_set.clear();
-        }
-        self
-    }
-
     /// Encrypts `name` deterministically, because all nodes must convert a ledger alike and a signer seals it again.
     pub fn seal_name(&self, name: &str) -> Result<SealedName, MeteringError> {
         validate_name(name)?;
@@ -151,7 +144,7 @@ impl SealedName {
     /// Checks that a name that is to be stored is not sealed for earlier founders.
     pub(super) fn check_founder_set(&self, run: RunView) -> Result<(), MeteringError> {
         let is_present = self.split_ciphertext().is_some_and(|(_, set)| set == encode_founder_set(run.genesis));
-        if is_present || !run.is_active(Feature::SafetyRules) { Ok(()) } else { Err(MeteringError::OutdatedFounderSet) }
+        if is_present { Ok(()) } else { Err(MeteringError::OutdatedFounderSet) }
     }
 
     /// Whether the tags are comparable with those of every founder.
@@ -169,8 +162,7 @@ impl SealedName {
     fn has_slot_for(&self, founder: &PublicKey, genesis: &Genesis) -> bool {
         self.split_ciphertext().is_some_and(|(_, set)| {
             // Release 0.3.0 did not name the set of founders, so in its runs an empty `set` may stand for any.
-            let is_unknown =
-                set.is_empty() && genesis.get_protocol_version() < Feature::SafetyRules.get_protocol_version();
+            let is_unknown = set.is_empty() && genesis.get_protocol_version() < FIRST_FOUNDER_SET_VERSION;
             let mut candidates = genesis.list_founder_sets().filter(|it| is_unknown || set == encode_founder_set(it));
             candidates.all(|candidate| candidate.founders.contains(founder))
         })

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{Account, AccountUpdate, Metering, MeteringError, NameSealer, SealedName, validate_name};
-use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::SecretKey;
 use crate::view::RunView;
@@ -75,7 +74,7 @@ impl Metering {
         if let Some(account_id) = self.find_account_id(name) {
             // The revoked keys make room for the new one, even in a full ledger.
             let is_new = |key_hash| !self.members_by_key.contains_key(&key_hash);
-            if run.is_active(Feature::SafetyRules) && update.revoke_keys && update.new_key.is_some_and(is_new) {
+            if update.revoke_keys && update.new_key.is_some_and(is_new) {
                 Arc::make_mut(&mut self.members_by_key).retain(|_, member| *member != account_id);
             }
             return self.update_account(&update.replace_member(account_id));
@@ -108,9 +107,9 @@ impl Metering {
     }
 
     /// After a further replacement, too few founders might be able to read the names, and so to reseal them.
-    pub(crate) fn check_founder_replacement(&self, run: RunView) -> Result<(), MeteringError> {
+    pub(crate) fn check_founder_replacement(&self, _run: RunView) -> Result<(), MeteringError> {
         let outdated_count = self.outdated_name_ids.len();
-        if outdated_count > 0 && run.is_active(Feature::SafetyRules) {
+        if outdated_count > 0 {
             return Err(MeteringError::OutdatedNames(outdated_count));
         }
         Ok(())

@@ -29,7 +29,6 @@ fn create_request(member: &str, prompt: u64, completion: u64, idempotency_key: O
 }
 
 impl Metering {
-    /// Reserves by the rules before `Feature::LongRunRules`.
     fn reserve_at_step(&mut self, step: u64, request: &ReservationRequest) -> Result<Reservation, MeteringError> {
         self.reserve_by_rules(step, request, false)
     }
@@ -188,19 +187,12 @@ fn charge_later_choices_once_when_an_earlier_step_answers() {
 
 #[test]
 fn keep_the_receipt_of_a_choice_when_another_settles_at_an_earlier_step() {
-    for (uses_earlier_rules, expected_charge) in [(false, 0), (true, 15)] {
-        let mut metering = create_metering(u64::MAX, None);
-        let charges = [(1, 1), (2, 1), (1, 2), (2, 1)].map(|(step, index)| {
-            let request = create_choice("a", 10, index);
-            let reservation = metering.reserve_at_step(step, &request).unwrap();
-            let charge = metering.settle_reservation(reservation, Some(5));
-            if uses_earlier_rules {
-                metering.forget_other_steps("alice", request.later_choice.unwrap());
-            }
-            charge
-        });
-        assert_eq!(charges, [15, 15, 15, expected_charge]);
-    }
+    let mut metering = create_metering(u64::MAX, None);
+    let charges = [(1, 1), (2, 1), (1, 2), (2, 1)].map(|(step, index)| {
+        let reservation = metering.reserve_at_step(step, &create_choice("a", 10, index)).unwrap();
+        metering.settle_reservation(reservation, Some(5))
+    });
+    assert_eq!(charges, [15, 15, 15, 0]);
 }
 
 #[test]

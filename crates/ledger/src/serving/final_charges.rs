@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::leases::apply_settlement;
 use super::{Lease, ServingLedger, Settlement};
 use crate::encoding::encode_versioned;
-use crate::feature::Feature;
 use crate::identity::{Signature, Signer};
 use crate::metering::{AttemptPayments, Metering, Reservation};
 use crate::view::RunView;
@@ -58,7 +57,7 @@ impl Lease {
     ) {
         let process = ReplacedProcess { incarnation, release_index: run.ledger_index, reservations };
         let previous = self.replaced_process.replace(process);
-        self.older_processes.extend(previous.filter(|_| run.is_active(Feature::HolderRules)));
+        self.older_processes.extend(previous);
         self.older_processes.retain(|process| !process.reservations.is_empty());
         if self.older_processes.len() > MAX_OLDER_PROCESS_COUNT {
             self.older_processes.remove(0);
@@ -99,8 +98,7 @@ impl FinalCharges {
 
     /// Whether an active or removed gateway has signed these charges, and `ledger` is recent enough to judge them.
     pub fn is_valid(&self, ledger: &Ledger) -> bool {
-        ledger.is_active(Feature::ReturnRules)
-            && ledger.index >= self.ledger_index
+        ledger.index >= self.ledger_index
             && (ledger.admission.is_active(self.gateway) || ledger.admission.is_removed(self.gateway))
             && ledger.members.get(&self.gateway).is_some_and(|member| {
                 let content = (ledger.genesis.nonce, self.incarnation, encode_versioned(&self.settlements));
@@ -123,9 +121,6 @@ impl ServingLedger {
         metering: &mut Metering,
         charges: &FinalCharges,
     ) -> Result<(), Refusal> {
-        if !run.is_active(Feature::ReturnRules) {
-            return Err(Refusal::InactiveProtocolVersion(Feature::ReturnRules.get_protocol_version()));
-        }
         // A removed gateway could have charged the same reservations just before its removal.
         let is_authorized = run.admission.is_active(charges.gateway) || run.admission.is_removed(charges.gateway);
         let lease = self.leases.get_mut(&charges.gateway).filter(|_| is_authorized);

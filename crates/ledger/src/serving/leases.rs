@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::final_charges::ReplacedProcess;
-use crate::feature::Feature;
 use crate::metering::{AttemptPayments, AvailableVersions, Metering, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
 use crate::view::RunView;
@@ -13,6 +12,8 @@ use crate::{Ledger, MemberId, Refusal};
 
 /// The most versions that are pinned for one purpose.
 const MAX_PINNED_VERSION_COUNT: usize = 2;
+/// The routes of a verified answer.
+const MAX_ROUTE_COUNT: usize = 2;
 
 /// Scoring has its own pins, so that long answers cannot keep a probe from the newest version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,10 +56,10 @@ pub struct Lease {
     /// The reservations whose funds an expiry has released. A gateway that returns can still settle them.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub expired_reservations: BTreeMap<u64, Reservation>,
-    /// The last process that had reservations when it was replaced or had departed. Needs `Feature::ReturnRules`.
+    /// The last process that had reservations when it was replaced or had departed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) replaced_process: Option<ReplacedProcess>,
-    /// The previous values of `replaced_process`, oldest first. Needs `Feature::HolderRules`.
+    /// The previous values of `replaced_process`, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) older_processes: Vec<ReplacedProcess>,
 }
@@ -98,7 +99,7 @@ pub struct LeaseUpdate {
     pub settlements: Vec<Settlement>,
     pub reservations: Vec<(u64, ReservationRequest)>,
     pub validation: Option<Validation>,
-    /// The lease stays with the gateway's previous process, whose charges `settlements` are. From `Feature::LongRunRules`.
+    /// The lease stays with the gateway's previous process, whose charges `settlements` are.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub settles_previous_process: bool,
 }
@@ -110,7 +111,7 @@ pub struct Settlement {
     pub completion_tokens: Option<u64>,
     /// The member of each stage that earns credit for the charged tokens. A verified answer has two such routes.
     pub route: Vec<MemberId>,
-    /// Whether an answer with an idempotency key is complete below its limit. Needs `Feature::ReturnRules`.
+    /// Whether an answer with an idempotency key is complete below its limit.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub has_stopped: bool,
 }
@@ -148,9 +149,7 @@ impl ServingLedger {
 
 /// Whether a new request may get the pinned version at `position`. An abandoned or diverged one only finishes its answers.
 fn is_selectable(run: RunView, position: Position) -> bool {
-    !run.is_active(Feature::SafetyRules)
-        || run.saved.is_some_and(|saved| saved.position == position)
-        || run.checkpoints.is_shareable(position)
+    run.saved.is_some_and(|saved| saved.position == position) || run.checkpoints.is_shareable(position)
 }
 
 /// Returns the served version if there is room to pin it, and otherwise the newer of `pinned_positions` if it is selectable.
@@ -168,16 +167,11 @@ impl ServingLedger {
         run: RunView,
         other_pins: &BTreeSet<(Purpose, Position)>,
     ) -> Option<AvailableVersions> {
-        let saved_position = run.saved.filter(|_| run.is_active(Feature::StepBoundReceipts))?.position;
+        let saved_position = run.saved?.position;
         let mut pinned = self.get_positions(Purpose::Generation, other_pins);
         let newest = select_position(run, &pinned).unwrap_or(saved_position);
         pinned.retain(|position| is_selectable(run, *position));
-        Some(AvailableVersions {
-            newest,
-            pinned,
-            shares_charges: run.is_active(Feature::LongRunRules),
-            checks_shared_hold: run.is_active(Feature::ReturnRules),
-        })
+        Some(AvailableVersions { newest, pinned, shares_charges: true, checks_shared_hold: true })
     }
 
     pub(crate) fn apply_command(
@@ -201,20 +195,17 @@ impl ServingLedger {
         let mut lease = self.leases.remove(gateway).unwrap_or_default();
         lease.next_number += 1;
         lease.granted_pins.clear();
-        let accepts_late_charges = run.is_active(Feature::LongRunRules);
         match update {
             None => {
-                if accepts_late_charges {
-                    lease.expired_reservations.extend(lease.reservations.clone());
-                }
+                lease.expired_reservations.extend(lease.reservations.clone());
                 lease.release_holdings(metering);
             }
-            Some(update) if update.settles_previous_process && accepts_late_charges => {}
+            Some(update) if update.settles_previous_process => {}
             Some(update) if update.incarnation != lease.incarnation => {
                 let incarnation = std::mem::replace(&mut lease.incarnation, update.incarnation);
                 let mut reservations = std::mem::take(&mut lease.expired_reservations);
                 reservations.extend(lease.reservations.clone());
-                if run.is_active(Feature::ReturnRules) && !reservations.is_empty() {
+                if !reservations.is_empty() {
                     lease.add_replaced_process(run, incarnation, reservations);
                 }
                 lease.release_holdings(metering);
@@ -225,9 +216,7 @@ impl ServingLedger {
             lease.applied_number = Some(*number);
             self.update_pins(run, &mut lease, update);
             self.update_reservations(run, metering, &mut lease, update);
-            if run.is_active(Feature::Accounting) {
-                metering.allocate_revenue();
-            }
+            metering.allocate_revenue();
             let recorded_position = self.validation.map(|validation| validation.position);
             let is_current = |position| Some(position) >= recorded_position && is_selectable(run, position);
             if update.validation.is_some_and(|validation| is_current(validation.position)) {
@@ -239,7 +228,7 @@ impl ServingLedger {
         let departed_leases = leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
         for (_, lease) in departed_leases {
             let (incarnation, mut reservations) = (lease.incarnation, std::mem::take(&mut lease.expired_reservations));
-            if run.is_active(Feature::ReturnRules) && !reservations.is_empty() {
+            if !reservations.is_empty() {
                 let previous = lease.replaced_process.take_if(|process| process.incarnation == incarnation);
                 reservations.extend(previous.into_iter().flat_map(|process| process.reservations));
                 lease.add_replaced_process(run, incarnation, reservations);
@@ -304,32 +293,22 @@ pub(super) fn apply_settlement(
     payments: &mut AttemptPayments,
 ) {
     let Settlement { request_id, completion_tokens, route, has_stopped } = settlement;
-    let is_recorded = *has_stopped && run.is_active(Feature::ReturnRules);
     payments.update_reservations(held.get_mut(request_id).or(released.get_mut(request_id)));
     let answer = held.get(request_id).or(released.get(request_id)).cloned().zip(*completion_tokens);
     let token_count = if let Some(reservation) = held.remove(request_id) {
-        let choice = reservation.later_choice.filter(|_| !run.is_active(Feature::LongRunRules));
-        let choice = choice.map(|choice| (reservation.member.clone(), choice));
-        let token_count = metering.settle_reservation(reservation, *completion_tokens);
-        if let Some((member, choice)) = choice {
-            metering.forget_other_steps(&member, choice);
-        }
-        token_count
+        metering.settle_reservation(reservation, *completion_tokens)
     } else if let Some((reservation, count)) = released.remove(request_id).zip(*completion_tokens) {
         metering.charge_released_reservation(reservation, count)
     } else {
         return;
     };
     if let Some((reservation, count)) = answer {
-        if is_recorded {
+        if *has_stopped {
             metering.record_stop(&reservation, count);
         }
-        if run.is_active(Feature::HolderRules) {
-            payments.record_receipt(metering, reservation);
-        }
+        payments.record_receipt(metering, reservation);
     }
-    let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
-    let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
+    let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, MAX_ROUTE_COUNT).flatten();
     for (stage_index, member_id) in stage_indices.zip(route) {
         if let Some(operator) = run.get_operator(*member_id)
             && run.members[member_id].stage_index == stage_index

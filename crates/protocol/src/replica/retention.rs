@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::Replica;
 use super::archive::{ArchiveKey, ArchivedState};
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::Ledger;
 use crate::version::Version;
 
@@ -16,12 +15,9 @@ impl Replica {
     /// Starts to archive `version`, from which a recovery would begin the next generation. Returns whether it is
     /// verified and durable.
     ///
-    /// After a promise, the file outlives restarts and any further saves of the present generation. A run without
-    /// promises files it under the next generation, which keeps it even if the recovery is abandoned.
+    /// After a promise, the file outlives restarts and any further saves of the present generation.
     pub fn retain_for_recovery(&mut self, context: &mut Context, version: Version) -> bool {
-        let number =
-            context.ledger.get_generation_number() + u64::from(!context.ledger.is_active(Feature::SafetyRules));
-        let key = ArchiveKey { version, generation_number: Some(number) };
+        let key = ArchiveKey { version, generation_number: Some(context.ledger.get_generation_number()) };
         self.recovery_key = Some((key, context.now));
         self.update_archive(context);
         self.archive.is_verified(key)

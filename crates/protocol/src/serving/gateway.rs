@@ -27,10 +27,7 @@ use super::verification::Verifier;
 use super::worker::Worker;
 use super::{send_message, send_response};
 use crate::context::{Context, Environment};
-use crate::feature::Feature;
-use crate::inference::{
-    AnswerOptions, Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse,
-};
+use crate::inference::{Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use crate::ledger::MemberId;
 use crate::ledger::serving::{Lease, Purpose, get_cache_bytes, get_row_bytes};
 use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
@@ -168,18 +165,12 @@ impl Gateway {
         context: &Context,
         request: GenerationRequest,
     ) -> Result<(Task, Option<ReservationRequest>), ServingError> {
-        if request.options != AnswerOptions::default() && !context.ledger.is_active(Feature::DetailedAnswers) {
-            let version = Feature::DetailedAnswers.get_protocol_version();
-            return Err(ServingError::InvalidRequest(format!(
-                "top_k, penalties, and top or prompt log-probabilities need a run with protocol version {version}"
-            )));
-        }
         let limit = TokenCounts { prompt: request.prompt.len() as u64, completion: request.max_token_count as u64 };
         let reservation = request.payer.map(|payer| ReservationRequest {
             key_hash: payer.key_hash,
             limit,
             idempotency: payer.idempotency,
-            later_choice: payer.later_choice.filter(|_| context.ledger.is_active(Feature::SafetyRules)),
+            later_choice: payer.later_choice,
         });
         Ok((Task::from_generation(request, context.ledger.get_config())?, reservation))
     }
@@ -250,9 +241,8 @@ impl Gateway {
 
     fn complete_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
         if let Some(billing) = self.requests.get_mut(&request_id).and_then(|request| request.billing.as_mut()) {
-            billing.has_stopped = context.ledger.is_active(Feature::ReturnRules)
-                && billing.request.idempotency.is_some()
-                && (delivered_tokens as u64) < billing.request.limit.completion;
+            billing.has_stopped =
+                billing.request.idempotency.is_some() && (delivered_tokens as u64) < billing.request.limit.completion;
         }
         self.finish_request(context, request_id, delivered_tokens);
     }

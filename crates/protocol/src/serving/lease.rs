@@ -16,7 +16,6 @@ use super::send_response;
 use super::stored_charges::StoredCharges;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
-use crate::feature::Feature;
 use crate::inference::{ServingError, ServingResponse};
 use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Purpose, Settlement, Validation};
 use crate::ledger::{Command, Ledger, MemberId};
@@ -218,7 +217,7 @@ impl LeaseHolder {
         let number = lease.next_number;
         let mut settlements = Vec::from_iter(self.stored_charges.list_previous_charges(lease).cloned());
         settlements.truncate(count_fitting_settlements(&settlements));
-        if !settlements.is_empty() && context.ledger.is_active(Feature::LongRunRules) {
+        if !settlements.is_empty() {
             let update = LeaseUpdate { settlements, settles_previous_process: true, ..idle_update };
             return Some(PendingUpdate { number, update, ..PendingUpdate::default() });
         }

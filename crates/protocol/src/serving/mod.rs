@@ -38,7 +38,6 @@ pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
 use self::worker::Worker;
 use crate::context::{Context, Environment};
-use crate::feature::Feature;
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::io::StoredContents;
 use crate::ledger::serving::{FinalCharges, Lease};
@@ -179,8 +178,7 @@ impl Serving {
             pinned_versions: ledger.serving.get_pinned_versions(0).map(|version| version.position).collect(),
             validation: ledger.serving.validation,
             request_count: self.gateway.get_request_count(),
-            has_unstored_charges: ledger.is_active(Feature::LongRunRules)
-                && self.gateway.has_unstored_charges(environment),
+            has_unstored_charges: self.gateway.has_unstored_charges(environment),
             failover_count: self.gateway.failover_count,
             wrong_replicas: self.gateway.suspects.list_wrong_replicas(ledger),
             stream_count,

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::lease::{PROPOSAL_RETRY_INTERVAL, count_fitting_settlements};
 use super::request::{Phase, Request};
 use crate::context::{Context, Environment};
-use crate::feature::Feature;
 use crate::io::StoredContents;
 use crate::ledger::serving::{FinalCharges, Lease, Settlement};
 use crate::ledger::{Command, Ledger, MemberId};
@@ -124,7 +123,7 @@ impl StoredCharges {
         let is_blocking = |(write_id, time): (u64, Instant)| {
             context.environment.finished_request_id < write_id || context.now - time < WRITE_INTERVAL
         };
-        if !context.ledger.is_active(Feature::LongRunRules) || self.last_write.is_some_and(is_blocking) {
+        if self.last_write.is_some_and(is_blocking) {
             return;
         }
         let settlements = Vec::from_iter(requests.iter().filter_map(|(id, request)| request.create_charge(*id)));

@@ -54,7 +54,7 @@ impl TestRun {
 
 #[test]
 fn batches_with_few_targets_do_not_lower_the_baseline() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     for _ in 0..10 {
         (0..8).for_each(|_| run.save_masked_step(0.01, 5));
         (0..12).for_each(|_| run.save_masked_step(2.0, 512));
@@ -68,7 +68,7 @@ fn batches_with_few_targets_do_not_lower_the_baseline() {
 
 #[test]
 fn huge_loss_of_few_targets_is_a_spike() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(10);
     (0..5).for_each(|_| run.save_masked_step(f32::NAN, 1));
     assert!(run.describe_divergence().contains("diverged at step 11"), "{}", run.describe_divergence());
@@ -76,7 +76,7 @@ fn huge_loss_of_few_targets_is_a_spike() {
 
 #[test]
 fn low_first_loss_of_a_small_batch_is_no_baseline() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.set_batch_sequences(2);
     for action in [FounderAction::Resume, FounderAction::SetDataset(create_digest(1)), FounderAction::Resume] {
         let is_resumed = action == FounderAction::Resume;
@@ -96,7 +96,7 @@ fn low_first_loss_of_a_small_batch_is_no_baseline() {
 #[test]
 fn divergence_at_the_second_step_pauses_the_run() {
     for (sequence_count, loss) in [(2, 10.0), (8, 5.0), (32, 3.7)] {
-        let mut run = TestRun::new(NEW_VERSION, 3);
+        let mut run = TestRun::new(3);
         run.set_batch_sequences(sequence_count);
         run.save_step(2.4);
         (0..5).for_each(|_| run.save_step(loss));
@@ -106,7 +106,7 @@ fn divergence_at_the_second_step_pauses_the_run() {
 
 #[test]
 fn checkpoint_answers_while_spikes_keep_the_smoothed_loss_high() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(10);
     for (loss, expected_step) in [(3.5, 11), (2.0, 12), (2.0, 13), (9.0, 8), (9.0, 8), (2.0, 16)] {
         run.save_step(loss);
@@ -117,51 +117,39 @@ fn checkpoint_answers_while_spikes_keep_the_smoothed_loss_high() {
 
 #[test]
 fn checkpoint_answers_from_the_second_consecutive_spike() {
-    for (feature, expected_steps) in
-        [(Feature::LongRunRules, [11, 12, 13, 14, 15]), (Feature::ReturnRules, [11, 8, 8, 8, 15])]
-    {
-        let mut run = TestRun::new(feature.get_protocol_version(), 3);
-        run.train_until(10);
-        let answering_steps = [3.5, 3.5, 3.5, 3.5, 2.0].map(|loss| {
-            run.save_step(loss);
-            run.start_answer(MemberId(0)).unwrap().step
-        });
-        assert_eq!(answering_steps, expected_steps);
+    let mut run = TestRun::new(3);
+    run.train_until(10);
+    let answering_steps = [3.5, 3.5, 3.5, 3.5, 2.0].map(|loss| {
+        run.save_step(loss);
+        run.start_answer(MemberId(0)).unwrap().step
+    });
+    assert_eq!(answering_steps, [11, 8, 8, 8, 15]);
 
-        run.ledger.total_steps = 32;
-        run.train_until(30);
-        (0..2).for_each(|_| run.save_step(3.5));
-        assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 32);
-    }
+    run.ledger.total_steps = 32;
+    run.train_until(30);
+    (0..2).for_each(|_| run.save_step(3.5));
+    assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 32);
 }
 
 #[test]
 fn resume_before_a_pause_accepts_the_loss_as_the_new_baseline() {
-    for (feature, expected_steps, is_paused) in
-        [(Feature::ReturnRules, [8; 5], true), (Feature::HolderRules, [13, 14, 15, 16, 17], false)]
-    {
-        let mut run = TestRun::new(feature.get_protocol_version(), 3);
-        run.train_until(10);
-        (0..2).for_each(|_| run.save_step(3.5));
-        assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
-        run.execute_action(FounderAction::Resume).unwrap();
-        let answering_steps = [3.5; 5].map(|loss| {
-            if !run.ledger.is_paused {
-                run.save_step(loss);
-            }
-            run.start_answer(MemberId(0)).unwrap().step
-        });
-        assert_eq!((answering_steps, run.ledger.is_paused), (expected_steps, is_paused));
-        if !is_paused {
-            (0..5).for_each(|_| run.save_step(20.0));
-            assert!(run.describe_divergence().contains("diverged at step 18"), "{}", run.describe_divergence());
-        }
-    }
+    let mut run = TestRun::new(3);
+    run.train_until(10);
+    (0..2).for_each(|_| run.save_step(3.5));
+    assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
+    run.execute_action(FounderAction::Resume).unwrap();
+    let answering_steps = [3.5; 5].map(|loss| {
+        run.save_step(loss);
+        run.start_answer(MemberId(0)).unwrap().step
+    });
+    assert_eq!((answering_steps, run.ledger.is_paused), ([13, 14, 15, 16, 17], false));
+    (0..5).for_each(|_| run.save_step(20.0));
+    assert!(run.describe_divergence().contains("diverged at step 18"), "{}", run.describe_divergence());
 }
 
 #[test]
 fn resume_without_a_warning_keeps_the_baseline() {
-    let mut run = TestRun::new(Feature::HolderRules.get_protocol_version(), 3);
+    let mut run = TestRun::new(3);
     run.train_until(10);
     run.save_step(3.5);
     run.execute_action(FounderAction::Resume).unwrap();
@@ -171,10 +159,8 @@ fn resume_without_a_warning_keeps_the_baseline() {
 
 #[test]
 fn divergence_prefers_a_checkpoint_that_every_stage_holds() {
-    for (feature, lost_steps, expected_step) in
-        [(Feature::ReturnRules, 8..9, 8), (Feature::HolderRules, 8..9, 4), (Feature::HolderRules, 0..9, 8)]
-    {
-        let mut run = TestRun::new(feature.get_protocol_version(), 3);
+    for (lost_steps, expected_step) in [(8..9, 4), (0..9, 8)] {
+        let mut run = TestRun::new(3);
         run.train_until(9);
         for member_id in (3..6).map(MemberId) {
             let positions = run.ledger.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position);
@@ -186,14 +172,14 @@ fn divergence_prefers_a_checkpoint_that_every_stage_holds() {
         (0..5).for_each(|_| run.apply_command(Command::Save(run.create_save(Some(9.0)))).unwrap());
         assert!(run.ledger.is_paused);
         let served_step = run.ledger.checkpoints.get_served_checkpoint().unwrap().saved.position.step;
-        assert_eq!(served_step, expected_step, "feature={feature:?}, lost_steps={lost_steps:?}");
+        assert_eq!(served_step, expected_step, "lost_steps={lost_steps:?}");
     }
 }
 
 #[test]
 #[should_panic(expected = "known issue: a version answers before its loss is known")]
 fn known_issue_diverged_version_never_answers() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(11);
     let answering_step = run.start_answer(MemberId(0)).unwrap().step;
     // The loss of step 12 is that of version 11.
@@ -204,7 +190,7 @@ fn known_issue_diverged_version_never_answers() {
 
 #[test]
 fn refusals_of_a_step_outlast_the_saves_of_earlier_steps() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.report_tensor(3, 0, 2);
     run.report_tensor(4, 2, 1);
     assert!(!run.ledger.is_paused, "refusals of different steps are not compared");
@@ -216,7 +202,7 @@ fn refusals_of_a_step_outlast_the_saves_of_earlier_steps() {
 #[test]
 fn voting_replicas_repeat_the_work_in_which_open_members_refuse_or_are_refused() {
     for reports in [[(6, 0), (6, 1)], [(0, 6), (0, 7)]] {
-        let mut run = TestRun::new(NEW_VERSION, 3);
+        let mut run = TestRun::new(3);
         run.add_open_members();
         reports.into_iter().for_each(|(reporter, sender)| run.report_tensor(reporter, sender, 1));
         let shares = run.ledger.plans[0].stages[1].get_active_shares();

@@ -4,27 +4,23 @@ use super::*;
 
 #[test]
 fn checkpoints_without_holders_expire_before_an_earlier_one_with_holders() {
-    let protocol_version = Feature::LongRunRules.get_protocol_version();
-    for (protocol_version, expected_steps) in [(protocol_version - 1, [8, 12, 16]), (protocol_version, [4, 12, 16])] {
-        let mut run = TestRun::new(protocol_version, 3);
-        run.train_until(15);
-        run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap();
-        // Stage 1 has lost every copy of the steps 8 and 12.
-        for member_id in (0..6).map(MemberId).rev() {
-            let positions = run.ledger.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position);
-            let positions = positions.filter(|position| member_id.0 < 3 || ![8, 12].contains(&position.step)).collect();
-            let command =
-                CheckpointCommand::ReportFiles { member_id, incarnation: 0, positions, prepared_attempt: None };
-            run.apply_command(Command::Checkpoint(command)).unwrap();
-        }
-        assert_eq!(run.list_steps(|_| true), expected_steps, "protocol_version={protocol_version}");
+    let mut run = TestRun::new(3);
+    run.train_until(15);
+    run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap();
+    // Stage 1 has lost every copy of the steps 8 and 12.
+    for member_id in (0..6).map(MemberId).rev() {
+        let positions = run.ledger.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position);
+        let positions = positions.filter(|position| member_id.0 < 3 || ![8, 12].contains(&position.step)).collect();
+        let command = CheckpointCommand::ReportFiles { member_id, incarnation: 0, positions, prepared_attempt: None };
+        run.apply_command(Command::Checkpoint(command)).unwrap();
     }
+    assert_eq!(run.list_steps(|_| true), [4, 12, 16]);
 }
 
 #[test]
 fn checkpoint_replaces_a_held_one_exactly_if_its_completion_drops_one() {
     for (periodic_count, target_step) in [(3, 12), (3, 16), (4, 8), (4, 12)] {
-        let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), periodic_count);
+        let mut run = TestRun::new(periodic_count);
         run.train_until(21);
         run.roll_back(target_step, 0);
         for _ in 0..6 {
@@ -45,7 +41,7 @@ fn checkpoint_replaces_a_held_one_exactly_if_its_completion_drops_one() {
 #[test]
 fn periodic_checkpoint_that_is_pinned_before_its_completion_replaces_the_oldest() {
     for is_complete in [true, false] {
-        let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), 3);
+        let mut run = TestRun::new(3);
         run.train_until(15);
         run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap();
         let position = run.ledger.get_saved_position().unwrap();

@@ -65,13 +65,8 @@ impl TestRun {
 
 /// Returns the tokens that an attempt with `completion_tokens` pays after its retry has paid for 20. `states` are those
 /// of its lease before and after that retry.
-fn compute_late_charge(
-    feature: Feature,
-    request: &ReservationRequest,
-    states: [LeaseState; 2],
-    completion_tokens: u64,
-) -> u64 {
-    let mut run = TestRun::new(feature.get_protocol_version(), 3);
+fn compute_late_charge(request: &ReservationRequest, states: [LeaseState; 2], completion_tokens: u64) -> u64 {
+    let mut run = TestRun::new(3);
     let account = AccountUpdate {
         member: "alice".into(),
         new_key: Some(request.key_hash),
@@ -101,13 +96,8 @@ fn late_charge_deducts_a_retry_whose_receipt_is_evicted() {
     for states in [[Held, Replaced], [Replaced, Replaced], [Held, Expired], [Expired, Replaced], [Held, Held]] {
         for (later_choice, completion_tokens, expected_tokens) in [(None, 5, 0), (None, 23, 3), (Some(choice), 23, 3)] {
             let request = ReservationRequest { later_choice, ..create_request(0) };
-            let charged_tokens = compute_late_charge(Feature::HolderRules, &request, states, completion_tokens);
+            let charged_tokens = compute_late_charge(&request, states, completion_tokens);
             assert_eq!(charged_tokens, expected_tokens, "states={states:?} later_choice={later_choice:?}");
         }
     }
-}
-
-#[test]
-fn late_charge_of_an_earlier_protocol_version_replays_unchanged() {
-    assert_eq!(compute_late_charge(Feature::ReturnRules, &create_request(0), [LeaseState::Expired; 2], 5), 15);
 }

@@ -20,8 +20,6 @@ use crate::serving::{LeaseCommand, LeaseUpdate, Purpose};
 use crate::version::Digest;
 use crate::{Command, Genesis, GenesisContents, RunConfig, Save, StageSave, Transition};
 
-const NEW_VERSION: u32 = Feature::SafetyRules.get_protocol_version();
-const OLD_VERSION: u32 = NEW_VERSION - 1;
 const INTERVAL_STEPS: u64 = 4;
 
 fn create_key(index: u32) -> SecretKey {
@@ -38,7 +36,7 @@ struct TestRun {
 }
 
 impl TestRun {
-    fn new(protocol_version: u32, periodic_count: usize) -> Self {
+    fn new(periodic_count: usize) -> Self {
         let mut config =
             RunConfig { model: ModelConfig { stage_count: 2, ..ModelConfig::default() }, ..RunConfig::default() };
         config.training.steps = 10_000;
@@ -47,7 +45,8 @@ impl TestRun {
         let founders = vec![create_key(100).get_public_key()];
         let contents =
             GenesisContents { config, founders, voters: voters.collect(), dataset_digest: [0; 32], nonce: [0; 32] };
-        let mut ledger = Ledger::new(Arc::new(Genesis::with_protocol_version(contents, protocol_version)));
+        let mut ledger =
+            Ledger::new(Arc::new(Genesis::with_protocol_version(contents, crate::feature::PROTOCOL_VERSION)));
         for index in 3..6 {
             let member_id = ledger.add_member(create_key(index).get_public_key(), 1, Vec::new());
             ledger.admission.records.insert(member_id, ledger.admission.records[&MemberId(0)].clone());

@@ -1,7 +1,6 @@
 //! Random rollbacks, undos, cancellations and pins, checked against a model that remembers every timeline in full.
 
 use proptest::prelude::*;
-use proptest::strategy::ValueTree;
 use proptest::test_runner::{TestRng, TestRunner};
 
 use super::*;
@@ -72,8 +71,8 @@ fn get_digest(checkpoint: &Checkpoint) -> Digest {
 }
 
 impl Model {
-    fn check_operations(protocol_version: u32, operations: &[Operation]) -> BTreeSet<Violation> {
-        let run = TestRun::new(protocol_version, 3);
+    fn check_operations(operations: &[Operation]) -> BTreeSet<Violation> {
+        let run = TestRun::new(3);
         let timeline = vec![(run.ledger.get_saved_version(0).unwrap().digest, 0)];
         let (timelines, outcomes, violations) = Default::default();
         let mut model = Self { run, timeline, timelines, replaced: None, pending: None, outcomes, violations };
@@ -227,16 +226,8 @@ fn random_rollbacks_match_the_model() {
     let config = ProptestConfig { cases: 96, failure_persistence: None, ..ProptestConfig::default() };
     let rng = TestRng::deterministic_rng(config.rng_algorithm);
     let result = TestRunner::new_with_rng(config, rng).run(&generate_operations(), |operations| {
-        prop_assert_eq!(Model::check_operations(NEW_VERSION, &operations), BTreeSet::new());
+        prop_assert_eq!(Model::check_operations(&operations), BTreeSet::new());
         Ok(())
     });
     result.unwrap();
-}
-
-#[test]
-fn model_detects_every_violation_of_the_previous_protocol_version() {
-    let mut runner = TestRunner::deterministic();
-    let cases = (0..32).map(|_| generate_operations().new_tree(&mut runner).unwrap().current());
-    let violations = BTreeSet::from_iter(cases.flat_map(|case| Model::check_operations(OLD_VERSION, &case)));
-    assert_eq!(violations.len(), Violation::AbandonedVersionSelected as usize + 1, "{violations:?}");
 }

@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn pending_rollback_renews_a_superseded_checkpoint_that_restarts_have_lost() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(6);
     run.execute_action(FounderAction::RollBack { step: 4, skipped_step_count: 0 }).unwrap();
     let get_position = |run: &TestRun| run.ledger.checkpoints.retained.last().unwrap().saved.position;
@@ -22,7 +22,7 @@ fn pending_rollback_renews_a_superseded_checkpoint_that_restarts_have_lost() {
 
 #[test]
 fn validation_of_an_abandoned_version_is_not_recorded() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(6);
     let position = run.ledger.get_saved_position().unwrap();
     run.roll_back(4, 0);
@@ -33,7 +33,7 @@ fn validation_of_an_abandoned_version_is_not_recorded() {
 
 /// Returns a run with a pending rollback from step 6, and the replaced checkpoint's position, which a fold has passed.
 fn begin_rollback_and_rotate(is_pinned: bool) -> (TestRun, Position) {
-    let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), 3);
+    let mut run = TestRun::new(3);
     run.train_until(6);
     if is_pinned {
         run.execute_action(FounderAction::PinCheckpoint).unwrap();
@@ -84,7 +84,7 @@ fn pending_rollback_renews_a_superseded_checkpoint_whose_only_holder_is_unavaila
 
 #[test]
 fn rollback_does_not_need_an_incomplete_pin_that_a_fold_has_passed() {
-    let mut run = TestRun::new(Feature::LongRunRules.get_protocol_version(), 3);
+    let mut run = TestRun::new(3);
     run.train_until(6);
     run.execute_action(FounderAction::PinCheckpoint).unwrap();
     run.rotate_epoch();

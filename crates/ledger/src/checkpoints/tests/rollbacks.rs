@@ -1,4 +1,4 @@
-//! Single sequences of rollbacks, and the conversion of the checkpoints of an older protocol version.
+//! Single sequences of rollbacks.
 
 use super::*;
 use crate::amendments::{DatasetSequences, LearningRateChange, Mixture, ScheduledChange};
@@ -10,7 +10,7 @@ fn is_superseded(checkpoint: &Checkpoint) -> bool {
 
 #[test]
 fn replaced_periodic_checkpoint_stays_until_later_ones_are_complete() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(40);
     run.roll_back(36, 50);
     run.train_until(47);
@@ -22,7 +22,7 @@ fn replaced_periodic_checkpoint_stays_until_later_ones_are_complete() {
 #[test]
 fn cancelled_rollbacks_keep_the_superseded_checkpoint() {
     for target_step in [41, 40] {
-        let mut run = TestRun::new(NEW_VERSION, 3);
+        let mut run = TestRun::new(3);
         run.train_until(41);
         run.roll_back(36, 0);
         run.train_until(39);
@@ -37,7 +37,7 @@ fn cancelled_rollbacks_keep_the_superseded_checkpoint() {
 
 #[test]
 fn second_copy_of_a_checkpoint_does_not_replace_the_superseded_one() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(41);
     run.roll_back(40, 0);
     // A recovery leaves one holder in stage 0.
@@ -51,7 +51,7 @@ fn second_copy_of_a_checkpoint_does_not_replace_the_superseded_one() {
 
 #[test]
 fn lower_periodic_count_expires_checkpoints_without_a_report() {
-    let mut run = TestRun::new(NEW_VERSION, 16);
+    let mut run = TestRun::new(16);
     run.train_until(40);
     run.change_setting("checkpoints.periodic_count", 2);
     assert_eq!(run.list_steps(|_| true), [36, 40]);
@@ -59,7 +59,7 @@ fn lower_periodic_count_expires_checkpoints_without_a_report() {
 
 #[test]
 fn divergence_after_an_undo_serves_an_ancestor_and_no_pinned_version() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(42);
     run.rotate_epoch();
     run.train_until(43);
@@ -82,7 +82,7 @@ fn divergence_after_an_undo_serves_an_ancestor_and_no_pinned_version() {
 
 #[test]
 fn repeated_skips_and_a_later_pin_accumulate() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(6);
     run.roll_back(4, 10);
     run.execute_action(FounderAction::PinCheckpoint).unwrap();
@@ -95,7 +95,7 @@ fn repeated_skips_and_a_later_pin_accumulate() {
 
 #[test]
 fn skip_follows_the_scheduled_datasets_and_batch_sizes() {
-    let mut run = TestRun::new(NEW_VERSION, 16);
+    let mut run = TestRun::new(16);
     let mixture = Mixture(vec![(create_digest(1), 3), (create_digest(2), 7), (Digest([0; 32]), 1)]);
     let settings =
         [("training.batch_tokens".to_owned(), (2 * run.ledger.get_config().training.batch_tokens).to_string())];
@@ -125,7 +125,7 @@ fn skip_follows_the_scheduled_datasets_and_batch_sizes() {
 
 #[test]
 fn skip_cannot_overflow_the_data_position() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     let sequence_length = run.ledger.get_config().model.sequence_length;
     let set_batch_size = |sequence_count: usize| {
         let microbatch_size = (sequence_count >> 16).max(1);
@@ -149,7 +149,7 @@ fn skip_cannot_overflow_the_data_position() {
 
 #[test]
 fn only_extend_lifts_the_pause_of_an_ended_run() {
-    let mut run = TestRun::new(NEW_VERSION, 3);
+    let mut run = TestRun::new(3);
     run.train_until(6);
     for action in [FounderAction::Pause, FounderAction::EndTraining, FounderAction::EndTraining] {
         run.execute_action(action).unwrap();
@@ -164,7 +164,7 @@ fn only_extend_lifts_the_pause_of_an_ended_run() {
 
 #[test]
 fn warmup_starts_after_a_checkpoint_that_predates_it() {
-    let mut run = TestRun::new(NEW_VERSION, 16);
+    let mut run = TestRun::new(16);
     let get_factor = |run: &TestRun| run.ledger.get_learning_rate_factor(run.ledger.get_saved_step() + 1);
     run.train_until(10);
     let change = LearningRateChange { factor: 1.0, first_step: None, warmup_step_count: 16 };
@@ -181,106 +181,8 @@ fn warmup_starts_after_a_checkpoint_that_predates_it() {
 }
 
 #[test]
-fn activation_converts_checkpoints_and_a_pending_rollback() {
-    let mut run = TestRun::new(OLD_VERSION, 8);
-    for step in [6, 14] {
-        run.train_until(step);
-        run.rotate_epoch();
-    }
-    run.roll_back(4, 10);
-    run.train_until(12);
-    run.roll_back(8, 3);
-    run.execute_action(FounderAction::RollBack { step: 14, skipped_step_count: 0 }).unwrap();
-    let (steps, present_timeline) = (run.list_steps(|_| true), run.ledger.checkpoints.retained.last().unwrap().clone());
-    run.apply_command(Command::ActivateProtocolVersion(NEW_VERSION)).unwrap();
-    run.ledger = Ledger::from_bytes(&run.ledger.to_bytes()).unwrap();
-    assert_eq!(run.list_steps(|_| true), steps);
-    assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [0, 4, 8]);
-
-    run.complete_rollback();
-    assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [0, 4, 8, 12, 14]);
-    assert!(run.ledger.checkpoints.find_checkpoint(present_timeline.saved.position).unwrap().is_abandoned);
-    assert_eq!(run.get_batch_index(), 14);
-    let position = present_timeline.saved.position;
-    run.execute_action(FounderAction::RollBackTo { position, skipped_step_count: 0 }).unwrap();
-    run.complete_rollback();
-    assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [0, 4, 8]);
-    assert_eq!(run.get_batch_index(), 8 + 10 + 3);
-}
-
-#[test]
-fn activation_keeps_the_skip_of_the_last_rollback() {
-    let mut run = TestRun::new(OLD_VERSION, 8);
-    run.train_until(10);
-    run.roll_back(4, 5);
-    run.train_until(14);
-    run.apply_command(Command::ActivateProtocolVersion(Feature::LongRunRules.get_protocol_version())).unwrap();
-    for (step, skipped_step_count, expected_batch_index) in [(12, 0, 12 + 5), (4, 3, 4 + 5 + 3), (0, 0, 0)] {
-        run.roll_back(step, skipped_step_count);
-        assert_eq!(run.get_batch_index(), expected_batch_index, "step={step}");
-    }
-}
-
-/// Asserts that a rollback to `step` after the activation continues behind the 5 batches that were skipped there.
-fn assert_skip_survives_activation(mut run: TestRun, step: u64) {
-    run.apply_command(Command::ActivateProtocolVersion(crate::feature::PROTOCOL_VERSION)).unwrap();
-    run.roll_back(step, 0);
-    assert_eq!(run.get_batch_index(), step + 5, "known issue: 0.3.0 has not recorded the skip");
-}
-
-#[test]
-#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
-fn known_issue_activation_keeps_the_skip_of_an_earlier_rollback() {
-    let mut run = TestRun::new(OLD_VERSION, 8);
-    run.train_until(6);
-    run.roll_back(4, 5);
-    run.train_until(10);
-    run.roll_back(8, 3);
-    run.train_until(14);
-    assert_skip_survives_activation(run, 4);
-}
-
-#[test]
-#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
-fn known_issue_activation_keeps_a_skip_after_a_scheduled_change() {
-    let mut run = TestRun::new(OLD_VERSION, 8);
-    let mixture = Some(Mixture(vec![(create_digest(1), 1)]));
-    let change = ScheduledChange { first_step: Some(100), mixture, ..Default::default() };
-    run.execute_action(FounderAction::ScheduleChange(change)).unwrap();
-    run.train_until(6);
-    run.roll_back(4, 5);
-    assert_eq!(run.get_batch_index(), 4 + 5);
-    run.train_until(10);
-    assert_skip_survives_activation(run, 4);
-}
-
-#[test]
-#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
-fn known_issue_activation_keeps_the_skip_at_an_old_pinned_checkpoint() {
-    let mut run = TestRun::new(OLD_VERSION, 3);
-    run.train_until(5);
-    run.execute_action(FounderAction::PinCheckpoint).unwrap();
-    run.report_files();
-    run.train_until(7);
-    run.roll_back(5, 5);
-    run.train_until(30);
-    assert_skip_survives_activation(run, 5);
-}
-
-#[test]
-fn activation_restores_the_ancestors_that_an_undo_has_abandoned() {
-    let mut run = TestRun::new(OLD_VERSION, 8);
-    run.train_until(10);
-    run.roll_back(8, 0);
-    run.roll_back(10, 0);
-    assert_eq!(run.list_steps(|checkpoint| checkpoint.is_abandoned), [0, 4, 8]);
-    run.apply_command(Command::ActivateProtocolVersion(NEW_VERSION)).unwrap();
-    assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [0, 4, 8, 10]);
-}
-
-#[test]
 fn rollback_ends_the_discount_for_retries() {
-    let (mut run, key_hash) = (TestRun::new(NEW_VERSION, 3), KeyHash::from_api_key("alice"));
+    let (mut run, key_hash) = (TestRun::new(3), KeyHash::from_api_key("alice"));
     let update = AccountUpdate { member: "alice".into(), new_key: Some(key_hash), deposit: 1000, ..Default::default() };
     run.ledger.metering.update_account(&update).unwrap();
     let (limit, idempotency) = (TokenCounts { prompt: 10, completion: 5 }, Some(Idempotency::new(&[7; 32], b"body")));

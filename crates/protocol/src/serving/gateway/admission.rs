@@ -3,7 +3,6 @@
 use super::Gateway;
 use crate::config::RunConfig;
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::inference::{GenerationRequest, Payer, ServingError};
 use crate::ledger::Ledger;
 use crate::ledger::serving::get_cache_bytes;
@@ -34,8 +33,7 @@ pub(super) fn find_client_id(context: &Context, key_hash: &KeyHash) -> Result<u6
     Ok(member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte)))
 }
 
-/// Identifies the choices of one request as release 0.3.0 does, if the ledger knows them so or a gateway of that release
-/// may get their retry.
+/// Identifies the choices of one request as release 0.3.0 does, if the ledger knows them so.
 pub(super) fn select_payer_identities(ledger: &Ledger, requests: &mut [GenerationRequest]) {
     let has_attempt = |Payer { key_hash, idempotency, later_choice, .. }: Payer| {
         let mut candidates = idempotency.into_iter().chain(later_choice.map(|choice| choice.first_choice));
@@ -43,7 +41,7 @@ pub(super) fn select_payer_identities(ledger: &Ledger, requests: &mut [Generatio
     };
     let mut released_payers =
         requests.iter().filter_map(|request| request.payer).map(Payer::with_released_fingerprints);
-    if !ledger.is_active(Feature::LongRunRules) || released_payers.any(has_attempt) {
+    if released_payers.any(has_attempt) {
         requests.iter_mut().for_each(|request| request.payer = request.payer.map(Payer::with_released_fingerprints));
     }
 }

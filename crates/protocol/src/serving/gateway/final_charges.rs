@@ -2,7 +2,6 @@
 
 use super::Gateway;
 use crate::context::{Context, Environment};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::ledger::serving::FinalCharges;
 use crate::ledger::{Command, Ledger};
@@ -18,8 +17,7 @@ impl Gateway {
         environment: &Environment,
         incarnation: u64,
     ) -> Vec<FinalCharges> {
-        let gateway = ledger.find_member_id(&environment.public_key);
-        let Some(gateway) = gateway.filter(|_| ledger.is_active(Feature::ReturnRules)) else { return Vec::new() };
+        let Some(gateway) = ledger.find_member_id(&environment.public_key) else { return Vec::new() };
         let charges = Vec::from_iter(self.requests.iter().filter_map(|(id, request)| request.create_charge(*id)));
         // A restarted process can learn of its removal from a peer, while its ledger predates the reservations.
         let lease = ledger.serving.leases.get(&gateway).filter(|_| ledger.admission.is_removed(gateway));
