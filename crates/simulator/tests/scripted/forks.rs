@@ -89,7 +89,10 @@ fn recovery_of_the_confirmed_history_needs_no_ledger_of_the_other() {
         !([sender, recipient].contains(&2)
             && matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_))))
     });
-    cluster.execute_action(0, FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] });
+    cluster.execute_action(
+        0,
+        FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] },
+    );
     assert_eq!(cluster.ledger.total_steps, 20_000);
 }
 
