@@ -1,10 +1,11 @@
 //! Structured logs. `SHAPESHIFT_LOG` holds a `tracing` filter, such as `shapeshift_network=debug`.
 
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::Context;
-use shapeshift_node::RollingFile;
+use shapeshift_node::{BackgroundWriter, QueuedItem, RollingFile, flush_background_writers};
 use tracing_subscriber::EnvFilter;
 
 /// The size of each of the two log files.
@@ -14,14 +15,33 @@ fn build_filter() -> EnvFilter {
     EnvFilter::try_from_env("SHAPESHIFT_LOG").unwrap_or_else(|_| EnvFilter::new("error,shapeshift=info"))
 }
 
-/// Writes JSON Lines to standard error.
-pub fn log_to_standard_error() {
-    tracing_subscriber::fmt()
-        .log_internal_errors(false)
-        .json()
-        .with_env_filter(build_filter())
-        .with_writer(std::io::stderr)
-        .init();
+/// Queues the line of each `write` call.
+struct LogQueue(BackgroundWriter<Vec<u8>>);
+
+impl Write for LogQueue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.0.queue_item(line.to_vec());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Writes JSON Lines to `output`, on a thread of its own.
+pub fn log_to_writer(mut output: impl Write + Send + 'static) -> anyhow::Result<()> {
+    let write_batch = move |batch: Vec<QueuedItem<Vec<u8>>>| {
+        let line_count: u64 = batch.iter().map(|queued| queued.dropped_count).sum();
+        let _ = output.write_all(&Vec::from_iter(batch.into_iter().flat_map(|queued| queued.item)));
+        if line_count > 0 {
+            tracing::warn!(line_count, "dropped log lines because their queue was full");
+        }
+    };
+    let writer = BackgroundWriter::start_thread("log", write_batch).context("cannot start the log thread")?;
+    let builder = tracing_subscriber::fmt().log_internal_errors(false).json();
+    builder.with_env_filter(build_filter()).with_writer(Mutex::new(LogQueue(writer))).init();
+    Ok(())
 }
 
 /// Tells on standard error which GPU computes, and when the CPU takes over.
@@ -35,12 +55,12 @@ pub fn show_device_messages() {
 /// a node without one of its threads would stay in the run and do no work.
 pub fn log_to_file(path: &Path) -> anyhow::Result<()> {
     let file = RollingFile::open(path, MAX_LOG_BYTES).with_context(|| format!("cannot open {}", path.display()))?;
-    let builder = tracing_subscriber::fmt().log_internal_errors(false).json();
-    builder.with_env_filter(build_filter()).with_writer(Mutex::new(file)).init();
+    log_to_writer(file)?;
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
         tracing::error!(%panic, "aborting");
+        flush_background_writers();
         std::process::abort();
     }));
     Ok(())

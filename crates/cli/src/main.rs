@@ -39,7 +39,9 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    match commands::run_command(CommandLine::parse().command) {
+    let result = commands::run_command(CommandLine::parse().command);
+    shapeshift_node::flush_background_writers();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         // The reader of standard output, such as `head`, has exited.
         Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,

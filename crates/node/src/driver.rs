@@ -42,7 +42,7 @@ use crate::transport::{Transport, decode_protocol_message};
 /// Link statistics and addresses are sampled on the first tick after this interval.
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
 const MARGIN_PER_TICK_DELAY: u32 = 20;
-/// A voter whose event loop has no tick for this long, as on a blocked disk, neither leads nor campaigns.
+/// A voter whose event loop has no tick for this long neither leads nor campaigns.
 const CANDIDACY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Driver {
@@ -297,6 +297,8 @@ impl Driver {
                 let hit = self.breakpoints.match_event(self.identity, &event);
                 self.record_event(event);
                 if let Some(hit) = hit {
+                    // The supervisor may kill this process, whose history must then include the event.
+                    crate::dataset::run_blocking(crate::flush_background_writers).await;
                     self.breakpoints.wait_for_supervisor(hit).await;
                 }
             }

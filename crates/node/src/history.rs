@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use shapeshift_protocol::event::Event;
 use shapeshift_protocol::identity::PublicKey;
 
+use crate::background_writer::{BackgroundWriter, QueuedItem};
 use crate::rolling_file::{LineFollower, RollingFile};
 
 /// The size of each of the two history files.
@@ -39,7 +40,7 @@ pub struct HistoryRecord {
     /// Present in the first record of an admitted process, and periodically after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<HistoryOwner>,
-    /// The number of events directly before this one that could not be written or read, as on a full disk.
+    /// At least this many events directly before this one could not be written or read, as on a full or blocked disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_event_count: Option<NonZeroU64>,
     /// What happened.
@@ -52,47 +53,62 @@ pub fn get_unix_seconds() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
+/// Queues events for a writer thread. A killed process loses the queued ones, so its history is a prefix of its events.
 pub(crate) struct HistoryWriter {
-    file: RollingFile,
+    writer: BackgroundWriter<HistoryRecord>,
     owner: Option<HistoryOwner>,
-    /// The records that were written since the owner is known.
-    record_count: u64,
-    /// The failed writes since the last record.
-    lost_event_count: u64,
 }
 
 impl HistoryWriter {
     pub fn open(path: &Path) -> io::Result<Self> {
-        RollingFile::open(path, MAX_HISTORY_BYTES).map(|file| Self {
-            file,
-            owner: None,
-            record_count: 0,
-            lost_event_count: 0,
-        })
+        let file = RollingFile::open(path, MAX_HISTORY_BYTES)?;
+        let mut file = HistoryFile { file, owner: None, record_count: 0, failed_write_count: 0 };
+        let writer = BackgroundWriter::start_thread("history", move |batch| file.write_batch(batch))?;
+        Ok(Self { writer, owner: None })
     }
 
     pub fn set_owner(&mut self, identity: PublicKey, stage_index: usize) {
-        (self.owner, self.record_count) = (Some(HistoryOwner { identity, stage_index, process_id: rand::random() }), 0);
+        self.owner = Some(HistoryOwner { identity, stage_index, process_id: rand::random() });
     }
 
-    /// Writes without buffering, so that a killed process has recorded every event that preceded its last message.
-    /// A failure loses the event, and the next record says so.
-    pub fn append_event(&mut self, event: Event) {
-        let owner = self.owner.filter(|_| self.record_count.is_multiple_of(OWNER_PERIOD));
-        let lost_event_count = NonZeroU64::new(self.lost_event_count);
-        let record = HistoryRecord {
+    /// A full queue or a failed write loses `event`, and the next record says so.
+    pub fn append_event(&self, event: Event) {
+        self.writer.queue_item(HistoryRecord {
             format_version: HISTORY_FORMAT_VERSION,
             time: get_unix_seconds(),
-            owner,
-            lost_event_count,
+            owner: self.owner,
+            lost_event_count: None,
             event,
-        };
-        if let Ok(mut line) = serde_json::to_vec(&record) {
-            line.push(b'\n');
-            match self.file.write_all(&line) {
-                Ok(()) => (self.record_count, self.lost_event_count) = (self.record_count + 1, 0),
-                Err(_) => self.lost_event_count += 1,
+        });
+    }
+}
+
+/// The state of the writer thread.
+struct HistoryFile {
+    file: RollingFile,
+    /// The owner that the file has named since the last failed write.
+    owner: Option<HistoryOwner>,
+    record_count: u64,
+    /// Since the last successful write. Each has lost at least one event.
+    failed_write_count: u64,
+}
+
+impl HistoryFile {
+    fn write_batch(&mut self, batch: Vec<QueuedItem<HistoryRecord>>) {
+        let (mut lines, mut lost_count) = (Vec::new(), self.failed_write_count);
+        for QueuedItem { dropped_count, item: mut record } in batch {
+            let is_new_owner = std::mem::replace(&mut self.owner, record.owner) != record.owner;
+            self.record_count += 1;
+            record.owner = record.owner.filter(|_| is_new_owner || self.record_count.is_multiple_of(OWNER_PERIOD));
+            record.lost_event_count = NonZeroU64::new(std::mem::take(&mut lost_count) + dropped_count);
+            if let Ok(line) = serde_json::to_vec(&record) {
+                lines.extend(line);
+                lines.push(b'\n');
             }
+        }
+        match self.file.write_all(&lines) {
+            Ok(()) => self.failed_write_count = 0,
+            Err(_) => (self.owner, self.failed_write_count) = (None, self.failed_write_count + 1),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! per job lane and one storage thread. [`NodeHandle`] reaches it from the same process, and [`control`] from another.
 
 mod backend;
+mod background_writer;
 mod breakpoint;
 mod capacity;
 mod compute;
@@ -37,6 +38,7 @@ mod stopped;
 mod tensorboard;
 mod transport;
 
+pub use background_writer::{BackgroundWriter, QueuedItem, flush_background_writers};
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
 pub use capacity::estimate_disk_bytes;
 pub use dataset::{HttpSource, locate_dataset};

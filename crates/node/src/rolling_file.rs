@@ -43,7 +43,7 @@ impl RollingFile {
 /// Each call must pass whole lines, so that no line spans two files.
 impl Write for RollingFile {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
-        if self.byte_count >= self.max_bytes {
+        if self.byte_count > 0 && self.byte_count + lines.len() as u64 > self.max_bytes {
             self.roll_file()?;
         }
         if std::mem::replace(&mut self.needs_termination, true) {

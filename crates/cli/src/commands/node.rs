@@ -356,12 +356,14 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
              because the run may need this copy."
         );
         write_with_timeout(move || print_error_line(&message)).await;
+        shapeshift_node::flush_background_writers();
         std::process::exit(1);
     }
     write_with_timeout(move || print_line(&format!("{outcome} Start the node with the same --data-dir to return.")))
         .await;
     if is_driver_running {
         // The driver's thread would panic on its next timer if the runtime shut down first.
+        shapeshift_node::flush_background_writers();
         std::process::exit(0);
     }
     Ok(())

@@ -6,7 +6,7 @@ use shapeshift_network::{Relay, RelayConfig};
 use shapeshift_testbed::units::BitRate;
 
 use crate::address::parse_listen_address;
-use crate::progress::print_line;
+use crate::progress::{print_line, write_with_timeout};
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
 
 #[derive(clap::Args)]
@@ -21,15 +21,16 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     raise_descriptor_limit();
-    crate::logging::log_to_standard_error();
+    crate::logging::log_to_writer(std::io::stderr())?;
     let client_limit_bits_per_second = arguments.max_client_rate.map(|rate| rate.0);
     block_on(async {
         let mut signals = StopSignals::register()?;
         let relay = Relay::bind(RelayConfig { listen: arguments.listen, client_limit_bits_per_second }).await?;
-        print_line(&format!("Relay listening on {}", relay.get_url()));
+        let mut message = format!("Relay listening on {}", relay.get_url());
         if arguments.listen.ip().is_unspecified() {
-            print_line("Pass that URL to `init --relay`, with this machine's public address as the host.");
+            message += "\nPass that URL to `init --relay`, with this machine's public address as the host.";
         }
+        write_with_timeout(move || print_line(&message)).await;
         signals.wait_for_signal().await;
         relay.shut_down().await;
         Ok(())

@@ -73,8 +73,7 @@ fn keeps_its_exit_code_when_standard_error_is_unwritable() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a relay whose output blocks ignores SIGTERM")]
-fn known_issue_relay_stops_while_its_standard_output_blocks() {
+fn relay_stops_while_its_standard_output_blocks() {
     let (workspace, address) = (Workspace::new(), allocate_address());
     let script = "mkfifo pipe; exec 1<>pipe; dd if=/dev/zero of=pipe oflag=nonblock; exec \"$@\"";
     let relay = workspace.spawn_wrapped_process(&["sh", "-c", script, "sh"], &format!("relay --listen {address}"));
@@ -82,7 +81,7 @@ fn known_issue_relay_stops_while_its_standard_output_blocks() {
     send_signal(relay.get_id(), Signal::TERM);
     let deadline = Instant::now() + Duration::from_secs(15);
     wait_until("the relay's exit", || {
-        assert!(Instant::now() < deadline, "known issue: a relay whose output blocks ignores SIGTERM");
+        assert!(Instant::now() < deadline, "a relay whose output blocks ignores SIGTERM");
         std::net::TcpListener::bind(address).is_ok()
     });
 }
