@@ -196,6 +196,7 @@ impl Node {
                 self.environment.job_submission_times.remove(id);
             }
             Input::Tick => {
+                self.environment.stall_monitor.record_tick(now, self.environment.timeout_margin);
                 self.environment.retry_record_writes();
                 self.uploads.remove_idle_uploads(now);
                 self.downloads

@@ -88,6 +88,7 @@ pub(crate) struct Environment {
     pub timeout_margin: Duration,
     /// The margin that this machine's own load calls for.
     pub machine_margin: Duration,
+    pub stall_monitor: crate::control::StallMonitor,
     pub memory_limits: MemoryLimits,
     /// See `Node::set_free_disk_bytes`.
     pub free_disk_bytes: u64,
@@ -126,6 +127,7 @@ impl Environment {
             uplink_bytes_per_second: None,
             timeout_margin: Duration::ZERO,
             machine_margin: Duration::ZERO,
+            stall_monitor: Default::default(),
             memory_limits: MemoryLimits::UNLIMITED,
             free_disk_bytes: u64::MAX,
             held_datasets: HeldDatasets::default(),

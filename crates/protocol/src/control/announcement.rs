@@ -92,6 +92,11 @@ impl AnnouncementTracker {
         self.consensus_leader.is_some_and(|(term, _)| self.get_version(context).term > term)
     }
 
+    /// Returns the leader with which this node's consensus member is in contact.
+    pub fn get_consensus_leader(&self) -> Option<MemberId> {
+        self.consensus_leader.map(|(_, member_id)| member_id)
+    }
+
     pub fn set_consensus_leader(&mut self, context: &Context, leader: Option<(u64, MemberId)>) {
         (self.consensus_leader, self.renewal_time) = (leader, None);
         self.renew_announcement(context);

@@ -26,6 +26,7 @@ mod schedule;
 mod stage_group;
 mod stage_metrics;
 mod stage_summary;
+mod stall_monitor;
 mod standby_links;
 mod succession;
 mod upgrade;
@@ -44,11 +45,14 @@ pub(crate) use self::coordinator_route::send_proposals;
 pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::handover::describe_handover_wait;
 pub(crate) use self::lead_penalties::ReportMonitor;
-pub(crate) use self::outage::{describe_broken_links, describe_outage, describe_promotion_wait, describe_quarantine};
+pub(crate) use self::outage::{
+    describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
+};
 pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
 pub(crate) use self::removals::{describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
+pub(crate) use self::stall_monitor::StallMonitor;
 pub(crate) use self::standby_links::StandbyLinks;
 pub(crate) use self::voter_survey::VoterSurvey;
 pub(crate) use self::witnesses::{PendingReports, TOLERATED_OLD_DISK_COUNT, WitnessSurvey};

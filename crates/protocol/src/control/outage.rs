@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::quarantine::is_link_planned;
+use crate::identity::PublicKey;
 use crate::ledger::{Ledger, MemberId, QuarantineCause};
 use crate::status::Status;
 
@@ -35,6 +36,16 @@ pub(crate) fn describe_outage(status: &mut Status, ledger: &Ledger, duration: Du
     status.wait_reasons.push(format!(
         "the run resumes when {condition} the founders can continue it with `shapeshift propose recover`"
     ));
+}
+
+/// Adds the reason for an outage in which consensus has a `leader`, so that no voter is missing for a majority.
+pub(crate) fn describe_late_coordinator(status: &mut Status, leader: PublicKey) {
+    let reason = format!(
+        "no coordinator answers in time, although the voters have elected {leader}; if this lasts, check the load and \
+         the links of that node"
+    );
+    status.wait_reasons.insert(0, reason);
+    status.is_availability_unknown = true;
 }
 
 /// Names the `peers` that the member `own_id` cannot reach. A link that a step needs is a reason for waiting.

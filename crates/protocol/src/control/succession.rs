@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use super::membership::Membership;
 use crate::context::Context;
 use crate::ledger::MemberId;
+use crate::message::MemberSummary;
 
 /// 25 Mbit/s carries the control traffic of 2,048 nodes while they form a run (`journal/headroom.md`).
 const SUFFICIENT_UPLINK_BYTES_PER_SECOND: f32 = 25e6 / 8.0;
@@ -26,8 +27,10 @@ impl Succession {
         let Context { ledger, now, member_id: own_id, .. } = *context;
         let (_, received) = membership.get_reports(now).find(|(stage_index, _)| *stage_index == 0)?;
         let members = received.report.members.iter();
-        let mut uplinks = members.map(|member| (member.member_id, member.performance.uplink_bytes_per_second));
-        let candidates = uplinks.clone().filter(|(id, _)| {
+        let get_uplink = |member: &MemberSummary| (member.member_id, member.performance.uplink_bytes_per_second);
+        let mut uplinks = members.clone().map(get_uplink);
+        let punctual_members = members.filter(|member| !member.performance.has_recent_stalls);
+        let candidates = punctual_members.map(get_uplink).filter(|(id, _)| {
             *id != own_id
                 && ledger.is_consensus_member(*id)
                 && ledger.is_available(*id)
@@ -38,7 +41,8 @@ impl Succession {
         let weak_limit = SUFFICIENT_UPLINK_BYTES_PER_SECOND.min(best_uplink / MIN_UPLINK_RATIO);
         let is_weak = uplinks.any(|(id, uplink)| id == own_id && uplink.is_some_and(|uplink| uplink < weak_limit));
         self.weak_uplink_start_time = is_weak.then(|| self.weak_uplink_start_time.unwrap_or(now));
-        let is_due = membership.quarantines.has_late_heartbeats(own_id, now)
+        let is_due = context.environment.stall_monitor.is_stalling()
+            || membership.quarantines.has_late_heartbeats(own_id, now)
             || self.weak_uplink_start_time.is_some_and(|time| now - time >= UPLINK_CONFIRMATION_DURATION);
         if !is_due || self.transfer_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
             return None;

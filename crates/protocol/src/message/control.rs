@@ -142,6 +142,9 @@ pub struct Performance {
     /// Peers that send results, but persistently no proofs or signatures of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withholding_members: Vec<MemberId>,
+    /// The member's event loop has stalled repeatedly in the last minutes, so no coordinator transfers its role to it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_recent_stalls: bool,
 }
 
 /// The first input that a replica lacks in a step.

@@ -3,7 +3,9 @@
 use super::Participant;
 use super::former_voters::ADMISSION_LOSS_WAIT_REASON;
 use crate::context::Environment;
-use crate::control::{describe_broken_links, describe_outage, describe_promotion_wait, describe_quarantine};
+use crate::control::{
+    describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
+};
 use crate::status::Status;
 
 impl Participant {
@@ -33,7 +35,17 @@ impl Participant {
         if !self.group.has_coordinator_contact(environment.now) {
             status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
             status.wait_reasons.extend(self.describe_lost_ledger());
-            describe_outage(&mut status, ledger, environment.now - self.contact_time);
+            match self.group.announcements.get_consensus_leader().and_then(|leader_id| ledger.members.get(&leader_id)) {
+                Some(leader) if !self.admission.is_generation_suspended(ledger, environment.now) => {
+                    describe_late_coordinator(&mut status, leader.public_key)
+                }
+                _ => describe_outage(&mut status, ledger, environment.now - self.contact_time),
+            }
+        }
+        if environment.stall_monitor.is_stalling() {
+            status
+                .warnings
+                .push("this node's event loop stalls repeatedly; check the machine's load and memory".into());
         }
         status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));
         status.wait_reasons.extend(self.fork_survey.as_ref().and_then(|survey| survey.describe_refusal()));

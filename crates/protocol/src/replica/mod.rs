@@ -344,6 +344,7 @@ impl Replica {
                 missing_input: self.missing_input,
             },
             performance: Performance {
+                has_recent_stalls: context.environment.stall_monitor.has_recent_stalls(context.now),
                 microbatch_seconds: self
                     .trainer
                     .speed

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{ControlMessage, StepBody, VerificationMessage};
 use shapeshift_protocol::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer};
@@ -108,38 +107,6 @@ fn known_issue_withholder_stalls_the_run_only_once() {
         stall_count += usize::from(cluster.elapsed - start_time > Duration::from_secs(20));
     }
     assert!(stall_count < 2, "known issue: a withholder gets work again after each quarantine");
-}
-
-/// Returns the steps saved from 43 to 61 s after a voter's event loop begins to block for 6 s after every second tick.
-fn count_steps_with_slow_voter(is_coordinator: bool) -> u64 {
-    let mut config = create_config(2, 3);
-    config.membership = Default::default();
-    let (mut cluster, (queue_sender, queue)) = (TestCluster::form(config), std::sync::mpsc::channel());
-    let slow_voter = (0..3).find(|index| (cluster.leader == Some(*index)) == is_coordinator).unwrap();
-    cluster.interceptor = Box::new(move |sender, recipient, message| {
-        recipient != slow_voter || queue_sender.send((sender, message.clone())).is_err()
-    });
-    let saved_steps = [(); 10].map(|()| {
-        cluster.paused_nodes.insert(slow_voter);
-        cluster.run_for(Duration::from_secs(6));
-        cluster.paused_nodes.clear();
-        for (sender, message) in queue.try_iter() {
-            cluster.handle_input(slow_voter, Input::Message { peer: cluster.nodes[sender].identity, message });
-        }
-        cluster.run_for(2 * TICK_INTERVAL);
-        cluster.ledger.get_saved_step()
-    });
-    saved_steps[9] - saved_steps[6]
-}
-
-#[test]
-#[should_panic(expected = "known issue: a coordinator with a slow event loop stays the leader")]
-fn known_issue_coordinator_with_a_slow_disk_is_replaced() {
-    assert!(count_steps_with_slow_voter(false) > 20);
-    assert!(
-        count_steps_with_slow_voter(true) > 20,
-        "known issue: a coordinator with a slow event loop stays the leader"
-    );
 }
 
 #[test]

@@ -39,6 +39,7 @@ mod restarts;
 mod scheduled_changes;
 mod serving;
 mod slow_steps;
+mod stalled_voters;
 mod step_order;
 mod stragglers;
 mod striping;
