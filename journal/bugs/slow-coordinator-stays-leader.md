@@ -1,18 +1,25 @@
-# A coordinator with a very slow disk stays the leader (open)
+# A coordinator with a very slow disk stayed the leader
 
 **Found by** independent testing of 8dfceca, in the core. f175d61 stalls too.
 
-**Symptom.** With 3 to 6 s for each write of the coordinator, the run stalled for about 60 to 140 s and then resumed by itself. Nothing was lost.
+**Symptom.** With 3 s for each write of the coordinator, two runs of 90 s saved 1 and 0 steps, and a healthy gateway gave no answer. `status` blamed
+missing voters and advised a recovery. Nothing was lost.
 
-**Cause**, from the code. Only a [hung](blocked-coordinator-stays-leader.md) event loop loses its candidacy. One that blocks for seconds in each write still has a
-tick within 30 s, but is too slow to coordinate.
+**Cause.** The event loop wrote the history and the log itself. Only a [hung](blocked-coordinator-stays-leader.md) loop lost its candidacy, and one
+that blocks for seconds in each write still has a tick within 30 s.
 
-**Why it stays.** Two changes were examined against the code, and neither was built.
+**Fix.** The history and the log have a thread and a bounded queue each, and one write takes a whole batch. A killed process loses the end of its
+history, so a breakpoint, an exit and a panic first wait up to 2 s for the queues. Every node also measures the gaps between its own ticks and reports
+stalls. A coordinator that stalls repeatedly transfers the leadership to a voter without recent stalls. A voter whose consensus member has a leader
+names that leader in `status`.
 
-| Change | Obstacle |
+| Option | Result |
 | --- | --- |
-| Shorten the timeout, or renew the candidacy only after a punctual tick | If all voters are slow, none leads, and a slow run stops |
-| Transfer the leadership to a faster voter | Probably sound, but it needs a comparison of the voters' delays and measurements under overload, for which no time was left |
+| Shorten the timeout, or renew the candidacy only after a punctual tick | Not built: if all voters are slow, none leads |
+| Report only repeated stalls | Failed the test in which all three voters stall. The likely cause is that their reports are late too |
+| Also report a single pause for 2 s | Chosen |
 
-**Test.** The scripted `known_issues::known_issue_coordinator_with_a_slow_disk_is_replaced`, whose control is a slow follower. It models the
-blocked loop without the node's driver, so a fix there needs a test with real processes.
+**Limits.** The audit's recorder blocks on a full queue by design. A node still creates and deletes directories on the event loop when its stage or a
+consensus generation starts. A node outside stage 0 cannot tell a late coordinator from missing voters.
+
+**Tests.** The scripted `stalled_voters`, and `background_writer::tests`.

@@ -8,6 +8,8 @@ use super::responsiveness::LinkMonitor;
 const CONFIRMATION_DURATION: Duration = Duration::from_secs(2);
 /// If the coordinator's work itself causes the stalls, each voter receives the role at most once in this interval.
 const RECENT_STALL_DURATION: Duration = Duration::from_secs(300);
+/// A pause of 1 s or more keeps the score above this for about 2 s.
+const RECENT_PAUSE_SCORE: f64 = 0.5;
 
 #[derive(Default)]
 pub(crate) struct StallMonitor {
@@ -31,7 +33,9 @@ impl StallMonitor {
         self.start_time.zip(self.last_time).is_some_and(|(start, last)| last - start >= CONFIRMATION_DURATION)
     }
 
+    /// Includes a single pause that has just ended, because a stalling node's reports are delayed too.
     pub fn has_recent_stalls(&self, now: Instant) -> bool {
-        self.last_time.is_some_and(|time| now - time < RECENT_STALL_DURATION)
+        self.ticks.get_score(Duration::ZERO) > RECENT_PAUSE_SCORE
+            || self.last_time.is_some_and(|time| now - time < RECENT_STALL_DURATION)
     }
 }
