@@ -16,8 +16,9 @@ names that leader in `status`.
 | Option | Result |
 | --- | --- |
 | Shorten the timeout, or renew the candidacy only after a punctual tick | Not built: if all voters are slow, none leads |
-| Report only repeated stalls | Failed the test in which all three voters stall. The likely cause is that their reports are late too |
-| Also report a single pause for 2 s | Chosen |
+| Transfer after 2 s of repeated stalls | Failed the test in which all three voters stall |
+| Also report a single pause for 2 s | Still two transfers in that test: the stage's report lacked the others' stalls, because it was late too |
+| Also wait 15 s before a transfer | Chosen |
 
 **Limits.** The audit's recorder blocks on a full queue by design. A node still creates and deletes directories on the event loop when its stage or a
 consensus generation starts. A node outside stage 0 cannot tell a late coordinator from missing voters.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::responsiveness::LinkMonitor;
 
 /// Lets the reports of voters that stall at the same time arrive first.
-const CONFIRMATION_DURATION: Duration = Duration::from_secs(2);
+const CONFIRMATION_DURATION: Duration = Duration::from_secs(15);
 /// If the coordinator's work itself causes the stalls, each voter receives the role at most once in this interval.
 const RECENT_STALL_DURATION: Duration = Duration::from_secs(300);
 /// A pause of 1 s or more keeps the score above this for about 2 s.
