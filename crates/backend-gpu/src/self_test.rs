@@ -119,6 +119,7 @@ pub fn check_overflow_detection(context: &Context, Example { state, tokens }: &E
     let heads = weights.get_layout().get_matrices().iter().filter(|matrix| matrix.role == MatrixRole::Head);
     heads.for_each(|head| values[head.offset] = OVERFLOWING_WEIGHT);
     let weights = StageWeights::new(weights.get_config(), 0, values)?;
+    context.allow_rounding_differences();
     let result =
         Stage::new(context, &weights, ElementType::F16).compute_loss(StageInput::Tokens(tokens), tokens, 1.0, 1.0);
     let is_detected = matches!(result, Err(DeviceError::ActivationOverflow));
