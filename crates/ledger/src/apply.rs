@@ -123,9 +123,12 @@ impl Ledger {
     /// A member that becomes unavailable loses its share of every plan. It gets work again only from a new plan.
     pub fn set_availability(&mut self, member_id: MemberId, is_available: bool) {
         let Some(member) = self.members.get_mut(&member_id) else { return };
+        let (stage_index, was_available) = (member.stage_index, member.is_available);
         (member.is_available, member.quarantine) = (is_available, None);
         if !is_available {
-            let stage_index = member.stage_index;
+            if was_available {
+                self.void_stale_preparations(stage_index);
+            }
             (0..self.plans.len()).for_each(|plan_index| self.deactivate_shares(plan_index, stage_index, member_id));
         }
     }

@@ -16,6 +16,18 @@ impl Ledger {
             || self.get_available_replicas(stage_index).any(|member_id| self.is_quorum_member(member_id))
     }
 
+    /// A stage that has just lost its last available replica needs only one prepared member, who may have failed since
+    /// its report. So all of its members must report again.
+    pub(crate) fn void_stale_preparations(&mut self, stage_index: usize) {
+        if !self.holds_saved_version(stage_index)
+            && let Some(rollback) = &mut self.checkpoints.rollback
+        {
+            let is_in_stage =
+                |id: &MemberId| self.members.get(id).is_some_and(|member| member.stage_index == stage_index);
+            rollback.prepared_members.retain(|id| !is_in_stage(id));
+        }
+    }
+
     /// Returns the checkpoint of the saved version while fewer than two members of the stage have written it.
     pub fn find_unwritten_replaced_checkpoint(&self, stage_index: usize) -> Option<&Checkpoint> {
         self.find_replaced_checkpoint()

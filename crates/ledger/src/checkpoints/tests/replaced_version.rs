@@ -21,6 +21,28 @@ fn pending_rollback_renews_a_superseded_checkpoint_that_restarts_have_lost() {
 }
 
 #[test]
+fn outage_of_a_stage_does_not_complete_a_rollback_from_an_earlier_report() {
+    let mut run = TestRun::new(3);
+    run.train_until(6);
+    run.execute_action(FounderAction::RollBack { step: 4, skipped_step_count: 0 }).unwrap();
+    let Rollback { attempt, position, .. } = run.ledger.checkpoints.rollback.clone().unwrap();
+    let positions = vec![position, run.ledger.get_saved_position().unwrap()];
+    let report_preparation = |run: &mut TestRun, member_id| {
+        let (positions, prepared_attempt) = (positions.clone(), Some(attempt));
+        let report = CheckpointCommand::ReportFiles { member_id, incarnation: 0, positions, prepared_attempt };
+        run.apply_command(Command::Checkpoint(report)).unwrap();
+    };
+    (0..4).for_each(|index| report_preparation(&mut run, MemberId(index)));
+    (3..6).for_each(|index| run.ledger.set_availability(MemberId(index), false));
+    let completion = Command::Checkpoint(CheckpointCommand::CompleteRollback { attempt });
+    assert!(run.apply_command(completion.clone()).is_err());
+
+    report_preparation(&mut run, MemberId(3));
+    run.apply_command(completion).unwrap();
+    assert_eq!(run.ledger.get_saved_step(), 4);
+}
+
+#[test]
 fn validation_of_an_abandoned_version_is_not_recorded() {
     let mut run = TestRun::new(3);
     run.train_until(6);
