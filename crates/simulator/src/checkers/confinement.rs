@@ -49,6 +49,7 @@ impl World {
         let generation_number = self.consensus.ledger.get_generation_number();
         let ended_ledger = self.get_node_ledger(sender).filter(|it| it.get_generation_number() < generation_number);
         let (present_stage, ended_stage) = (find_stage(&self.consensus.ledger), ended_ledger.and_then(find_stage));
+        let ended_epoch = ended_ledger.and_then(Ledger::get_saved_position).map(|position| position.epoch);
         let exposure = &mut self.checkers.exposure;
         let recipient_stage = present_stage.or(ended_stage);
         let is_allowed = match message {
@@ -71,7 +72,8 @@ impl World {
                     exposure.recent_seeds.truncate(RECENT_SEED_COUNT);
                 }
                 // The seeds of the first epoch determine initial weights, so they stay within one stage.
-                let is_rotation = self.checkers.saved_models.keys().next().is_some_and(|first| first.epoch < *epoch);
+                let first_epoch = self.checkers.saved_models.keys().next().map(|first| first.epoch);
+                let is_rotation = first_epoch.or(ended_epoch).is_some_and(|saved_epoch| saved_epoch < *epoch);
                 recipient_stage.is_some_and(|stage| {
                     // A stage from an ended generation must remain the recipient's only one.
                     (present_stage.is_some() || *exposure.stages.entry(recipient).or_insert(stage) == stage)
