@@ -92,8 +92,8 @@ def read_save_times(directory: Path) -> dict[int, float]:
     times: dict[int, float] = {}
     for event in (event for events in read_histories(directory) for event in events):
         if event["event"] == "saved" and not event["is_rotation"]:
-            step = event["position"]["step"]
-            times[step] = min(times.get(step, event["time"]), event["time"])
+            step, save_time = int(event["position"]["step"]), float(event["time"])
+            times[step] = min(times.get(step, save_time), save_time)
     return times
 
 
