@@ -9,10 +9,14 @@ a second stage for a member.
 
 **Fix:** Once it has seen a committed entry, a first voter writes the voters' addresses beside its `--key` file. With
 that file or `contacts.json`, it never forms the run, tells the other first voters so, and asks those voters for the
-ledger. One such voter suffices. If all three have lost both files, or could not write beside their keys, nothing
-distinguishes their return from the first start. An option for the first start was rejected, because users would repeat
-it.
+ledger. One such voter suffices. If all three have lost both files, or could not write beside their keys, nothing on their
+machines distinguishes their return from the first start. So the coordinator contacts departed first voters every second,
+and a first voter without files receives no consensus messages for 6 s. That leaves a run that cannot reach them then.
 
-**Test:** `rejoining::members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left`.
-The loss of all files has `disk_faults::known_issue_departed_first_voters_without_any_data_form_no_second_history` in the
-consensus tests.
+Only a founders' signature over a nonce of each first voter would close that case, and it would add a step to every run's
+start. An option for the first start was rejected, because users would repeat it; a marker in the key file, because keys
+are restored from backups.
+
+**Tests:** `rejoining::members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left` and
+`rejoining::first_voters_without_any_files_form_no_second_history`. The unreachable run has
+`disk_faults::known_issue_departed_first_voters_without_any_data_form_no_second_history` in the consensus tests.

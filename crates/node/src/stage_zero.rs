@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use shapeshift_consensus::Consensus;
 use shapeshift_protocol::genesis::Genesis;
@@ -18,6 +19,9 @@ use crate::error::NodeError;
 use crate::transport::StageZeroRoutes;
 
 const DATASET_QUEUE_CAPACITY: usize = 1024;
+/// A first voter without any files receives no consensus messages for this long, so the run cannot form. If the run
+/// already exists, its coordinator reaches the node meanwhile: its dials are at most 3.5 s apart.
+const FORMATION_DELAY: Duration = Duration::from_secs(6);
 
 pub(crate) struct StageZero {
     pub consensus: Arc<Consensus>,
@@ -26,6 +30,29 @@ pub(crate) struct StageZero {
     peers: watch::Sender<BTreeSet<PublicKey>>,
     dataset_peers: watch::Sender<BTreeMap<PublicKey, bool>>,
     pub datasets: DatasetTracker,
+}
+
+/// Returns the route of incoming consensus messages, which opens after `FORMATION_DELAY` if the node may be returning
+/// to a run of which it has no record.
+fn create_consensus_route(driver: &Driver, consensus: &Arc<Consensus>) -> watch::Sender<Weak<Consensus>> {
+    let (route, member) = (watch::Sender::new(Weak::new()), Arc::downgrade(consensus));
+    let has_record = driver.contact_files.has_run_begun() || driver.node.get_ledger().is_some_and(|it| it.index > 0);
+    // A supervisor creates the genesis itself, and keeps each key with the node's files.
+    if has_record || driver.settings.supervision.is_some() {
+        route.send_replace(member);
+        return route;
+    }
+    let delayed_route = route.clone();
+    tokio::spawn(async move {
+        tokio::time::sleep(FORMATION_DELAY).await;
+        // A later generation's member may have replaced `member`.
+        delayed_route.send_modify(|route| {
+            if route.strong_count() == 0 {
+                *route = member;
+            }
+        });
+    });
+    route
 }
 
 impl StageZero {
@@ -37,7 +64,7 @@ impl StageZero {
         let (dataset_messages, incoming) = mpsc::channel(DATASET_QUEUE_CAPACITY);
         let (peers, peer_receiver) = watch::channel(BTreeSet::new());
         let dataset_peers = watch::Sender::default();
-        let consensus_route = watch::Sender::new(Arc::downgrade(&consensus));
+        let consensus_route = create_consensus_route(driver, &consensus);
         let routes = StageZeroRoutes { peers: peer_receiver, consensus: consensus_route.subscribe(), dataset_messages };
         let _ = driver.transport.stage_zero_routes.set(routes);
 

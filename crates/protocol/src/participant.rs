@@ -99,6 +99,7 @@ pub(crate) struct Participant {
     /// A vetted member has found that both histories of a fork may be confirmed.
     has_fork_notice: bool,
     former_voter_request_time: Instant,
+    first_voter_request_time: Instant,
     deferred_recovery: Option<DeferredRecovery>,
     admission_loss: Option<AdmissionLoss>,
     /// What this process has set aside when it last replaced its history.
@@ -141,6 +142,7 @@ impl Participant {
             fork_survey: None,
             has_fork_notice: false,
             former_voter_request_time: environment.now,
+            first_voter_request_time: environment.now,
             deferred_recovery: None,
             admission_loss: None,
             superseded_history: None,
@@ -251,6 +253,7 @@ impl Participant {
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 self.advance_voter_search(environment);
                 self.poll_former_voters(environment);
+                self.poll_first_voters(environment);
                 self.advance_fork_survey(environment);
                 self.deferred_recovery.take_if(|deferred| deferred.is_expired(environment.now));
                 let context = &mut self.process.get_context(environment);

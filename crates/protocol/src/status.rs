@@ -103,6 +103,17 @@ pub struct Status {
     /// Why this node, which is leaving, has not handed its stage over yet.
     #[serde(default)]
     pub handover_wait_reason: Option<String>,
+    /// Present while the first voter of a recovery refuses it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_refusal: Option<RecoveryRefusal>,
+}
+
+/// Why a recovery does not take effect unless it is submitted again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct RecoveryRefusal {
+    pub proposal_id: [u8; 16],
+    pub reason: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

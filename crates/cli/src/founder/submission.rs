@@ -10,6 +10,7 @@ use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::status::RecoveryRefusal;
 
 use super::key_changes::write_founder_changes;
 use super::ledger::{confirm_ledger, fetch_synchronized_ledger};
@@ -174,7 +175,12 @@ fn execute_proposal(
     };
     let recorded_action = &record.proposal.terms.action;
     // Even a refusal is not final now: a copy of the proposal may be in the log of a voter that is unreachable.
-    let ledger = crate::runtime::block_on(wait_for_commit(directory, proposal)).with_context(|| {
+    let result = crate::runtime::block_on(wait_for_commit(directory, proposal));
+    if result.as_ref().is_err_and(|error| error.is::<RecoveryRefusal>()) {
+        record.remove()?;
+        return Err(result.map(drop).unwrap_err().context(format!("cannot {description}")));
+    }
+    let ledger = result.with_context(|| {
         let retry = match proposal.terms.action {
             FounderAction::TopUp { .. } => "`top-up` with the same --id".to_owned(),
             FounderAction::RevokeMachine { .. } | FounderAction::RevokeFirstMachine { .. } => {
@@ -247,6 +253,9 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             if let Some(notice) = status.expiry_notice.filter(|notice| notice.proposal_id == proposal.terms.id) {
                 let result = ledger.check_proposal(proposal, notice.unix_time);
                 result.context("the coordinator's clock is ahead of this machine's")?;
+            }
+            if let Some(refusal) = status.recovery_refusal.filter(|refusal| refusal.proposal_id == proposal.terms.id) {
+                return Err(refusal.into());
             }
             // A recovery warns before it stops the run for good, and continues only while it is submitted.
             for warning in status.warnings.iter().filter(|_| proposal.get_recovery_voters().is_some()) {

@@ -63,7 +63,10 @@ fn run_with_a_ledger_above_the_message_limit_recovers_admits_and_restarts() {
     let survivor = workspace.restart_node(&voters[0]);
     workspace.wait_for_status(&voters[0].data_dir, |_| true);
     print_phase("loaded");
-    workspace.run_successfully(&format!("propose recover --voter {} --data-dir cluster", voters[0].identity));
+    // The three voters may have confirmed an entry alone, and the restarted survivor may have an old disk.
+    let recovery = format!("propose recover --voter {} --data-dir cluster", voters[0].identity);
+    workspace.assert_failure(&recovery, "cannot recover as generation 1");
+    workspace.run_successfully(&format!("{recovery} --accept-loss"));
     let _returned = Vec::from_iter(voters[1..].iter().map(|node| workspace.restart_node(node)));
     workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     print_phase("recovered");

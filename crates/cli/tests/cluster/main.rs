@@ -18,6 +18,7 @@ mod large_datasets;
 mod large_ledgers;
 mod large_tensors;
 mod lifecycle;
+mod lost_deposits;
 mod memory;
 mod operators;
 mod options;

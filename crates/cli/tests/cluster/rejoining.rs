@@ -92,6 +92,28 @@ fn members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left() {
 }
 
 #[test]
+fn first_voters_without_any_files_form_no_second_history() {
+    let workspace = Workspace::new();
+    let (commands, [later_voters, _replicas]) = replace_first_voters(&workspace);
+    let saved_step = workspace.wait_for_available_replica(&later_voters[0].0)["saved_step"].as_u64();
+    let names = ["voter-0", "voter-1", "voter-2"];
+    for name in names {
+        std::fs::remove_dir_all(workspace.get_path(name)).unwrap();
+    }
+    let paths = std::fs::read_dir(workspace.get_path(".")).unwrap().map(|entry| entry.unwrap().path());
+    let contact_paths = Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains("contacts")));
+    assert_eq!(contact_paths.iter().map(|path| std::fs::remove_file(path).unwrap()).count(), names.len());
+
+    let _first_voters = commands.map(|command| workspace.spawn_process(&command));
+    for name in names {
+        let status = workspace.wait_for_status(name, |status| status["is_registered"] == true);
+        assert!(status["saved_step"].as_u64() >= saved_step, "{name} is in a second history: {status}");
+        workspace.wait_for_available_replica(name);
+    }
+    workspace.check_history();
+}
+
+#[test]
 fn first_voters_that_publish_private_addresses_restart_and_return_from_a_backup() {
     let workspace = Workspace::new();
     // This socket answers nothing, like the address of a machine behind a forwarded port.

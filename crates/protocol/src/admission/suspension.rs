@@ -16,7 +16,7 @@ use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::admission::Proposal;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::AdmissionMessage;
-use crate::status::Status;
+use crate::status::{RecoveryRefusal, Status};
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const PROMISE_LOG_NAME: &str = "promise.log";
@@ -160,6 +160,10 @@ impl Suspension {
     pub fn describe_wait(&self, ledger: &Ledger, now: Instant, is_surveying: bool, status: &mut Status) {
         let reason = match self.get_lease(ledger, now) {
             Some(lease) => {
+                let is_refused = lease.may_lose_entries && !lease.accepts_loss;
+                // After a promise the recovery can still complete without a further submission.
+                status.recovery_refusal = (is_refused && self.get_promise_state(ledger).is_none())
+                    .then(|| RecoveryRefusal { proposal_id: lease.rank.1, reason: describe_possible_loss(false) });
                 status.warnings.extend(lease.may_lose_entries.then(|| describe_possible_loss(lease.accepts_loss)));
                 "a founders' recovery has stopped the run; its first voter's status says more".to_owned()
             }

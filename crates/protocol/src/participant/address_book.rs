@@ -66,7 +66,12 @@ impl AddressBook {
         let previous_states = std::mem::replace(&mut self.member_states, states.collect());
         let (mut member_ids, mut absent_ids): (Vec<MemberId>, Vec<_>) =
             self.member_states.keys().partition(|member_id| self.member_states[member_id].is_present);
-        absent_ids.sort_by_cached_key(|id| Reverse((ledger.members[id].incarnation_index, *id)));
+        // The coordinator keeps contacting the first voters.
+        let first_voters = ledger.genesis.get_voter_keys();
+        absent_ids.sort_by_cached_key(|id| {
+            let member = &ledger.members[id];
+            Reverse((first_voters.contains(&member.public_key), member.incarnation_index, *id))
+        });
         member_ids.extend(absent_ids.into_iter().take(MAX_ABSENT_MEMBER_COUNT));
         let previous_ids = std::mem::replace(&mut self.announced_members, member_ids.into_iter().collect());
         for member in previous_ids.difference(&self.announced_members).filter_map(|id| ledger.members.get(id)) {

@@ -19,6 +19,8 @@ use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+/// Well below the time for which a first voter without a ledger delays the formation of a run.
+const FIRST_VOTER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_COORDINATOR_REQUEST_COUNT: usize = 16;
 /// All members of a run can lose their coordinator at once.
 const MAX_MEMBER_REQUEST_COUNT: usize = 2;
@@ -62,6 +64,22 @@ pub(super) fn send_recovery_proof(context: &mut Context, peer: PublicKey) {
 }
 
 impl Participant {
+    /// Makes the coordinator contact the first voters that have left. One that returns without any files cannot tell
+    /// that from its first start, and would help to form the run a second time.
+    pub(super) fn poll_first_voters(&mut self, environment: &mut Environment) {
+        if self.coordinator.is_none() || environment.now - self.first_voter_request_time < FIRST_VOTER_REQUEST_INTERVAL
+        {
+            return;
+        }
+        self.first_voter_request_time = environment.now;
+        let ledger = self.process.feed.get_ledger();
+        for voter in ledger.genesis.get_voter_keys() {
+            if ledger.find_member_id(&voter).is_some_and(|id| !ledger.admission.is_active(id)) {
+                environment.send_public_message(voter, AdmissionMessage::LedgerIndexRequest);
+            }
+        }
+    }
+
     /// Asks members of stage 0 for their generation. The coordinator asks inactive ones, and a member without a
     /// coordinator any.
     pub(super) fn poll_former_voters(&mut self, environment: &mut Environment) {

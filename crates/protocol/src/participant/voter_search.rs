@@ -152,6 +152,11 @@ impl Participant {
                     self.request_ledger(environment, peer);
                 }
             }
+            // The run may have begun and replaced all voters that this node knows.
+            Message::Admission(AdmissionMessage::LedgerIndexRequest) if ledger.index == 0 => {
+                self.request_ledger(environment, peer);
+                return Some(message);
+            }
             Message::Admission(AdmissionMessage::LedgerIndexRequest) if ledger.find_member_id(&peer).is_none() => {
                 // Without a coordinator, the ledger does not show which holders are running.
                 if search.round_time.is_none() {

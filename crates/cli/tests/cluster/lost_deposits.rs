@@ -1,0 +1,53 @@
+//! A recovery from minorities loses a confirmed deposit, and the founders replay it by its ID.
+
+use crate::harness::{Workspace, wait_for};
+use crate::outages::ENDLESS_RUN;
+use crate::restarts::kill_nodes;
+
+#[test]
+fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(1);
+    let propose_action = |action: &str| workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
+    for action in ["account alice --api-key-file alice.key --deposit 100", "rotation-interval 1h", "pause"] {
+        propose_action(action);
+    }
+    let stages = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
+    let [minority, majority] = [0..1, 1..3].map(|range| [&stages[0][range.clone()], &stages[1][range]].concat());
+    for node in &minority {
+        workspace.wait_for_status(&node.data_dir, |status| {
+            let held = &status["held_position"];
+            status["is_paused"] == true && held["step"] == status["saved_step"] && held["epoch"] == status["epoch"]
+        });
+    }
+    minority.iter().for_each(|node| crate::outages::set_partition(node, 1));
+    let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
+    let deposit = "account alice --deposit 5000";
+    workspace.run_successfully(&format!("propose {deposit} --data-dir {} {keys}", majority[0].data_dir));
+    kill_nodes(&majority);
+
+    let recovery = format!("recover --voter {}", minority[0].identity);
+    let output = workspace.run_command(&format!("propose {recovery} --data-dir cluster"));
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains("cannot recover") && error.contains("--accept-loss"), "{error}");
+    assert!(!error.contains("is unknown"), "{error}");
+    propose_action(&format!("{recovery} --accept-loss"));
+    let get_balance = || workspace.query_json("usage", "cluster").unwrap()["members"][0]["balance"].clone();
+    assert_eq!(get_balance(), 100);
+
+    minority.iter().for_each(|node| crate::outages::set_partition(node, 0));
+    let _returned = Vec::from_iter(majority.iter().map(|node| workspace.restart_node(node)));
+    let find_lost_ids = |status: &serde_json::Value| {
+        let mut warnings = status["warnings"].as_array()?.iter().filter_map(|warning| warning.as_str());
+        Some(warnings.find(|warning| warning.contains("with its --id"))?.rsplit_once(": ")?.1.to_owned())
+    };
+    let directory = &majority[0].data_dir;
+    let id = wait_for("the lost deposit's ID", || find_lost_ids(&workspace.query_json("status", directory)?));
+    majority.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    propose_action(&format!("{deposit} --id {id}"));
+    workspace.assert_failure(&format!("propose {deposit} --id {id} --data-dir cluster"), "already executed");
+    assert_eq!(get_balance(), 5100);
+    workspace.wait_for_status(directory, |status| find_lost_ids(status).is_none());
+}
