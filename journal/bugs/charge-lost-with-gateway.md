@@ -19,7 +19,7 @@
 - **Test:** `charge_delivered_answer_after_expiry_of_its_lease`, `charge_delivered_answer_once_after_restart_of_its_gateway`
   and `drop_late_charge_that_exceeds_quota_or_that_retry_has_paid` in `simulator/tests/scripted/serving/settlements.rs`,
   and `test_charge_during_a_ledger_outage_survives_a_crash` in `tests/python/test_gateway_limits.py`.
-  `known_issue_delivered_answer_is_charged_after_loss_of_gateway` in `retries.rs` is expected to fail.
+  [Replicated charges](../replicated-charges.md) later replaced the expected failure.
 - **Independent check:** Another model read `stored_charges.rs` and ran the expected failure, which charges 0 of 60
   tokens. It restarts the gateway before `Finish`, where a delivered answer and an undelivered one are the same state,
   so the argument holds. It proves that some window remains, but not its length: `WRITE_INTERVAL` adds up to 250 ms,

@@ -156,6 +156,10 @@ impl SegmentKey for PublicKey {
 pub trait Collection: Serialize {
     const IS_MAP: bool = false;
     fn count_elements(&self) -> usize;
+    /// Decides whether the encoding is cached. It exceeds `count_elements` if an element is a table.
+    fn count_rows(&self) -> usize {
+        self.count_elements()
+    }
     fn count_segments(&self) -> usize;
     fn encode_segment(&self, index: usize) -> Vec<u8>;
 }
@@ -289,7 +293,7 @@ impl<C: PartialEq> PartialEq for Segmented<C> {
 impl<C: Collection> Serialize for Segmented<C> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (length, segment_count) = (self.count_elements(), self.count_segments());
-        if length < MIN_SEGMENTED_LENGTH || ENCODING.with_borrow(Option::is_none) {
+        if self.count_rows() < MIN_SEGMENTED_LENGTH || ENCODING.with_borrow(Option::is_none) {
             return self.collection.serialize(serializer);
         }
         // The serializer writes only the header.

@@ -40,6 +40,10 @@ impl NodeDirectory {
         self.0.join("state")
     }
 
+    pub(crate) fn get_deliveries_path(&self) -> PathBuf {
+        self.0.join("deliveries")
+    }
+
     /// A voter's consensus log. Each founders' recovery starts a generation with a log of its own.
     pub fn get_consensus_path(&self, generation_number: u64) -> PathBuf {
         self.0.join(if generation_number == 0 {

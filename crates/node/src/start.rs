@@ -81,7 +81,7 @@ impl StartedNode {
         let file_system = disk_emulator.wrap_file_system(OsFileSystem::open(directory.get_state_path())?);
         let (store, contents) = Store::open(file_system)?;
         report_truncated_logs(&contents);
-        let contents = contents.into();
+        let mut contents = contents.into();
         let history_path = directory.get_history_path();
         let history = HistoryWriter::open(&history_path).map_err(NodeError::describe_io("open", &history_path))?;
         let listener = Listener::bind(&directory.0);
@@ -106,6 +106,8 @@ impl StartedNode {
             max_protocol_version: get_max_protocol_version()?,
             unix_time: Duration::from_secs_f64(get_unix_seconds()),
         };
+        let inference = Inference::new(handle.clone());
+        inference.open_delivery_log(&directory.get_deliveries_path(), settings.http.is_some(), &mut contents);
         let mut node = Node::new(node_options, contents, Instant::now())?;
         node.add_fallback_contacts(&contact_files.read_contacts());
         let has_lost_ledger = contact_files.has_run_begun() && node.get_ledger().is_none_or(|ledger| ledger.index == 0);
@@ -114,7 +116,6 @@ impl StartedNode {
             node.record_shards_without_ledger();
         }
         tokio::spawn(transport.clone().route_messages(incoming, message_sender));
-        let inference = Inference::new(handle.clone());
         settings.http.map(|address| inference.start_http(address, directory.get_curves_path())).transpose()?;
         tokio::spawn(serve_control(listener, handle.clone(), inference.clone()));
         tracing::info!(%identity, ?addresses, "started");

@@ -26,7 +26,7 @@ use crate::ledger::serving::FinalCharges;
 use crate::message::{AdmissionMessage, Message, SnapshotKind, SnapshotTransfer};
 use crate::participant::{Participant, REJOIN_WAIT_REASON, read_stored_fork};
 use crate::replica::{check_download_records, check_update_records, has_stored_version};
-use crate::serving::read_stored_charges;
+use crate::serving::{read_peer_charges, read_stored_charges};
 use crate::status::Status;
 use crate::stored_records::RecordError;
 use crate::version::{Digest, Version};
@@ -59,6 +59,7 @@ impl From<DecodeError> for StartError {
 fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_announcement(contents)?;
     read_stored_charges(contents)?;
+    read_peer_charges(contents)?;
     read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;

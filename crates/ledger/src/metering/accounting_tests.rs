@@ -3,7 +3,6 @@
 use proptest::prelude::*;
 use shapeshift_model::{BlockLayout, ModelConfig};
 
-use super::statement::MAX_CLOSING_COUNT;
 use super::*;
 use crate::admission::{AdmissionCommand, FounderAction, Proposal, ProposalTerms};
 use crate::view::borrow_run_view;
@@ -177,7 +176,7 @@ fn conversion_keeps_accounts_and_earnings_and_removes_names() {
 }
 
 #[test]
-fn statements_cover_one_period_and_their_number_is_bounded() {
+fn statements_cover_one_period_and_are_never_deleted() {
     let mut metering = Metering::default();
     VOLUNTEERS.into_iter().for_each(|identity| metering.add_served_tokens(identity, 0, 7));
     for period in 1..=30 {
@@ -187,15 +186,14 @@ fn statements_cover_one_period_and_their_number_is_bounded() {
         metering.record_payouts(&[(VOLUNTEERS[0], 4)].into()).unwrap();
         metering.close_period(period, None).unwrap();
     }
-    for period in 7..=30 {
+    for period in 1..=30 {
         let statement = metering.create_statement(period).unwrap();
         let row = &statement.volunteers[0];
         assert_eq!((statement.revenue, row.revenue, row.paid_amount), (30, 10, 4));
         assert_eq!((row.opening_unpaid_amount, row.closing_unpaid_amount), (6 * period - 6, 6 * period));
     }
-    assert_eq!(metering.closings.len(), MAX_CLOSING_COUNT);
-    for period in [0, 6, 32] {
-        let expected = MeteringError::UnknownPeriod { period, first_period: 7, open_period: 31 };
+    for period in [0, 32] {
+        let expected = MeteringError::UnknownPeriod { period, first_period: 1, open_period: 31 };
         assert_eq!(metering.create_statement(period), Err(expected));
     }
     assert_eq!(
@@ -205,8 +203,27 @@ fn statements_cover_one_period_and_their_number_is_bounded() {
 
     (0..5000).for_each(|index| metering.add_served_tokens(PublicKey(compute_digest("test", &index)), 0, 1));
     (31..34).for_each(|unix_time| metering.close_period(unix_time, None).unwrap());
-    assert_eq!(metering.closings.len(), 2);
-    assert_eq!(metering.create_statement(33).unwrap().volunteers.len(), 5003);
+    let volunteer_counts = [1, 31, 33].map(|period| metering.create_statement(period).unwrap().volunteers.len());
+    assert_eq!(volunteer_counts, [3, 5003, 5003]);
+}
+
+#[test]
+fn closings_omit_unchanged_rows_and_are_encoded_once() {
+    let mut ledger = create_ledger();
+    (0..2000).for_each(|index| ledger.metering.add_served_tokens(PublicKey(compute_digest("test", &index)), 0, 1));
+    ledger.metering.close_period(0, None).unwrap();
+    let (byte_count, segment_count) = (ledger.count_bytes(), ledger.to_segments().len());
+    let count_uncached_bytes = |ledger: &Ledger| -> usize {
+        let pairs = ledger.to_segments().into_iter().zip(ledger.clone().to_segments());
+        pairs.filter(|(first, second)| first.as_ptr() != second.as_ptr()).map(|(first, _)| first.len()).sum()
+    };
+    let uncached_byte_count = count_uncached_bytes(&ledger);
+    (1..10).for_each(|unix_time| ledger.metering.close_period(unix_time, None).unwrap());
+    assert!(ledger.count_bytes() < byte_count + 1000);
+    assert_eq!((count_uncached_bytes(&ledger), ledger.to_segments().len()), (uncached_byte_count, segment_count));
+    assert_eq!(ledger.to_bytes(), crate::encoding::encode_versioned(&ledger));
+    let decoded: Ledger = crate::encoding::decode_versioned(&ledger.to_bytes()).unwrap();
+    assert_eq!(decoded.metering, ledger.metering);
 }
 
 proptest! {

@@ -40,9 +40,10 @@ use self::credit::Credits;
 use self::name::MAX_MEMBER_NAME_LENGTH;
 use self::registry::{MAX_ACCOUNT_COUNT, MAX_KEY_COUNT, replace_name};
 use self::revenue::RevenuePool;
-use self::statement::Closing;
+use self::statement::{Closings, MAX_CLOSING_ROW_COUNT};
 use crate::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
+use crate::segments::Segmented;
 use crate::version::Digest;
 
 /// Why the ledger refuses a command or a reservation.
@@ -90,7 +91,7 @@ pub enum MeteringError {
     /// A later proposal has closed a period.
     #[error("the proposal is from Unix time {unix_time}, but a period has been closed as of {previous_time}")]
     OutdatedClosing { unix_time: u64, previous_time: u64 },
-    /// The period has not begun or is no longer retained.
+    /// The period has not begun or a release up to 0.4.0 has deleted it.
     #[error("period={period} is not available; the ledger holds periods {first_period} to {open_period}")]
     UnknownPeriod { period: u64, first_period: u64, open_period: u64 },
     /// The ledger is full.
@@ -128,6 +129,11 @@ pub enum MeteringError {
     /// A further answer would exceed what one charge buys.
     #[error("the Idempotency-Key has had answers from {} steps for one charge; use a new key", MAX_STEP_CHANGE_COUNT + 1)]
     RetryLimitExceeded,
+    /// The ledger has no room for another closed period.
+    #[error(
+        "the closed periods would have row_count={row_count}, but the ledger holds at most {MAX_CLOSING_ROW_COUNT}"
+    )]
+    StatementCapacityExceeded { row_count: usize },
 }
 
 /// Accounts, prices and credit.
@@ -148,9 +154,8 @@ pub struct Metering {
     /// `None` until revenue is first allocated.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     revenue_pool: Option<RevenuePool>,
-    /// The most recent closings of accounting periods, oldest first.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-    closings: Vec<Closing>,
+    closings: Segmented<Closings>,
     /// The accounts whose names are sealed for earlier founders.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     outdated_name_ids: Vec<String>,

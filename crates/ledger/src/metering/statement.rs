@@ -1,19 +1,19 @@
 //! Accounting periods and their statements. A statement is the difference between the running totals at two closings.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Account, Metering, MeteringError, format_unix_time};
+use crate::encoding::append_tagged;
 use crate::identity::PublicKey;
-use crate::segments::Segmented;
+use crate::segments::{Collection, Segmented};
+use crate::size_limits::MAX_LEDGER_BYTES;
 
-/// The oldest closings are dropped while there are more, or while they have more rows in all.
 const MAX_CLOCK_SKEW_SECONDS: u64 = 600;
-pub(super) const MAX_CLOSING_COUNT: usize = 25;
-const MAX_CLOSING_ROW_COUNT: usize = 8192;
-/// The statement of the last closed period needs this many, whatever their size.
-const MIN_CLOSING_COUNT: usize = 2;
+/// Limits the closings to half of `MAX_LEDGER_BYTES`. A row takes less than 128 bytes.
+pub(super) const MAX_CLOSING_ROW_COUNT: usize = MAX_LEDGER_BYTES / 2 / 128;
 
 /// The running totals at the end of a period. The default is the start of the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,7 +23,59 @@ pub(super) struct Closing {
     /// Requests, prompt tokens, completion tokens, charges and balance, by account ID.
     accounts: BTreeMap<String, [u64; 5]>,
     /// Training tokens, served tokens, earnings and payouts.
-    volunteers: Segmented<BTreeMap<PublicKey, [u64; 4]>>,
+    volunteers: BTreeMap<PublicKey, [u64; 4]>,
+}
+
+/// All closings, oldest first. Each may omit the rows that have not changed since its predecessor. They share one
+/// allocation and one cached segment, so their number does not affect the cost of a ledger's clone or digest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Arc<Vec<Closing>>", into = "Arc<Vec<Closing>>")]
+pub(super) struct Closings {
+    changes: Arc<Vec<Closing>>,
+    row_count: usize,
+}
+
+impl From<Arc<Vec<Closing>>> for Closings {
+    fn from(changes: Arc<Vec<Closing>>) -> Self {
+        Self { row_count: changes.iter().map(Closing::count_rows).sum(), changes }
+    }
+}
+
+impl From<Closings> for Arc<Vec<Closing>> {
+    fn from(closings: Closings) -> Self {
+        closings.changes
+    }
+}
+
+impl Collection for Closings {
+    fn count_elements(&self) -> usize {
+        self.changes.len()
+    }
+
+    fn count_rows(&self) -> usize {
+        self.row_count
+    }
+
+    fn count_segments(&self) -> usize {
+        1
+    }
+
+    fn encode_segment(&self, _index: usize) -> Vec<u8> {
+        self.changes.iter().fold(Vec::new(), append_tagged)
+    }
+}
+
+impl Closings {
+    /// Returns all rows at the end of `period`.
+    fn compute_totals(&self, period: u64) -> Closing {
+        let mut totals = Closing::default();
+        for closing in self.changes.iter().take_while(|closing| closing.period <= period) {
+            (totals.period, totals.unix_time) = (closing.period, closing.unix_time);
+            totals.accounts.extend(closing.accounts.clone());
+            totals.volunteers.extend(&closing.volunteers);
+        }
+        totals
+    }
 }
 
 /// What happened in one accounting period.
@@ -78,8 +130,9 @@ fn subtract_totals<const LENGTH: usize>(end: [u64; LENGTH], start: [u64; LENGTH]
 }
 
 impl Closing {
+    /// Includes one for `period` and `unix_time`.
     fn count_rows(&self) -> usize {
-        self.accounts.len() + self.volunteers.len()
+        1 + self.accounts.len() + self.volunteers.len()
     }
 
     fn sum_revenue(&self) -> u64 {
@@ -139,17 +192,20 @@ impl Closing {
 impl Metering {
     /// Returns the number of the period that has not been closed.
     pub fn get_open_period(&self) -> u64 {
-        self.closings.last().map_or(1, |closing| closing.period.saturating_add(1))
+        self.closings.changes.last().map_or(1, |closing| closing.period.saturating_add(1))
     }
 
-    /// Returns the statement of a retained or of the open period.
+    /// Returns the statement of a closed or of the open period.
     pub fn create_statement(&self, period: u64) -> Result<Statement, MeteringError> {
-        let (start, present) = (Closing::default(), self.create_closing(None));
-        let closings: Vec<_> = [&start].into_iter().chain(&self.closings).chain([&present]).collect();
-        let mut periods = closings.windows(2).filter(|pair| pair[0].period.saturating_add(1) == pair[1].period);
-        let first_period = periods.clone().next().map_or(present.period, |pair| pair[1].period);
-        let statement = periods.find(|pair| pair[1].period == period).map(|pair| pair[1].create_statement(pair[0]));
-        statement.ok_or(MeteringError::UnknownPeriod { period, first_period, open_period: present.period })
+        // Releases up to 0.4.0 deleted old closings, and a statement needs the previous period's.
+        let oldest_closing = self.closings.changes.first().filter(|closing| closing.period > 1);
+        let first_period = oldest_closing.map_or(1, |closing| closing.period.saturating_add(1));
+        let open_period = self.get_open_period();
+        if !(first_period..=open_period).contains(&period) {
+            return Err(MeteringError::UnknownPeriod { period, first_period, open_period });
+        }
+        let end = if period == open_period { self.create_closing(None) } else { self.closings.compute_totals(period) };
+        Ok(end.create_statement(&self.closings.compute_totals(period - 1)))
     }
 
     /// `unix_time` is the proposer's label. With the coordinator's `present_time`, a label from the future is refused,
@@ -159,17 +215,19 @@ impl Metering {
         if let Some(present_time) = present_time.filter(|_| is_future(unix_time)) {
             return Err(MeteringError::FutureClosing { unix_time, present_time });
         }
-        let previous_time = self.closings.last().and_then(|closing| closing.unix_time).unwrap_or(0);
+        let previous_time = self.closings.changes.last().and_then(|closing| closing.unix_time).unwrap_or(0);
         if unix_time < previous_time && !is_future(previous_time) {
             return Err(MeteringError::OutdatedClosing { unix_time, previous_time });
         }
-        self.closings.push(self.create_closing(Some(unix_time)));
-        while self.closings.len() > MAX_CLOSING_COUNT
-            || (self.closings.len() > MIN_CLOSING_COUNT
-                && self.closings.iter().map(Closing::count_rows).sum::<usize>() > MAX_CLOSING_ROW_COUNT)
-        {
-            self.closings.remove(0);
+        let (mut closing, previous) = (self.create_closing(Some(unix_time)), self.closings.compute_totals(u64::MAX));
+        closing.accounts.retain(|account_id, row| previous.accounts.get(account_id) != Some(row));
+        closing.volunteers.retain(|identity, row| previous.volunteers.get(identity) != Some(row));
+        let row_count = self.closings.row_count + closing.count_rows();
+        if row_count > MAX_CLOSING_ROW_COUNT {
+            return Err(MeteringError::StatementCapacityExceeded { row_count });
         }
+        let changes = self.closings.changes.iter().cloned().chain([closing]).collect::<Vec<_>>();
+        self.closings = Segmented::from(Closings::from(Arc::new(changes)));
         Ok(())
     }
 
@@ -188,7 +246,7 @@ impl Metering {
             period: self.get_open_period(),
             unix_time,
             accounts: accounts.collect(),
-            volunteers: BTreeMap::from_iter(volunteers).into(),
+            volunteers: volunteers.collect(),
         }
     }
 }

@@ -1,6 +1,4 @@
-//! The charges of a gateway's process that a newer one has replaced, or whose member was removed.
-//!
-//! Peers no longer accept that process's connections, so it signs its charges and sends them from a temporary identity.
+//! Charges that their gateway has signed, so that they can commit after it was lost, replaced or removed.
 
 use std::collections::BTreeMap;
 
@@ -75,10 +73,10 @@ impl Lease {
 /// Settlements that need no lease number: each reservation is settled once, so a repetition charges nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinalCharges {
-    gateway: MemberId,
+    pub gateway: MemberId,
     pub incarnation: u64,
     /// The signer's ledger index. Unless it has restarted and not registered, the reservations were granted by then.
-    ledger_index: u64,
+    pub ledger_index: u64,
     pub settlements: Vec<Settlement>,
     signature: Signature,
 }
@@ -96,10 +94,9 @@ impl FinalCharges {
         Self { gateway, incarnation, ledger_index: ledger.index, settlements, signature }
     }
 
-    /// Whether an active or removed gateway has signed these charges, and `ledger` is recent enough to judge them.
+    /// Whether a present or former gateway has signed these charges, and `ledger` is recent enough to judge them.
     pub fn is_valid(&self, ledger: &Ledger) -> bool {
         ledger.index >= self.ledger_index
-            && (ledger.admission.is_active(self.gateway) || ledger.admission.is_removed(self.gateway))
             && ledger.members.get(&self.gateway).is_some_and(|member| {
                 let content = (ledger.genesis.nonce, self.incarnation, encode_versioned(&self.settlements));
                 member.stage_index == 0 && member.public_key.verify(SIGNATURE_DOMAIN, &content, &self.signature)
@@ -121,10 +118,8 @@ impl ServingLedger {
         metering: &mut Metering,
         charges: &FinalCharges,
     ) -> Result<(), Refusal> {
-        // A removed gateway could have charged the same reservations just before its removal.
-        let is_authorized = run.admission.is_active(charges.gateway) || run.admission.is_removed(charges.gateway);
-        let lease = self.leases.get_mut(&charges.gateway).filter(|_| is_authorized);
-        let lease = lease.ok_or(Refusal::UnknownMember(charges.gateway))?;
+        // A former gateway could have charged the same reservations just before its departure.
+        let lease = self.leases.get_mut(&charges.gateway).ok_or(Refusal::UnknownMember(charges.gateway))?;
         let processes = lease.older_processes.iter_mut().chain(&mut lease.replaced_process);
         let mut replaced = Vec::from_iter(processes.filter(|process| process.incarnation == charges.incarnation));
         let is_current = lease.incarnation == charges.incarnation;

@@ -116,14 +116,14 @@ impl Inference {
         if !matches!(refusal, Refusal::InvalidApiKey | Refusal::InsufficientQuota(_)) {
             return refusal;
         }
-        apply_confirmation_timeout(self.share_confirmation()).await.err().unwrap_or(refusal)
+        apply_confirmation_timeout(self.share_confirmation(Duration::ZERO)).await.err().unwrap_or(refusal)
     }
 
-    /// Waits for a successful confirmation that began after this call.
-    async fn share_confirmation(&self) -> Result<(), Refusal> {
+    /// Waits for a successful confirmation that began at most `max_age` before this call.
+    pub(super) async fn share_confirmation(&self, max_age: Duration) -> Result<(), Refusal> {
         let call_time = Instant::now();
         let mut confirmation_time = self.confirmation_time.lock().await;
-        if *confirmation_time < Some(call_time) {
+        if confirmation_time.is_none_or(|time| time + max_age < call_time) {
             let start_time = Instant::now();
             self.confirm_present_ledger().await?;
             *confirmation_time = Some(start_time);
@@ -162,10 +162,12 @@ impl Inference {
     }
 }
 
-async fn apply_confirmation_timeout(confirmation: impl Future<Output = Result<(), Refusal>>) -> Result<(), Refusal> {
+pub(super) async fn apply_confirmation_timeout(
+    confirmation: impl Future<Output = Result<(), Refusal>>,
+) -> Result<(), Refusal> {
     tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await.map_err(|_| {
         Refusal::Unavailable(format!(
-            "this gateway's ledger refuses the API key or its account, but was not confirmed within {CONFIRMATION_TIMEOUT:?}"
+            "this gateway's ledger, which holds the API keys and accounts, was not confirmed within {CONFIRMATION_TIMEOUT:?}"
         ))
     })?
 }
@@ -185,7 +187,7 @@ impl Backend for ClusterBackend {
                 self.inference.wait_for_current_ledger("the API key is not in").await?;
             }
             if !is_known() {
-                apply_confirmation_timeout(self.inference.share_confirmation()).await?;
+                apply_confirmation_timeout(self.inference.share_confirmation(Duration::ZERO)).await?;
             }
             is_known().then_some(()).ok_or(Refusal::InvalidApiKey)
         })
@@ -236,7 +238,7 @@ impl Backend for ClusterBackend {
     }
 
     fn finish_generation(&self, generation_id: u64, outcome: Outcome) {
-        self.generations.lock().finish_attempt(generation_id, outcome);
+        self.generations.lock().finish_attempt(&self.inference, generation_id, outcome);
     }
 }
 

@@ -7,12 +7,13 @@ use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shapeshift_gateway::{GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, TokenSource};
-use shapeshift_protocol::inference::{Payer, ServingError, ServingRequest, ServingResponse};
+use shapeshift_protocol::inference::{ChargeTemplate, Payer, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::metering::{Idempotency, KeyHash};
+use shapeshift_protocol::serving::AUTHORITY_DURATION;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::backend::{convert_error, convert_requests, convert_tokens, create_payers};
+use super::backend::{apply_confirmation_timeout, convert_error, convert_requests, convert_tokens, create_payers};
 use super::replay::{ReplayCache, StoredAnswer};
 use super::{Inference, PendingRequest};
 use crate::driver::Driver;
@@ -56,6 +57,7 @@ struct Generation {
 #[derive(Default)]
 struct Output {
     tokens: Vec<Arc<GeneratedToken>>,
+    charge_template: Option<ChargeTemplate>,
     error: Option<Refusal>,
     /// Whether `error` has released the reservation. Unread tokens could then complete an answer that nothing charges.
     is_released: bool,
@@ -149,7 +151,7 @@ impl Generations {
 
     /// Charges for the furthest attempt once one is complete or the last has ended. Only a complete answer is stored,
     /// because a replay is free.
-    pub fn finish_attempt(&mut self, generation_id: u64, outcome: Outcome) {
+    pub fn finish_attempt(&mut self, inference: &Inference, generation_id: u64, outcome: Outcome) {
         let Some(generation) = self.attempts.remove(&generation_id).and_then(|attempt| attempt.generation) else {
             return;
         };
@@ -162,6 +164,7 @@ impl Generations {
             is_complete || readers.attempt_count == 0
         };
         let Some(Readers { delivered_tokens, .. }) = generation.readers.lock().take_if(record_outcome) else { return };
+        generation.log_charge(inference, delivered_tokens.unwrap_or(0), is_complete);
         let _ = generation.commands.send(match delivered_tokens {
             Some(delivered_tokens) if is_complete => Command::Complete { delivered_tokens },
             Some(delivered_tokens) => Command::Settle { delivered_tokens },
@@ -188,6 +191,17 @@ impl Generation {
             Arc::new(Self { account_id, idempotency, max_token_count, output, commands, readers }),
             (output_sender, command_receiver),
         )
+    }
+
+    fn log_charge(&self, inference: &Inference, delivered_tokens: usize, is_complete: bool) {
+        let template = self.output.borrow().charge_template.clone().filter(|_| delivered_tokens > 0);
+        let has_stopped = is_complete && self.idempotency.is_some() && delivered_tokens < self.max_token_count;
+        if let Some((template, log)) = template.zip(inference.delivery_log.lock().as_mut())
+            && let Err(error) = log.append_record(&template.encode_record(delivered_tokens as u64, has_stopped))
+        {
+            // The state machine reports a failure of its own write of this charge.
+            tracing::debug!(%error, delivered_tokens, "cannot append to the delivery log");
+        }
     }
 
     /// Returns the tokens from the first on. A change of `output` without a token or an error is progress.
@@ -223,6 +237,7 @@ fn authorize_replay(inference: &Arc<Inference>, request: &GenerationRequest) -> 
     let (inference, mut tasks) = (Arc::clone(inference), JoinSet::new());
     tasks.spawn(async move {
         inference.wait_for_current_ledger("the API key may be outdated in").await?;
+        apply_confirmation_timeout(inference.share_confirmation(AUTHORITY_DURATION)).await?;
         let result = inference.handle.call_driver(read_limit).await;
         let limit = result.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)?;
         if top_count <= limit { Ok(()) } else { Err(convert_error(ServingError::TopCountLimit { top_count, limit })) }
@@ -275,7 +290,8 @@ impl Inference {
                     None => return,
                 },
                 response = receive_response, if !has_failed => match response {
-                    Ok(ServingResponse::Tokens { position, tokens, details, .. }) => output.send_modify(|output| {
+                    Ok(ServingResponse::Tokens { position, tokens, mut details, .. }) => output.send_modify(|output| {
+                        output.charge_template = details.charge_template.take();
                         output.tokens.extend(convert_tokens(position, tokens, details).into_iter().map(Arc::new));
                     }),
                     Ok(_) => output.send_modify(|_| {}),

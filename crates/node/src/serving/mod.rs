@@ -2,6 +2,7 @@
 //! validation.
 
 mod backend;
+mod delivery_log;
 mod final_charges;
 mod generations;
 mod read_barrier;
@@ -23,6 +24,7 @@ use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
 use tokio::sync::{RwLock, SetOnce, mpsc};
 
+use self::delivery_log::DeliveryLog;
 pub(crate) use self::final_charges::ChargeSubmission;
 use self::read_barrier::ReadBarrier;
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
@@ -49,8 +51,10 @@ pub(crate) struct Inference {
     read_barrier: ReadBarrier,
     /// Only its holder polls for a confirmation, so that many clients cannot load the event loop.
     confirmation_lock: tokio::sync::Mutex<()>,
-    /// When the last successful confirmation for a final refusal began. All refusals before that time share it.
+    /// When the last successful confirmation for a final refusal or a replay began.
     confirmation_time: tokio::sync::Mutex<Option<std::time::Instant>>,
+    /// `None` in a node that has never served HTTP, or that cannot open the log.
+    delivery_log: Mutex<Option<DeliveryLog>>,
     has_started_http: AtomicBool,
     http_shutdown: SetOnce<()>,
     http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
@@ -89,6 +93,7 @@ impl Inference {
             read_barrier: ReadBarrier::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
             confirmation_time: tokio::sync::Mutex::default(),
+            delivery_log: Mutex::default(),
             has_started_http: AtomicBool::new(false),
             http_shutdown: SetOnce::new(),
             http_thread: Mutex::default(),

@@ -64,13 +64,23 @@ pub enum ServingResponse {
     Failed(ServingError),
 }
 
-/// What `AnswerOptions` asks for besides the tokens.
+/// What accompanies the tokens of a response.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TokenDetails {
     /// With an answer's first tokens: each prompt token after the first, followed by its most probable alternatives.
     pub prompt_scores: Vec<Vec<SampledToken>>,
     /// The most probable alternatives to each generated token.
     pub alternatives: Vec<Vec<SampledToken>>,
+    /// `None` if the answer is not metered.
+    pub charge_template: Option<ChargeTemplate>,
+}
+
+/// Lets the thread that writes an answer to its client record the charge without waiting for the event loop.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ChargeTemplate {
+    pub(crate) incarnation: u64,
+    pub(crate) request_id: u64,
+    pub(crate) route: Vec<MemberId>,
 }
 
 /// Asks for the probability of known continuations under the newest saved version.
@@ -196,6 +206,8 @@ pub enum ServingError {
     LostVersion { cause: Failure },
     #[error("the request asks for {top_count} top log-probabilities, but the account's limit is {limit}")]
     TopCountLimit { top_count: u8, limit: u8 },
+    #[error("the stages have not confirmed this gateway's ledger within serving.progress_timeout={timeout:?}")]
+    UnconfirmedLedger { timeout: Duration },
 }
 
 /// Why a stream broke.

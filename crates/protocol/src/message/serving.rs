@@ -6,6 +6,7 @@ pub use shapeshift_model::compute::OutputKind;
 
 use crate::inference::{Failure, SampledToken, Scores, ServingError};
 use crate::ledger::MemberId;
+use crate::ledger::serving::FinalCharges;
 use crate::version::Position;
 
 /// Names one sequence's route and key-value caches. A retry opens a new stream.
@@ -59,6 +60,8 @@ pub enum ServingMessage {
     },
     /// From a gateway to a replica of stage 0 that computes a lane.
     TokenBatch(Batch),
+    /// From a gateway to other operators, who propose these charges if the gateway does not.
+    Charges(Box<FinalCharges>),
 }
 
 /// Chunks of one version that take the same hop. An empty batch only asks for a receipt.

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 pub(super) use self::admission::Slot;
 use self::admission::{find_client_id, select_payer_identities};
+use super::authority::Authority;
+use super::charge_replication::ChargeSender;
 use super::lanes::{
     LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas,
     split_stream_number, verifies_answers,
@@ -17,7 +19,7 @@ use super::lanes::{
 use super::lease::{LeaseHolder, find_refusal};
 use super::pacing::Pacing;
 use super::prompt_window::PromptWindow;
-use super::request::{Billing, Phase, Request};
+use super::request::{Billing, Phase, Request, list_charged_requests};
 use super::router::Router;
 use super::stream::{Attempt, Stream};
 use super::suspects::Suspects;
@@ -51,6 +53,8 @@ pub(super) struct Gateway {
     /// Results, with their senders, from versions whose save is not confirmed yet.
     deferred_results: Vec<(MemberId, Position, ChunkResult)>,
     pub lease: LeaseHolder,
+    authority: Authority,
+    charge_sender: ChargeSender,
     pacing: Pacing,
     prompt_window: PromptWindow,
     /// When any request last advanced, and the value that this had at the previous tick.
@@ -71,9 +75,8 @@ impl Gateway {
     }
 
     pub fn count_pending_charges(&self, lease: &Lease) -> usize {
-        let settling_requests = self.requests.values().filter(|request| matches!(request.phase, Phase::Settling(_)));
         let stored_charges = &self.lease.stored_charges;
-        settling_requests.count()
+        list_charged_requests(&self.requests).count()
             + stored_charges.list_previous_charges(lease).count()
             + stored_charges.list_replaced_charges(lease).count()
     }
@@ -223,6 +226,7 @@ impl Gateway {
             slot,
             group_id,
             admission_time: context.now,
+            admission_index: ledger.index,
             progress_time: context.now,
             response_time: context.now,
             origin: None,
@@ -312,7 +316,6 @@ impl Gateway {
     /// Fails overdue streams and ends the requests that make no progress.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.lease.expire_leases(context);
-        self.lease.stored_charges.store_charges(context, &self.requests);
         self.lease.stored_charges.propose_replaced_charges(context);
         self.suspects.handle_tick(context);
         self.unpaid_work.remove_expired(context.now);
@@ -343,6 +346,9 @@ impl Gateway {
                     if self.detection_time.is_some_and(|time| context.now - time <= timeout) =>
                 {
                     return None;
+                }
+                (Phase::Running(_), _) if !self.authority.permits_request(request) => {
+                    ServingError::UnconfirmedLedger { timeout }
                 }
                 (Phase::AwaitingPin, None) => {
                     let group = self.requests.range(request.group_id..).map(|(_, other)| other);
@@ -383,12 +389,15 @@ impl Gateway {
     pub fn advance_requests(&mut self, context: &mut Context, worker: &mut Worker) {
         self.token_router.iter_mut().for_each(|router| router.close_streams(context, &self.closed_streams));
         worker.close_streams(context, &std::mem::take(&mut self.closed_streams));
+        self.charge_sender.send_charges(context, &self.requests);
+        self.lease.stored_charges.store_charges(context, &self.requests);
         self.lease.propose_update(context, &mut self.requests);
         // The confirmation overlaps a request's first traversal.
         let confirmation = &mut context.environment.confirmation;
         let confirmed = confirmation.saved_position;
         confirmation.is_requested |= (self.requests.values())
             .any(|request| matches!(request.phase, Phase::Running(position) if Some(position) > confirmed));
+        self.authority.renew_authority(confirmation, &self.requests);
         self.send_chunks(context, worker);
         worker.start_job(context);
     }
@@ -400,9 +409,9 @@ impl Gateway {
         let mut decoding_streams = Vec::new();
         let mut clients: BTreeMap<u64, ClientQueue> = BTreeMap::new();
         let mut answer_count = 0;
-        for (&request_id, request) in
-            self.requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Running(_)))
-        {
+        for (&request_id, request) in self.requests.iter().filter(|(_, request)| {
+            matches!(request.phase, Phase::Running(_)) && self.authority.permits_request(request)
+        }) {
             answer_count += usize::from(request.task.get_purpose() == Purpose::Generation);
             let client = clients.entry(request.slot.client_id).or_default();
             for (stream_index, stream) in request.task.streams.iter().enumerate() {

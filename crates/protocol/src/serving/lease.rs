@@ -101,6 +101,10 @@ pub(super) fn count_fitting_settlements(settlements: &[Settlement]) -> usize {
     settlements.iter().take(MAX_UPDATE_REQUEST_COUNT).take_while(has_room).count()
 }
 
+pub(super) fn fits_one_update(settlements: &[Settlement]) -> bool {
+    count_fitting_settlements(settlements) == settlements.len()
+}
+
 impl LeaseHolder {
     /// Drops an update whose predecessors the ledger has lost, and which it would therefore refuse forever.
     pub fn discard_history(&mut self, context: &Context) {
@@ -182,10 +186,16 @@ impl LeaseHolder {
                 || matches!(request.phase, Phase::Running(position) if !lease.pins.contains(&(purpose, position)))
         });
         for (&request_id, request) in expired_requests {
-            if let Some(charge) = request.create_charge(request_id) {
-                self.stored_charges.retain_replaced_charge(lease, context.incarnation, charge);
+            let mut response = ServingResponse::Failed(ServingError::LeaseExpired);
+            match request.create_charge(request_id) {
+                Some(charge) if lease.has_replaced_reservation(context.incarnation, request_id) => {
+                    self.stored_charges.retain_replaced_charge(context.incarnation, charge)
+                }
+                // A peer has proposed its copy of the charge.
+                Some(_) => response = ServingResponse::Settled,
+                None => {}
             }
-            endings.push((request_id, ServingResponse::Failed(ServingError::LeaseExpired)));
+            endings.push((request_id, response));
         }
         endings
     }

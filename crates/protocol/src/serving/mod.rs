@@ -6,6 +6,8 @@
 //! take two routes of different operators, and the gateway accepts only what both attest.
 
 mod attestation;
+mod authority;
+mod charge_replication;
 mod compute;
 mod drafter;
 mod gateway;
@@ -29,6 +31,9 @@ use std::time::Duration;
 
 use shapeshift_model::compute::StateId;
 
+pub use self::authority::AUTHORITY_DURATION;
+use self::charge_replication::PeerCharges;
+pub(crate) use self::charge_replication::read_peer_charges;
 use self::compute::BatchOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
@@ -52,11 +57,12 @@ pub(crate) struct Serving {
     worker: Worker,
     gateway: Gateway,
     probes: RemoteProbes,
+    peer_charges: PeerCharges,
 }
 
 impl Serving {
     pub fn new(contents: &StoredContents) -> Self {
-        let mut serving = Self::default();
+        let mut serving = Self { peer_charges: PeerCharges::new(contents), ..Self::default() };
         serving.gateway.lease.stored_charges.load_charges(contents);
         serving
     }
@@ -110,6 +116,11 @@ impl Serving {
             ServingMessage::ProbeResult { request_id, result } if sender_stage == 0 => {
                 self.probes.handle_result(context, request_id, result);
             }
+            ServingMessage::Charges(charges)
+                if sender_stage == 0 && charges.gateway == sender && lease::fits_one_update(&charges.settlements) =>
+            {
+                self.peer_charges.add_charges(context, *charges)
+            }
             ServingMessage::Rerouted { stream_number } => self.gateway.handle_reroute(context, stream_number),
             ServingMessage::Failed { stream_number, failure } => {
                 self.gateway.handle_reported_failure(context, sender, stream_number, failure);
@@ -145,6 +156,7 @@ impl Serving {
         self.worker.update_states(context, find_state);
         self.worker.handle_tick(context);
         self.probes.send_requests(context);
+        self.peer_charges.handle_tick(context);
         if context.stage_index == 0 {
             self.gateway.handle_tick(context);
         }

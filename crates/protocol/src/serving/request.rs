@@ -1,5 +1,6 @@
 //! The state of one request at its gateway.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use super::gateway::Slot;
@@ -19,6 +20,8 @@ pub(super) struct Request {
     /// The number of the first of the requests that were admitted together, and are reserved together.
     pub group_id: u64,
     pub admission_time: Instant,
+    /// The ledger's index at `admission_time`.
+    pub admission_index: u64,
     /// When the request was admitted or last advanced, plus the time that it has since waited for the prompt window.
     pub progress_time: Instant,
     /// When the request was admitted or its caller last got a response.
@@ -49,6 +52,11 @@ pub(super) struct Billing {
     pub overlapped_step: Option<u64>,
     /// See `Settlement::has_stopped`.
     pub has_stopped: bool,
+}
+
+/// Returns the delivered answers whose charges have not committed.
+pub(super) fn list_charged_requests(requests: &BTreeMap<u64, Request>) -> impl Iterator<Item = (&u64, &Request)> {
+    requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Settling(_)))
 }
 
 impl Request {

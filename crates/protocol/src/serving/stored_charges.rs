@@ -3,21 +3,42 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::lease::{PROPOSAL_RETRY_INTERVAL, count_fitting_settlements};
-use super::request::{Phase, Request};
+use super::request::{Request, list_charged_requests};
 use crate::context::{Context, Environment};
+use crate::encoding::encode_versioned;
+use crate::inference::ChargeTemplate;
 use crate::io::StoredContents;
 use crate::ledger::serving::{FinalCharges, Lease, Settlement};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const CHARGE_LOG_NAME: &str = "charges.log";
-/// No peer holds an uncommitted charge, so a corrupt record can be repaired only from a second file.
+/// Repairs a corrupt record of a gateway that has reached no peer.
 const COPY_LOG_NAME: &str = "charges-copy.log";
-/// Bounds the share of the disk's syncs that serving takes.
-const WRITE_INTERVAL: Duration = Duration::from_millis(250);
+/// Most charges commit within this time, and therefore cost no write of `COPY_LOG_NAME`.
+const COPY_DELAY: Duration = Duration::from_millis(250);
+
+impl ChargeTemplate {
+    /// Returns a record for [`StoredContents::add_charge_records`]. `has_stopped` is that of [`Settlement`].
+    pub fn encode_record(self, delivered_tokens: u64, has_stopped: bool) -> Vec<u8> {
+        let Self { incarnation, request_id, route } = self;
+        let settlement = Settlement { request_id, completion_tokens: Some(delivered_tokens), route, has_stopped };
+        encode_versioned(&ChargeRecord { incarnation, settlements: vec![settlement] })
+    }
+}
+
+impl StoredContents {
+    /// Adds results of [`ChargeTemplate::encode_record`]. Those whose reservations are settled have no effect.
+    pub fn add_charge_records(&mut self, records: Vec<Bytes>) {
+        if !records.is_empty() {
+            self.logs.entry(CHARGE_LOG_NAME.to_owned()).or_default().extend(records);
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChargeRecord {
@@ -55,10 +76,11 @@ pub(super) fn sign_charges<'a>(
 pub(super) struct StoredCharges {
     /// The charges that have no `Request`, by incarnation and request ID.
     previous_charges: BTreeMap<(u64, u64), Settlement>,
-    stored_request_ids: BTreeSet<u64>,
+    /// When each charge of the last record was first written, by request ID.
+    write_times: BTreeMap<u64, Instant>,
     copied_request_ids: BTreeSet<u64>,
-    /// The storage request of the last write, and its time.
-    last_write: Option<(u64, Instant)>,
+    /// The storage request of the last write.
+    last_write_id: u64,
     proposal_time: Option<Instant>,
 }
 
@@ -88,11 +110,9 @@ impl StoredCharges {
             .filter(|(incarnation, charge)| lease.has_replaced_reservation(*incarnation, charge.request_id))
     }
 
-    /// Keeps the charge of a request that ends, if an eviction has prevented its settlement.
-    pub fn retain_replaced_charge(&mut self, lease: &Lease, incarnation: u64, charge: Settlement) {
-        if lease.has_replaced_reservation(incarnation, charge.request_id) {
-            self.previous_charges.insert((incarnation, charge.request_id), charge);
-        }
+    /// Keeps the charge of a request that ends because an eviction has prevented its settlement.
+    pub fn retain_replaced_charge(&mut self, incarnation: u64, charge: Settlement) {
+        self.previous_charges.insert((incarnation, charge.request_id), charge);
     }
 
     /// Removes the settled `previous_charges`, and proposes those of `list_replaced_charges`.
@@ -113,31 +133,33 @@ impl StoredCharges {
     /// Whether `requests` have a charge that is not yet known to be on disk.
     pub fn has_unstored_charges(&self, environment: &Environment, requests: &BTreeMap<u64, Request>) -> bool {
         let is_write_pending = environment.is_record_pending(CHARGE_LOG_NAME);
-        let mut charged_requests = requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Settling(_)));
-        charged_requests.any(|(request_id, _)| is_write_pending || !self.stored_request_ids.contains(request_id))
+        list_charged_requests(requests)
+            .any(|(request_id, _)| is_write_pending || !self.write_times.contains_key(request_id))
     }
 
-    /// Replaces the record if `requests` have a charge that it lacks, and the copy if that lacks a charge of the previous
-    /// write. Most charges commit within `WRITE_INTERVAL`, and therefore cost no second write.
+    /// Replaces the record if `requests` have a charge that it lacks, and the copy if that lacks one after `COPY_DELAY`.
+    /// The charges that arise during a write share the next one.
     pub fn store_charges(&mut self, context: &mut Context, requests: &BTreeMap<u64, Request>) {
-        let is_blocking = |(write_id, time): (u64, Instant)| {
-            context.environment.finished_request_id < write_id || context.now - time < WRITE_INTERVAL
-        };
-        if self.last_write.is_some_and(is_blocking) {
+        if context.environment.finished_request_id < self.last_write_id {
             return;
         }
-        let settlements = Vec::from_iter(requests.iter().filter_map(|(id, request)| request.create_charge(*id)));
-        let request_ids = BTreeSet::from_iter(settlements.iter().map(|settlement| settlement.request_id));
-        let delayed_request_ids = &request_ids & &self.stored_request_ids;
+        let request_ids = BTreeSet::from_iter(list_charged_requests(requests).map(|(request_id, _)| *request_id));
+        let has_new_charge = request_ids.iter().any(|request_id| !self.write_times.contains_key(request_id));
+        let has_delayed_charge = (request_ids.difference(&self.copied_request_ids))
+            .any(|request_id| self.write_times.get(request_id).is_some_and(|time| context.now - *time >= COPY_DELAY));
+        if !has_new_charge && !has_delayed_charge {
+            return;
+        }
+        let settlements = request_ids.iter().filter_map(|id| requests[id].create_charge(*id)).collect();
         let record = ChargeRecord { incarnation: context.incarnation, settlements };
-        for (log_name, required_ids, written_ids) in [
-            (CHARGE_LOG_NAME, &request_ids, &mut self.stored_request_ids),
-            (COPY_LOG_NAME, &delayed_request_ids, &mut self.copied_request_ids),
-        ] {
-            if !required_ids.is_subset(written_ids) {
-                written_ids.clone_from(&request_ids);
-                self.last_write = Some((context.environment.store_record(log_name, &record), context.now));
-            }
+        if has_new_charge {
+            let get_write_time = |id: &u64| (*id, self.write_times.get(id).copied().unwrap_or(context.now));
+            self.write_times = request_ids.iter().map(get_write_time).collect();
+            self.last_write_id = context.environment.store_record(CHARGE_LOG_NAME, &record);
+        }
+        if has_delayed_charge {
+            self.copied_request_ids = request_ids;
+            self.last_write_id = context.environment.store_record(COPY_LOG_NAME, &record);
         }
     }
 }

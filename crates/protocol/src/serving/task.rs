@@ -228,7 +228,11 @@ impl Task {
                 }
                 stream.accept_drafts(&path[1..accepted_tokens.len()]);
                 let alternatives = path[..accepted_tokens.len()].iter().map(|node| rows[*node][1..].to_vec()).collect();
-                let details = TokenDetails { prompt_scores: std::mem::take(&mut self.prompt_scores), alternatives };
+                let details = TokenDetails {
+                    prompt_scores: std::mem::take(&mut self.prompt_scores),
+                    alternatives,
+                    charge_template: None,
+                };
                 Ok(Some(ServingResponse::Tokens {
                     position,
                     tokens: accepted_tokens,

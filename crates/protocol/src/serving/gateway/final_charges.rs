@@ -6,7 +6,7 @@ use crate::identity::PublicKey;
 use crate::ledger::serving::FinalCharges;
 use crate::ledger::{Command, Ledger};
 use crate::message::AdmissionMessage;
-use crate::serving::lease::count_fitting_settlements;
+use crate::serving::lease::fits_one_update;
 use crate::serving::stored_charges::sign_charges;
 
 impl Gateway {
@@ -32,8 +32,7 @@ impl Gateway {
 /// Proposes `charges`, or tells `peer` that they are settled. The peer repeats them until then.
 pub(crate) fn handle_final_charges(context: &mut Context, peer: PublicKey, charges: FinalCharges) {
     let Some(first_request_id) = charges.settlements.first().map(|settlement| settlement.request_id) else { return };
-    if count_fitting_settlements(&charges.settlements) < charges.settlements.len() || !charges.is_valid(context.ledger)
-    {
+    if !fits_one_update(&charges.settlements) || !charges.is_valid(context.ledger) {
         return;
     }
     if charges.is_pending(context.ledger) {

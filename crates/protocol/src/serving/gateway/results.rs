@@ -3,7 +3,7 @@
 use super::Gateway;
 use crate::context::Context;
 use crate::event::Event;
-use crate::inference::{Failure, ServingError, ServingResponse};
+use crate::inference::{ChargeTemplate, Failure, ServingError, ServingResponse};
 use crate::ledger::serving::Validation;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
@@ -28,10 +28,10 @@ impl Gateway {
             self.requests.iter().filter(|(_, request)| request.phase != Phase::AwaitingPin || request.is_reserved());
         let request_ids = Vec::from_iter(started.map(|(request_id, _)| *request_id));
         self.lease.discard_history(context);
-        self.handle_ledger_change(context);
         for request_id in request_ids {
             self.end_request(context, request_id, ServingResponse::Failed(ServingError::LeaseExpired));
         }
+        self.handle_ledger_change(context);
     }
 
     /// Handles a result from `sender`, a replica of the last stage.
@@ -114,7 +114,16 @@ impl Gateway {
                 }
                 self.end_request(context, request_id, ServingResponse::Scores(scores));
             }
-            Some(response) => {
+            Some(mut response) => {
+                if let ServingResponse::Tokens { details, .. } = &mut response
+                    && request.is_reserved()
+                {
+                    details.charge_template = Some(ChargeTemplate {
+                        incarnation: context.incarnation,
+                        request_id,
+                        route: request.route.clone(),
+                    });
+                }
                 if is_stream_complete {
                     request.phase = Phase::AwaitingFinish;
                 }

@@ -98,7 +98,10 @@ impl Cluster {
         let (message_sender, sent_messages) = mpsc::channel();
         cluster.interceptor = Box::new(move |sender, recipient, message| {
             let Message::Serving(message) = message else { return true };
-            message_sender.send((node_indices[&sender], node_indices[&recipient], message.clone())).unwrap();
+            // A spare voter has no node index, so its copies of charges are lost.
+            if node_indices.contains_key(&recipient) || !matches!(message, ServingMessage::Charges(_)) {
+                message_sender.send((node_indices[&sender], node_indices[&recipient], message.clone())).unwrap();
+            }
             false
         });
         let (held_messages, delivered_messages, stopped_nodes, faulty_nodes, versions) = Default::default();

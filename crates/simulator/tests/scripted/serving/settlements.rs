@@ -1,12 +1,14 @@
 //! The charges of delivered answers that cannot commit at once.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use serde::{Deserialize, Serialize};
 use shapeshift_protocol::Input;
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::serving::Settlement;
-use shapeshift_protocol::message::AdmissionMessage;
+use shapeshift_protocol::message::{AdmissionMessage, FeedMessage, Message, ServingMessage};
 
 use super::*;
 
@@ -61,6 +63,73 @@ impl Cluster {
         self.restart_node(1);
         self.run_for(Duration::from_secs(5));
         self.resume_settlements();
+    }
+}
+
+#[test]
+fn delivered_answer_is_charged_after_loss_of_gateway() {
+    for are_peers_restarted in [false, true] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let request_id = cluster.generate_unsettled_answer(None);
+        cluster.stopped_nodes.clear();
+        cluster.is_consensus_stopped = true;
+        // The barrier's update stays in flight, so no lease update carries the charge.
+        cluster.submit_request(1, ServingRequest::Synchronize);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.send_request(1, request_id, ServingRequest::Complete { delivered_tokens: 60 });
+        let gateway = cluster.list_replicas(0)[1];
+        cluster.run_for(Duration::from_millis(1));
+        cluster.partition.insert(gateway);
+        cluster.stopped_nodes.insert(1);
+        cluster.run_for(Duration::from_secs(3));
+        if are_peers_restarted {
+            (0..STAGE_COUNT * REPLICA_COUNT).for_each(|node_index| cluster.restart_node(node_index));
+        }
+        cluster.is_consensus_stopped = false;
+        cluster.run_until(|cluster| cluster.get_token_counts().1 == 0);
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.get_token_counts(), (60, 0), "are_peers_restarted={are_peers_restarted}");
+    }
+}
+
+#[test]
+fn gateway_without_a_recent_confirmation_does_not_answer() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
+    cluster.wait_for_answer(request_id);
+    cluster.finish_request(1, request_id, 10);
+    let drops_confirmations = Arc::new(AtomicBool::new(true));
+    let is_dropping = Arc::clone(&drops_confirmations);
+    let mut interceptor = std::mem::replace(&mut cluster.interceptor, Box::new(|_, _, _| true));
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        !(is_dropping.load(Ordering::Relaxed) && matches!(message, Message::Feed(FeedMessage::DurabilityRequest(_))))
+            && interceptor(sender, recipient, message)
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
+    cluster.wait_for_last_response(request_id);
+    let expected = ServingError::UnconfirmedLedger { timeout: ServingConfig::default().progress_timeout };
+    assert_eq!(cluster.responses[&request_id], [ServingResponse::Failed(expected)]);
+    drops_confirmations.store(false, Ordering::Relaxed);
+    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
+    cluster.wait_for_answer(request_id);
+    cluster.finish_request(1, request_id, 10);
+    assert_eq!(cluster.get_token_counts(), (20, 0));
+}
+
+#[test]
+fn delivered_answer_is_charged_after_a_crash_that_precedes_its_finish() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.generate_unsettled_answer(None);
+    let ServingResponse::Tokens { details, .. } = cluster.wait_for_last_response(request_id) else { unreachable!() };
+    let record = details.charge_template.unwrap().encode_record(60, false);
+    for _ in 0..2 {
+        cluster.edit_disk(1, |disk| disk.add_charge_records(vec![record.clone().into()]));
+        cluster.restart_and_resume_settlements();
+        assert_eq!(cluster.get_token_counts(), (60, 0));
     }
 }
 
@@ -430,6 +499,12 @@ fn restarted_gateway_settles_stored_charges_after_its_copies_have_crashed() {
         let request_id = cluster.generate_unsettled_answer(None);
         let gateway = cluster.list_replicas(0)[1];
         cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+        // No peer gets a copy of the charge.
+        cluster.alter_message = Box::new(|message| {
+            if let ServingMessage::Charges(charges) = message {
+                charges.settlements.clear();
+            }
+        });
         cluster.run_for(Duration::from_secs(1));
         let mut charge_logs = cluster.read_disk(gateway).logs;
         charge_logs.retain(|name, _| name.starts_with("charges"));

@@ -1,0 +1,29 @@
+# Replicated charges, permanent statements and a gateway's authority
+
+**Problem.** In 0.4.0, 22 of 1,784 complete answers were free after 15 kills of their gateway, because charges were stored
+every 250 ms. A gateway that never returned lost all uncommitted charges. The 26th closing deleted statements. A gateway
+asked for a confirmation only for a new version, so in a paused run it never asked again.
+
+The options were compared by reasoning. Their costs are not measured.
+
+| Option for charges | Result |
+| --- | --- |
+| Store or commit before the last write | Rejected: a crash between the two overcharges |
+| Sync at once, through the event loop | Adopted, but insufficient: answers keep completing while the loop or the disk is busy |
+| Append without a sync on the HTTP thread | Adopted: that thread writes all answers, so a killed process loses at most one response's charge |
+| Rely on the lease update to the coordinator | Insufficient: one is in flight at a time, and the gateway may be the coordinator |
+| Send signed charges to other operators | Adopted. The route's last stage gets them too, because in an outage the other voters may be down |
+
+Peers store and propose a charge only after 1 s, so a healthy run pays one signature and about three messages for an answer.
+
+**Wrong test.** The expected failure restarted the gateway before it had reported any delivery. Charging there would
+overcharge, so that test now expects no charge. `delivered_answer_is_charged_after_loss_of_gateway` (0 of 60 tokens before
+the change) and `delivered_answer_is_charged_after_a_crash_that_precedes_its_finish` cover the delivered cases.
+
+**Statements.** A file at the submitter would be the only copy, so closings stay in the ledger. Each holds only its changed
+rows, and all form one shared, cached segment. At half of the ledger's size limit a closing is refused.
+
+**Authority.** A paid request needs a confirmation that began at most 5 s before it. A busy gateway renews every 2 s; an idle
+one adds a confirmation to its first answer's latency. Withholding results instead would overlap that, but their timeouts
+would make honest replicas suspects. A superseded side that has a confirmation quorum still confirms, so only the
+refusal of such a recovery protects against it.
