@@ -20,5 +20,4 @@ once it is merged. None has passed the whole test suite.
 | --- | --- |
 | [migration](patches/migration.patch) | A `migration` crate replays a released tail under the present rules, and an `AdoptState` entry gives all nodes one state. The gates of admission, witnesses and forks remain, as does `Feature::Contradictions`. It must also set `Checkpoint.is_unchecked` for checkpoints within one depth of the saved step |
 | [checked-versions](patches/checked-versions.patch) | A version answers only after `CheckpointCommand::ReportCheck` or later losses vouch for it, and the best checkpoint never expires |
-| [replicated-charges](patches/replicated-charges.patch) | Charges are stored at delivery and copied to a peer, statements are never deleted, and a gateway without a recent confirmation refuses requests |
 | [slow-coordinator](patches/slow-coordinator.patch) | Histories and logs are written on their own threads, and a stalling coordinator transfers the leadership. It does not need the others |

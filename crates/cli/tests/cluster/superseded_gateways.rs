@@ -49,14 +49,11 @@ fn superseded_gateway_gives_no_final_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a superseded gateway accepts a revoked key")]
-fn known_issue_superseded_gateway_does_not_answer_for_a_revoked_key() {
+fn superseded_gateway_does_not_answer_for_a_revoked_key() {
     let workspace = Workspace::new();
     let (_local, address) = start_superseded_gateway(&workspace);
     // One request can time out while the superseded voters elect a coordinator.
     for _ in 0..6 {
-        let status_code = request_completion(&workspace, address, "old.key");
-        assert_ne!(status_code, 200, "known issue: a superseded gateway accepts a revoked key");
-        assert_eq!(status_code, 503);
+        assert_eq!(request_completion(&workspace, address, "old.key"), 503);
     }
 }
