@@ -1,6 +1,7 @@
 //! Distillation from what the API reports for a prompt with `echo` and `logprobs`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use shapeshift_model::ModelError;
 use shapeshift_model::answer_options::AnswerOptions;
@@ -25,9 +26,9 @@ impl Answers {
         Ok(Self(rows.map(|(logits, next_token)| options.describe_token(logits, *next_token)).collect()))
     }
 
-    /// Returns the summed next-token loss, and replaces `logits` by the gradient of the distillation loss.
-    pub fn differentiate_loss(&self, logits: &mut [f32], token_weight: f32) -> f64 {
-        let rows = logits.chunks_exact_mut(logits.len() / self.0.len()).zip(&self.0);
+    /// Returns the summed next-token loss of `rows`, and replaces their `logits` by the distillation loss's gradient.
+    pub fn differentiate_loss(&self, rows: Range<usize>, logits: &mut [f32], token_weight: f32) -> f64 {
+        let rows = logits.chunks_exact_mut(logits.len() / rows.len()).zip(&self.0[rows]);
         rows.map(|(row, reported)| f64::from(differentiate_row(row, reported, token_weight))).sum()
     }
 }

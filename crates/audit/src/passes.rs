@@ -49,8 +49,8 @@ impl Microbatch<'_> {
             if weights.is_last_stage() {
                 let (_, input_gradient, tape) = match objective.answers {
                     None => weights.compute_loss(input, next_tokens, objective.token_weight)?,
-                    Some(answers) => weights.compute_custom_loss(input, next_tokens, |logits| {
-                        answers.differentiate_loss(logits, objective.token_weight)
+                    Some(answers) => weights.compute_custom_loss(input, next_tokens, |rows, logits| {
+                        answers.differentiate_loss(rows, logits, objective.token_weight)
                     })?,
                 };
                 input_gradients.push(input_gradient.to_vec());

@@ -13,8 +13,10 @@ pub struct StageSizes {
     pub operand_count: usize,
     /// The entries of the matrices between the interior and the boundaries.
     pub basis_value_count: usize,
-    /// Bounds the operands of one microbatch's weight gradients.
+    /// Bounds the operands of one microbatch's weight gradients on a GPU.
     pub weight_tape_value_count: usize,
+    /// The same bound on a CPU, which does not keep the gradients of many logits.
+    pub host_weight_tape_value_count: usize,
     pub tape_value_count: usize,
     pub forward_operations: f64,
     /// For the input's gradient.
@@ -47,6 +49,8 @@ impl StageSizes {
             operand_count,
             basis_value_count,
             weight_tape_value_count: microbatch_tokens * (block_width + model.width + logit_width),
+            host_weight_tape_value_count: microbatch_tokens * (block_width + model.width)
+                + if logit_width > 0 { model.count_host_loss_values(microbatch_tokens) } else { 0 },
             tape_value_count: microbatch_tokens * tape_width,
             forward_operations: count_operations(operand_count + basis_value_count + attention_count),
             backward_operations: count_operations(operand_count + basis_value_count + 2 * attention_count),

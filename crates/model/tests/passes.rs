@@ -362,3 +362,22 @@ fn ignored_targets_add_neither_loss_nor_gradient() {
     assert!(compute_squared_norm(&errors) < 1e-10 * compute_squared_norm(&gradient));
     assert!(prefix_gradient[20 * 72..].iter().all(|value| *value == 0.0));
 }
+
+#[test]
+fn chunked_loss_bounds_the_logits_and_keeps_the_gradients() {
+    let config = ModelConfig { width: 16, vocabulary_size: 1 << 17, ..create_config() };
+    let (model, tokens) = (TwoStageModel::new(&config), generate_tokens(4 * config.sequence_length, 1));
+    let [first, last] = model.get_stages();
+    let activations = first.forward(StageInput::Tokens(&tokens)).unwrap().0;
+    let check_logit_count = |_, logits: &mut [f32]| {
+        assert!(logits.len() <= 1 << 23, "{} logits at once", logits.len());
+        0.0
+    };
+    last.compute_custom_loss(StageInput::Activations(&activations), &tokens, check_logit_count).unwrap();
+
+    // A single sequence is too short for chunks.
+    let (expected_loss, expected) = model.compute_gradients(&Vec::from_iter(tokens.chunks(config.sequence_length)));
+    let (loss, actual) = model.compute_gradients(&[&tokens]);
+    assert!((loss - expected_loss).abs() < 1e-9 * expected_loss, "{loss} differs from {expected_loss}");
+    assert_eq!(actual, expected);
+}

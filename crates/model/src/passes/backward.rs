@@ -1,8 +1,11 @@
 //! The backward pass. It computes only input gradients, which the previous stage waits for, and leaves the operands of
 //! the weight gradients on a second tape.
 
+use std::ops::Range;
+
 use shapeshift_kernels::{Buffer, FusedWeightTape, Precision, backpropagate_attention, compute_cross_entropy};
 
+use super::head_loss::HeadTerm;
 use super::projection::Projector;
 use super::{BlockIndices, BlockKernels, BlockTape, ProductRecord};
 use crate::{Direction, ModelError, Side, StageInput, StageWeights, Tape};
@@ -16,6 +19,8 @@ pub struct WeightTape {
     pub(super) fused_blocks: Vec<(usize, FusedWeightTape)>,
     /// The tokens and the gradients of their embeddings.
     pub(super) embedding: Option<(Vec<u32>, Buffer)>,
+    /// See [`HeadTerm::Gradient`].
+    pub(super) head_gradient: Option<Buffer>,
 }
 
 /// The state of one backward pass.
@@ -66,7 +71,16 @@ impl BackwardPass<'_> {
             .projector
             .change_basis(Side::Incoming, Direction::ToBoundary, &input_gradient)
             .unwrap_or(input_gradient);
-        (input_gradient, WeightTape { row_count: tape.row_count, products: self.products, fused_blocks, embedding })
+        (
+            input_gradient,
+            WeightTape {
+                row_count: tape.row_count,
+                products: self.products,
+                fused_blocks,
+                embedding,
+                head_gradient: None,
+            },
+        )
     }
 }
 
@@ -101,29 +115,29 @@ impl StageWeights {
         token_weight: f32,
     ) -> Result<(f64, Buffer, WeightTape), ModelError> {
         let vocabulary_size = self.get_config().vocabulary_size;
-        self.compute_custom_loss(input, targets, |logits| {
-            compute_cross_entropy(logits, targets, vocabulary_size, token_weight)
+        self.compute_custom_loss(input, targets, |rows, logits| {
+            compute_cross_entropy(logits, &targets[rows], vocabulary_size, token_weight)
         })
     }
 
-    /// Like [`Self::compute_loss`], but `differentiate_loss` returns the loss and replaces the logits by its gradient.
+    /// Like [`Self::compute_loss`], but `differentiate_loss` returns the loss of a range of rows, and replaces their
+    /// logits by its gradient.
     pub fn compute_custom_loss(
         &self,
         input: StageInput,
         targets: &[u32],
-        differentiate_loss: impl FnOnce(&mut [f32]) -> f64,
+        differentiate_loss: impl Fn(Range<usize>, &mut [f32]) -> f64,
     ) -> Result<(f64, Buffer, WeightTape), ModelError> {
         let projector = self.create_training_projector(self.check_loss_input(input, targets)?);
         // The backward pass follows at once, so the tape stays in f32 and in the cache.
         let (residual, tape) = projector.apply_blocks(input, Precision::EXACT);
-        let head_input = projector.normalize_rows(&residual);
-        let mut logits = projector.project_rows(self.get_output_index(), &head_input.values);
-        let loss = differentiate_loss(&mut logits);
-        let record = ProductRecord::new(self.get_output_index(), head_input.values, logits);
-        let gradient = projector.backpropagate_normalized(&record, &head_input.scales, None);
-        let pass = BackwardPass { projector, products: vec![record] };
-        let (input_gradient, weight_tape) = pass.backpropagate_stage(tape, gradient);
-        Ok((loss, input_gradient, weight_tape))
+        let (loss, gradient, head_term) = self.backpropagate_head(&residual, tape.row_count, differentiate_loss);
+        let (products, head_gradient) = match head_term {
+            HeadTerm::Operands(record) => (vec![record], None),
+            HeadTerm::Gradient(gradient) => (Vec::new(), Some(gradient)),
+        };
+        let (input_gradient, weight_tape) = BackwardPass { projector, products }.backpropagate_stage(tape, gradient);
+        Ok((loss, input_gradient, WeightTape { head_gradient, ..weight_tape }))
     }
 
     /// Validates the arguments of [`Self::compute_loss`], and returns their number of rows.

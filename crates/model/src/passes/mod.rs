@@ -5,6 +5,7 @@ mod backward;
 mod block;
 mod forward;
 mod fused;
+mod head_loss;
 mod host_kernels;
 mod inference;
 mod projection;

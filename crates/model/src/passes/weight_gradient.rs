@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shapeshift_kernels::{
-    Buffer, MatrixView, OperandSide, QuantizedMatrix, StoredValues, WriteMode, add_values, multiply_quantized,
-    multiply_with_precision,
+    Buffer, MatrixView, MatrixViewMut, OperandSide, QuantizedMatrix, StoredValues, WriteMode, add_values,
+    multiply_quantized, multiply_with_precision,
 };
 
 use super::ProductRecord;
@@ -28,8 +28,16 @@ impl StageWeights {
         for ProductRecord { input, output_gradients } in tape.products.into_iter().rev() {
             for (index, output_gradient) in output_gradients {
                 let matrix = &self.get_layout().get_matrices()[index];
-                self.add_product(matrix, matrix.order_operands(&input, &output_gradient), tape.row_count, sums);
+                self.add_product(
+                    matrix,
+                    matrix.order_operands(&input, &output_gradient),
+                    tape.row_count,
+                    matrix.get_view_mut(sums),
+                );
             }
+        }
+        if let Some(gradient) = tape.head_gradient {
+            add_values(&mut sums[self.get_layout().get_matrices()[self.get_output_index()].get_range()], &gradient);
         }
         if let Some((tokens, gradient)) = tape.embedding {
             let width = self.get_layout().get_matrices()[0].column_count;
@@ -56,9 +64,15 @@ impl StageWeights {
         terms
     }
 
-    fn add_product(&self, matrix: &MatrixLayout, [left, right]: [&Buffer; 2], row_count: usize, sums: &mut [f32]) {
+    pub(super) fn add_product(
+        &self,
+        matrix: &MatrixLayout,
+        [left, right]: [&Buffer; 2],
+        row_count: usize,
+        sums: MatrixViewMut<f32>,
+    ) {
         multiply_with_precision(
-            matrix.get_view_mut(sums),
+            sums,
             MatrixView::new(left, row_count, matrix.row_count).transpose(),
             MatrixView::new(right, row_count, matrix.column_count),
             WriteMode::Add,
@@ -163,7 +177,12 @@ impl GradientAccumulator {
                     }
                     row_count += product.row_count;
                 }
-                weights.add_product(matrix, buffers.each_ref(), row_count, self.sum.as_mut_slice());
+                weights.add_product(
+                    matrix,
+                    buffers.each_ref(),
+                    row_count,
+                    matrix.get_view_mut(self.sum.as_mut_slice()),
+                );
             }
         }
         &self.sum

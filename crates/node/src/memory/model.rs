@@ -146,7 +146,7 @@ impl<'a> MemoryModel<'a> {
 
     /// Bounds the buffer pools of two threads, and likewise the partly used pages of the allocator.
     fn get_scratch_bytes(&self) -> usize {
-        MAX_SCRATCH_BYTES.min(64 * self.sizes.parameter_count + 8 * self.sizes.weight_tape_value_count)
+        MAX_SCRATCH_BYTES.min(64 * self.sizes.parameter_count + 8 * self.sizes.host_weight_tape_value_count)
     }
 
     /// Returns the largest limits that fit in `budget_bytes`, or else the lowest ones without training work.
@@ -215,7 +215,7 @@ impl<'a> MemoryModel<'a> {
     }
 
     fn get_weight_tape_bytes(&self) -> usize {
-        4 * self.sizes.weight_tape_value_count
+        4 * self.sizes.host_weight_tape_value_count
     }
 
     pub fn estimate_peak_bytes(&self, limits: &MemoryLimits) -> u64 {
