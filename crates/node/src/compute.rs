@@ -15,8 +15,9 @@ use crate::backend::NodeBackend;
 use crate::handle::NodeHandle;
 
 /// Added to the nice value of compute threads, so that the network thread runs first on a busy machine.
-#[cfg(target_os = "linux")]
 const COMPUTE_NICE_INCREMENT: i32 = 5;
+/// Inference gets most of a core that it shares with a training pass.
+const INFERENCE_NICE_INCREMENT: i32 = 1;
 /// The further workers of a GPU node's pipeline lane. With them, the CPU's codecs overlap the GPU's passes.
 const AUXILIARY_WORKER_COUNT: usize = 2;
 
@@ -89,7 +90,11 @@ impl ComputePool {
         let (thread_count, slowdown) =
             (if matches!(lane, JobLane::Chunk | JobLane::Data) { 1 } else { self.thread_count.get() }, self.slowdown);
         std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
-            lower_thread_priority();
+            lower_thread_priority(if lane == JobLane::Inference {
+                INFERENCE_NICE_INCREMENT
+            } else {
+                COMPUTE_NICE_INCREMENT
+            });
             // A pool shared between lanes could make a forward pass steal, and wait for, a whole fold.
             let _pool = rayon::ThreadPoolBuilder::new()
                 .num_threads(thread_count)
@@ -128,9 +133,10 @@ fn get_thread_cpu_time() -> Duration {
 }
 
 /// On Linux the nice value belongs to the thread, and threads that it starts inherit it.
-fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(COMPUTE_NICE_INCREMENT);
+fn lower_thread_priority(nice_increment: i32) {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(nice_increment);
+    }
 }
 
 /// A blocking queue that is ordered by priority, then by arrival. `None` means closed.
@@ -177,11 +183,11 @@ mod tests {
     #[test]
     fn orders_jobs_by_priority_then_arrival() {
         let queue = JobQueue::default();
-        let priorities = [JobPriority::Deferred, JobPriority::CriticalPath, JobPriority::CriticalPath];
-        for (index, priority) in priorities.into_iter().chain([JobPriority::Interactive]).enumerate() {
+        let priorities = [JobPriority::Idle, JobPriority::Deferred, JobPriority::Deferred];
+        for (index, priority) in priorities.into_iter().chain([JobPriority::CriticalPath]).enumerate() {
             queue.push_job(priority, index);
         }
-        queue.push_job(JobPriority::CriticalPath, 4);
+        queue.push_job(JobPriority::Deferred, 4);
         assert_eq!(queue.wait_for_job(|job| *job == 4), Some(4));
         assert_eq!([(); 4].map(|()| queue.wait_for_job(|_| true).unwrap()), [3, 1, 2, 0]);
         queue.close();

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -282,6 +282,8 @@ pub const DATASET_WAIT_REASON: &str = "this node cannot obtain intact training d
 pub enum JobLane {
     /// Forward and backward passes.
     Pipeline,
+    /// Inference and validation, which must not wait for a long pass.
+    Inference,
     /// Reductions, updates, folds and snapshots.
     State,
     /// Snapshots and spooled files for learners, which must not wait for a long update.
@@ -295,7 +297,6 @@ pub enum JobLane {
 /// Within a lane, the first priority runs first, and equal priorities run in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobPriority {
-    Interactive,
     CriticalPath,
     /// The passes of a step. All work of an older step goes first, because later steps wait for its update.
     Step {
@@ -317,21 +318,30 @@ pub struct ScheduledJob {
     /// Whether the job may run at the same time as others of its lane.
     pub is_independent: bool,
     pub(crate) id: Option<u64>,
+    /// The job is cancelled if this is dropped before the job starts.
+    pub(crate) owner: Option<Weak<()>>,
     pub(crate) task: Task,
 }
 
 impl ScheduledJob {
+    /// Whether [`Self::run`] would return at once, because nothing needs the result any more.
+    pub fn is_cancelled(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.strong_count() == 0)
+    }
+
     /// Runs the job. All jobs of a node need the same `backend`. The driver then sets `JobResult::duration`.
     pub fn run(self, backend: &dyn Backend) -> JobResult {
         // Memory that was released before the job is available to it.
         drop(backend.take_garbage());
-        JobResult { id: self.id, output: (self.task)(backend), duration: Duration::ZERO }
+        let output = (!self.is_cancelled()).then(|| (self.task)(backend));
+        JobResult { id: self.id, output, duration: Duration::ZERO }
     }
 }
 
 pub struct JobResult {
     pub(crate) id: Option<u64>,
-    pub(crate) output: JobOutput,
+    /// `None` if the job was cancelled.
+    pub(crate) output: Option<JobOutput>,
     /// How long the job ran, without its time in the queue. The planner derives the node's speed from it.
     pub duration: Duration,
 }

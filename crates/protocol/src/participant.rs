@@ -263,9 +263,12 @@ impl Participant {
                 self.advance_control(environment);
             }
             Input::Message { peer, message } => self.handle_message(environment, peer, message),
-            Input::JobFinished(result) => match (result.output as Box<dyn Any>).downcast::<ReplicaJobResult>() {
-                Ok(output) => self.replica.handle_job_result(context, *output, result.duration),
-                Err(output) => {
+            Input::JobFinished(result) => match result.output.map(|it| (it as Box<dyn Any>).downcast()) {
+                None => {}
+                Some(Ok::<Box<ReplicaJobResult>, _>(output)) => {
+                    self.replica.handle_job_result(context, *output, result.duration)
+                }
+                Some(Err(output)) => {
                     let output = output.downcast().expect("every other `RoleOutput` belongs to serving");
                     self.serving.handle_job_result(context, *output);
                 }

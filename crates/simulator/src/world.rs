@@ -357,9 +357,9 @@ impl World {
         }
         let recorder = RecordingBackend { backend: &process.backend, sums: &self.checkers.unrounded_sums };
         let backend: &dyn Backend = if self.scenario.has_coarse_reduction() { &recorder } else { &*process.backend };
-        let (lane, mut result) = (job.lane, job.run(backend));
+        let (lane, is_cancelled, mut result) = (job.lane, job.is_cancelled(), job.run(backend));
         // The dataset is in memory.
-        if lane != JobLane::Data {
+        if lane != JobLane::Data && !is_cancelled {
             result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
         }
         self.schedule_process(index, result.duration, ProcessTimer::JobFinished(lane, result));

@@ -280,10 +280,23 @@ impl Context<'_> {
         job: J,
         build_output: impl FnOnce(Result<J::Output, JobError>) -> JobOutput + Send + 'static,
     ) {
+        self.submit_owned_job(None, lane, priority, job, build_output);
+    }
+
+    /// Like [`Self::submit_job`]. If `owner` is dropped while the job is queued, the job does not run and has no result.
+    pub fn submit_owned_job<J: Job>(
+        &mut self,
+        owner: Option<&Arc<()>>,
+        lane: JobLane,
+        priority: JobPriority,
+        job: J,
+        build_output: impl FnOnce(Result<J::Output, JobError>) -> JobOutput + Send + 'static,
+    ) {
         let (genesis, stage_index) = (self.ledger.genesis.clone(), self.stage_index);
         let task: Task =
             Box::new(move |backend| build_output(job.run(backend, genesis.config.get_stage_config(stage_index))));
-        self.schedule_task(lane, priority, J::IS_INDEPENDENT, task);
+        let owner = owner.map(Arc::downgrade);
+        self.schedule_job(ScheduledJob { lane, priority, is_independent: J::IS_INDEPENDENT, id: None, owner, task });
     }
 
     /// Runs a function of encoded bytes, such as hashing or compression, on a compute thread.
@@ -293,7 +306,8 @@ impl Context<'_> {
         priority: JobPriority,
         task: impl FnOnce() -> JobOutput + Send + 'static,
     ) {
-        self.schedule_task(lane, priority, false, Box::new(|_| task()));
+        let task: Task = Box::new(|_| task());
+        self.schedule_job(ScheduledJob { lane, priority, is_independent: false, id: None, owner: None, task });
     }
 
     /// Drops `buffers` outside the event loop.
@@ -301,12 +315,13 @@ impl Context<'_> {
         self.environment.outbox.outputs.push_back(Output::Free(Box::new(buffers)));
     }
 
-    fn schedule_task(&mut self, lane: JobLane, priority: JobPriority, is_independent: bool, task: Task) {
+    fn schedule_job(&mut self, mut job: ScheduledJob) {
         let environment = &mut *self.environment;
-        let id = environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1);
-        let id = (matches!(lane, JobLane::Pipeline | JobLane::State) && priority != JobPriority::Idle).then_some(id);
-        environment.job_submission_times.extend(id.map(|id| (id, self.now)));
-        environment.outbox.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, is_independent, id, task }));
+        let is_timed = matches!(job.lane, JobLane::Pipeline | JobLane::Inference | JobLane::State)
+            && job.priority != JobPriority::Idle;
+        job.id = is_timed.then(|| environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1));
+        environment.job_submission_times.extend(job.id.map(|id| (id, self.now)));
+        environment.outbox.outputs.push_back(Output::RunJob(job));
     }
 
     pub fn emit_event(&mut self, event: Event) {

@@ -86,6 +86,7 @@ impl Participant {
         }
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
+        status.wait_reasons.extend(self.serving.list_wait_reasons(ledger, environment.now));
         status.wait_reasons.extend(self.list_removal_waits(environment.now));
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);

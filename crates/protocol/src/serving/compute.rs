@@ -41,7 +41,7 @@ pub(super) fn submit_batch(context: &mut Context, position: Position, state: Sta
         earlier_samples: std::mem::take(&mut item.earlier_samples),
     });
     let job = InferenceJob { state, items: job_items.collect() };
-    context.submit_job(JobLane::Pipeline, JobPriority::Interactive, job, move |result| {
+    context.submit_job(JobLane::Inference, JobPriority::CriticalPath, job, move |result| {
         let outputs = result.unwrap_or_else(|_| items.iter().map(|_| InferenceOutput::MissingCache).collect());
         Box::new(BatchOutput { position, items: items.into_iter().zip(outputs).collect() })
     });

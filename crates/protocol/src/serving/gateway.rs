@@ -367,6 +367,15 @@ impl Gateway {
         }
     }
 
+    /// Names the request that has waited longest for the pipeline, if that is longer than `threshold`.
+    pub fn describe_stalled_request(&self, now: Instant, threshold: Duration) -> Option<String> {
+        let requests = self.open_streams.values().filter_map(|(request_id, _)| self.requests.get(request_id));
+        let request = requests.min_by_key(|request| request.progress_time)?;
+        let seconds = Some(now - request.progress_time).filter(|duration| *duration > threshold)?.as_secs();
+        let cause = request.last_failure.unwrap_or(Failure::Timeout);
+        Some(format!("an inference request has made no progress for {seconds} s: {cause}"))
+    }
+
     /// Suspends the timeout of queued prompts while the pipeline advances, and reports progress that yields no token.
     fn extend_timeouts(&mut self, context: &mut Context) {
         let [Some(latest_time), previous_time] = self.progress_times else { return };

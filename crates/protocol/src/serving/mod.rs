@@ -27,6 +27,8 @@ mod unpaid_work;
 mod verification;
 mod worker;
 
+use std::time::Instant;
+
 use std::time::Duration;
 
 use shapeshift_model::compute::StateId;
@@ -196,6 +198,14 @@ impl Serving {
             stream_count,
             cache_bytes,
         }
+    }
+
+    /// Returns why requests wait, once a third of `serving.progress_timeout` has passed.
+    pub fn list_wait_reasons(&self, ledger: &Ledger, now: Instant) -> impl Iterator<Item = String> {
+        let threshold = ledger.get_config().serving.progress_timeout / 3;
+        let reasons =
+            [self.worker.describe_slow_job(now, threshold), self.gateway.describe_stalled_request(now, threshold)];
+        reasons.into_iter().flatten()
     }
 
     fn advance_gateway(&mut self, context: &mut Context) {

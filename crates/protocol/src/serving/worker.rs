@@ -44,7 +44,8 @@ pub(super) struct Worker {
     early_batches: Vec<(MemberId, Batch, Instant)>,
     /// By sender, the numbers of the batches that await a receipt, and when the first of them arrived.
     delayed_receipts: BTreeMap<MemberId, (Vec<u64>, Instant)>,
-    is_computing: bool,
+    /// When the running job was submitted.
+    job_start_time: Option<Instant>,
     /// The smoothed time from a chunk's arrival to its departure.
     service_duration: Duration,
     attestation_keys: AttestationKeys,
@@ -304,7 +305,7 @@ impl Worker {
 
     /// Submits the oldest waiting chunks of one version as one job, unless a job is running.
     pub fn start_job(&mut self, context: &mut Context) {
-        if self.is_computing || self.queue.is_empty() {
+        if self.job_start_time.is_some() || self.queue.is_empty() {
             return;
         }
         let row_limit = get_message_row_count(&context.ledger.get_config().model);
@@ -332,13 +333,21 @@ impl Worker {
             items.push(item);
         }
         if let Some((position, state)) = version {
-            self.is_computing = true;
+            self.job_start_time = Some(context.now);
             submit_batch(context, position, state, items);
         }
     }
 
+    /// Names the running job, if it has taken longer than `threshold`.
+    pub fn describe_slow_job(&self, now: Instant, threshold: Duration) -> Option<String> {
+        let seconds = Some(now - self.job_start_time?).filter(|duration| *duration > threshold)?.as_secs();
+        Some(format!(
+            "this node has computed one inference batch for {seconds} s; its processor is overloaded or too slow"
+        ))
+    }
+
     pub fn handle_job_result(&mut self, context: &mut Context, output: BatchOutput) {
-        self.is_computing = false;
+        self.job_start_time = None;
         let position = output.position;
         let mut chunks = Vec::new();
         let mut results_by_gateway: BTreeMap<MemberId, Vec<ChunkResult>> = BTreeMap::new();

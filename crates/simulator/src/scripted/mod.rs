@@ -248,6 +248,11 @@ impl TestCluster {
         self.world.machines[index].job_duration = duration;
     }
 
+    /// Returns the number of the node's jobs that wait for another one of their lane.
+    pub fn count_queued_jobs(&self, index: usize) -> usize {
+        self.world.machines[index].process.iter().flat_map(|process| process.job_queues.values()).map(Vec::len).sum()
+    }
+
     /// Tells the node's process that its machine is overloaded.
     pub fn set_timeout_margin(&mut self, index: usize, margin: Duration) {
         self.world.machines[index].process.iter_mut().for_each(|process| _ = process.node.set_timeout_margin(margin));

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use shapeshift_protocol::Message;
+use shapeshift_protocol::inference::ServingRequest;
+use shapeshift_protocol::io::Input;
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 /// Forms a run with the default rotation interval, whose jobs take `job_seconds` from the first step on.
@@ -15,7 +18,7 @@ fn form_slow_cluster(microbatch_count: usize, job_seconds: u64) -> TestCluster {
         cluster.invite_node(true);
     }
     cluster.wait_until(|cluster| cluster.ledger.is_formed());
-    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_secs(job_seconds)));
+    set_job_durations(&mut cluster, Duration::from_secs(job_seconds));
     cluster
 }
 
@@ -66,4 +69,44 @@ fn abort_and_alert_when_a_slow_first_step_stops_advancing() {
 #[test]
 fn abort_when_jobs_never_finish() {
     run_until(&mut form_slow_cluster(3, 86_400), 11, |cluster| cluster.ledger.attempt == 1);
+}
+
+fn set_job_durations(cluster: &mut TestCluster, duration: Duration) {
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, duration));
+}
+
+/// Pauses a run while passes of 100 s are running, and more are queued.
+fn pause_during_long_passes() -> TestCluster {
+    let mut cluster = form_slow_cluster(24, 100);
+    run_until(&mut cluster, 10, |cluster| cluster.ledger.saved.is_some() && cluster.count_queued_jobs(0) > 3);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster
+}
+
+#[test]
+fn pause_cancels_queued_passes() {
+    let mut cluster = pause_during_long_passes();
+    cluster.run_for(Duration::from_secs(150));
+    assert_eq!(cluster.count_queued_jobs(0), 0);
+}
+
+#[test]
+fn inference_does_not_wait_for_a_running_pass() {
+    let mut cluster = pause_during_long_passes();
+    set_job_durations(&mut cluster, Duration::from_millis(1));
+    cluster.handle_input(0, Input::Serving { request_id: 1, request: ServingRequest::Probe });
+    assert_eq!(cluster.get_status(0).serving.request_count, 1);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.get_status(0).serving.request_count, 0);
+}
+
+#[test]
+fn status_names_slow_inference() {
+    let mut cluster = pause_during_long_passes();
+    cluster.handle_input(0, Input::Serving { request_id: 1, request: ServingRequest::Probe });
+    cluster.run_for(Duration::from_secs(15));
+    let reasons = cluster.get_status(0).wait_reasons.join("; ");
+    for expected in ["has computed one inference batch for", "an inference request has made no progress for"] {
+        assert!(reasons.contains(expected), "{reasons}");
+    }
 }

@@ -1,6 +1,7 @@
 //! One replica's work on one step: its microbatches, then its part of the reduction, then the update.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
@@ -48,6 +49,8 @@ pub(crate) struct StepJobResult {
 /// What the pipeline and the reduction of one step share.
 pub(in crate::replica) struct StepScope {
     pub work_id: u64,
+    /// Dropping the step cancels its queued jobs.
+    job_owner: Arc<()>,
     pub tag: StepTag,
     /// The version that the step updates.
     pub parent: Option<(Version, StateId)>,
@@ -88,7 +91,9 @@ impl StepScope {
             JobLane::Pipeline => JobPriority::Step { step, is_deferred: priority == JobPriority::Deferred },
             _ => priority,
         };
-        context.submit_job(lane, priority, job, move |result| build_output(result).address_to(work_id));
+        context.submit_owned_job(Some(&self.job_owner), lane, priority, job, move |result| {
+            build_output(result).address_to(work_id)
+        });
     }
 }
 
@@ -137,6 +142,7 @@ impl StepWork {
         Self {
             scope: StepScope {
                 work_id,
+                job_owner: Arc::default(),
                 tag,
                 parent: None,
                 pass_state: None,
