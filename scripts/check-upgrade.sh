@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Upgrades a training cluster of the previous release node by node to this build. Run it before a release.
+# Kills a training cluster of the previous release, and continues it with this build. Run it before a release.
 #
 # Usage: scripts/check-upgrade.sh [PREVIOUS_BINARY]
 #
 # Without an argument it builds that release from the repository's history, which takes too long for CI.
 set -euo pipefail
-previous_commit=61933e7
+previous_commit=a330217
 previous_binary=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
 

@@ -101,12 +101,6 @@ def test_proposal_cannot_exceed_the_context_limit(tmp_path: Path) -> None:
         run_command(*command, "model.sequence_length=64")
 
 
-def test_genesis_of_an_earlier_protocol_version_has_no_new_setting(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("SHAPESHIFT_MAX_PROTOCOL_VERSION", "33")
-    run_command("local", "--data-dir=data", "--stages=2", "--replicas=2", "--time-limit=1s", "--import=model")
-    assert "imported_model" not in json.loads(Path("data/genesis.json").read_text())["config"]
-
-
 def test_node_refuses_an_import_that_its_genesis_lacks() -> None:
     run_command("import", "model", "--stages=2", "--output=stages")
     run_command("prepare", "--output=dataset")
@@ -138,17 +132,3 @@ def test_export_replaces_no_snapshot_checkpoint_or_imported_stage(tmp_path: Path
 def test_import_refuses_a_declared_token_that_its_tokenizer_lacks() -> None:
     update_json(Path("model/added_tokens.json"), **{"<|im_start|>": 399})
     assert 'lacks ["<|im_start|>"]' in try_command("import", "model", "--stages=2", "--output=stages").stderr
-
-
-def test_earlier_run_refuses_a_context_above_the_limit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("SHAPESHIFT_MAX_PROTOCOL_VERSION", "33")
-    with run_cluster(tmp_path, 0, "--import", "model", "--context-length=32") as cluster:
-        command = ["propose", "configure", "--data-dir", cluster.directory]
-        for options in [[], ["--from-step=100"]]:
-            result = try_command(*command, "model.sequence_length=128", *options)
-            assert (result.returncode, "max_position_embeddings (100)" in result.stderr) == (1, True)
-        (cluster.directory / "import/config.json").unlink()
-        assert "as --import" in try_command(*command, "model.sequence_length=64").stderr
-        run_command(*command, "model.sequence_length=16")
-        assert "(100)" in try_command(*command, "model.sequence_length=128", "--import=model").stderr
-        run_command(*command, "model.sequence_length=64", "--import=model")

@@ -9,7 +9,6 @@ use shapeshift_data::{
     CorpusSummary, DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, SkipReason, is_prepared_from,
     prepare_dataset_with_progress,
 };
-use shapeshift_protocol::Feature;
 use shapeshift_protocol::config::RunConfig;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
@@ -108,9 +107,7 @@ impl CorpusOptions {
                 warning.call_once(|| progress_bar.suspend(print_warning));
             }
         };
-        let uses_released_format =
-            shapeshift_node::get_max_protocol_version()? < Feature::SafetyRules.get_protocol_version();
-        let result = operation(&PrepareOptions { uses_released_format, ..self.to_prepare_options() }, &report_progress);
+        let result = operation(&self.to_prepare_options(), &report_progress);
         progress_bar.finish_and_clear();
         match result {
             Err(error @ DataError::TooFewTokens { .. }) => Err(error).context(self.describe_paths()),

@@ -10,9 +10,9 @@ use rmpv::ValueRef;
 use rmpv::decode::read_value_ref;
 use serde::{Deserialize, Serialize};
 
-use crate::feature::UnsupportedProtocolVersion;
+use crate::protocol_version::UnsupportedProtocolVersion;
 
-/// Postcard, which has no tags. It is read only, as the types of [`crate::migration::version1`].
+/// Postcard, which has no tags. Only the `migration` crate reads it.
 pub const POSITIONAL_FORMAT: u8 = 1;
 pub const TAGGED_FORMAT: u8 = 2;
 /// A record of the tagged encoding after [`crate::compression`].
@@ -27,6 +27,8 @@ pub enum DecodeError {
     UnsupportedProtocolVersion(#[from] UnsupportedProtocolVersion),
     #[error("field {0} is unknown to this build; upgrade shapeshift")]
     UnknownField(String),
+    #[error("the ledger of protocol version {0} has not been migrated")]
+    UnmigratedLedger(u32),
     #[error("the data is malformed or was written by a newer build: {0}")]
     Malformed(rmp_serde::decode::Error),
     #[error("the data of format version 1 is malformed: {0}")]
@@ -77,7 +79,7 @@ pub fn append_tagged<T: Serialize + ?Sized, W: io::Write>(mut bytes: W, value: &
 }
 
 /// Checks that `value`, which was decoded from the tagged `content`, has every field of it.
-pub(crate) fn check_fields(mut content: &[u8], value: &impl Serialize) -> Result<(), DecodeError> {
+fn check_fields(mut content: &[u8], value: &impl Serialize) -> Result<(), DecodeError> {
     let known_content = append_tagged(Vec::with_capacity(content.len()), value);
     if known_content == content {
         return Ok(());
@@ -113,7 +115,7 @@ pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     append_tagged(vec![TAGGED_FORMAT], value)
 }
 
-/// Decodes the output of [`encode_versioned`]. A type that version 1 stored needs [`crate::migration::decode_stored`].
+/// Decodes the output of [`encode_versioned`].
 pub fn decode_versioned<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     let value = decode_known_fields(bytes)?;
     check_fields(&bytes[1..], &value).map(|()| value)

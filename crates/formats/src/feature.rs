@@ -2,10 +2,7 @@
 
 use strum::VariantArray;
 
-/// The first protocol version with the tagged encoding. A run that version 1 created continues in it.
-pub const BASE_PROTOCOL_VERSION: u32 = 2;
-/// The newest protocol version of this build, in which new runs start.
-pub const PROTOCOL_VERSION: u32 = BASE_PROTOCOL_VERSION + Feature::VARIANTS.len() as u32;
+use crate::protocol_version::BASE_PROTOCOL_VERSION;
 
 /// A change to the ledger's rules or to a format, which all nodes must adopt at the same ledger index.
 ///
@@ -101,20 +98,4 @@ impl Feature {
     pub const fn get_protocol_version(self) -> u32 {
         BASE_PROTOCOL_VERSION + 1 + self as u32
     }
-}
-
-/// A run whose protocol version is newer than this node's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "this node is too old: the run uses protocol version {run_version}, but the node supports versions up to \
-     {max_version}; upgrade shapeshift and start the node again"
-)]
-pub struct UnsupportedProtocolVersion {
-    pub run_version: u32,
-    pub max_version: u32,
-}
-
-/// Checks that a node that supports versions up to `max_version` can take part in a run with `run_version`.
-pub fn check_protocol_version(run_version: u32, max_version: u32) -> Result<(), UnsupportedProtocolVersion> {
-    if run_version <= max_version { Ok(()) } else { Err(UnsupportedProtocolVersion { run_version, max_version }) }
 }

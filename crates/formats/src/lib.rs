@@ -1,9 +1,10 @@
-//! Identities, versioned encodings, protocol features and migrations. `docs/formats.md` has the rules for changing them.
+//! Identities, versioned encodings, and the protocol version. `docs/formats.md` has the rules for changing them.
 
 pub mod compression;
 pub mod encoding;
 pub mod feature;
 pub mod identity;
 pub mod merkle;
-pub mod migration;
+pub mod protocol_version;
+pub mod released_genesis;
 pub mod version;

@@ -72,10 +72,10 @@ pub struct VersionRecord {
     /// The checksum of the versions, of all stages, on which the passes of an update ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<u32>,
-    /// The targets of the batch that `training_loss` does not cover, if there are any. Needs `Feature::SafetyRules`.
+    /// The targets of the batch that `training_loss` does not cover, if there are any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ignored_target_count: Option<u64>,
-    /// The revision of the stage's plan whose reduction gave an update. Needs `Feature::LongRunRules`. The encoded
+    /// The revision of the stage's plan whose reduction gave an update. The encoded
     /// name is shorter because most heartbeats contain it.
     #[serde(default, rename = "revision", skip_serializing_if = "Option::is_none")]
     pub plan_revision: Option<u64>,

@@ -10,7 +10,6 @@ use super::{
 use crate::admission::AdmissionStatus;
 use crate::encoding::DecodeError;
 use crate::entry::extend_history;
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::version::Position;
 use crate::view::borrow_run_view;
@@ -23,15 +22,20 @@ impl Ledger {
     ///
     /// If this build cannot decode the entry, the ledger is unchanged, and the caller must not apply later entries.
     pub fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<Vec<CommandResult>, DecodeError> {
-        let commands = self.decode_entry(bytes)?;
+        Ok(self.apply_commands(index, bytes, self.decode_entry(bytes)?))
+    }
+
+    /// Like [`Self::apply_entry`], with the `commands` that the caller has decoded from `bytes`.
+    pub fn apply_commands(&mut self, index: u64, bytes: &[u8], commands: Vec<Command>) -> Vec<CommandResult> {
+        let previous_index = self.index;
         (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
         self.extend_lineage();
         // A step was finished before the entry that saves it, so that entry's changes of the plans do not move its credit.
         let is_save = |command: &Command| matches!(command, Command::Save(_));
         let has_late_save = commands.iter().skip_while(|command| is_save(command)).any(is_save);
-        let earlier_plans = (has_late_save && self.is_active(Feature::LongRunRules)).then(|| self.plans.clone());
+        let earlier_plans = has_late_save.then(|| self.plans.clone());
         let apply = |command: Command| {
-            let result = self.apply_command(&command, earlier_plans.as_deref());
+            let result = self.apply_command(&command, previous_index, earlier_plans.as_deref());
             (command, result)
         };
         let results = commands.into_iter().map(apply).collect();
@@ -39,10 +43,15 @@ impl Ledger {
         self.cancel_impossible_rollback();
         self.release_waiting_members();
         self.update_witness_sets();
-        Ok(results)
+        results
     }
 
-    fn apply_command(&mut self, command: &Command, earlier_plans: Option<&[Plan]>) -> Result<(), Refusal> {
+    fn apply_command(
+        &mut self,
+        command: &Command,
+        previous_index: u64,
+        earlier_plans: Option<&[Plan]>,
+    ) -> Result<(), Refusal> {
         match command {
             Command::Register { member_id, registration_count, incarnation, addresses } => {
                 self.register_process(*member_id, *registration_count, *incarnation, addresses.as_deref())
@@ -53,7 +62,7 @@ impl Ledger {
             Command::SetReplicas { stage_index, replicas, position, holders, ledger_index } => {
                 self.set_replicas(*stage_index, replicas, *position, holders, *ledger_index)
             }
-            Command::ActivateProtocolVersion(version) => self.activate_protocol_version(*version),
+            Command::AdoptState(chunk) => self.adopt_state(chunk, previous_index),
             Command::SetPlan(plan) => self.set_plan(plan),
             Command::SetDepth(depth) => self.set_depth(*depth),
             Command::SetEpochStart { unix_seconds } => {
@@ -242,7 +251,7 @@ impl Ledger {
     pub fn accepts_rotation_after(&self, after_step: u64) -> bool {
         self.list_rotations().last().is_none_or(|last| {
             let has_capacity = (self.queued_rotations.len() as u64) < self.get_config().training.max_unsaved_steps;
-            self.is_active(Feature::QueuedRotations) && has_capacity && last.after_step < after_step
+            has_capacity && last.after_step < after_step
         })
     }
 

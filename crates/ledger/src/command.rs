@@ -28,7 +28,6 @@ pub enum Command {
         member_id: MemberId,
         incarnation: u64,
         is_available: bool,
-        /// Needs `Feature::Reachability`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         quarantine: Option<super::QuarantineCause>,
     },
@@ -61,8 +60,8 @@ pub enum Command {
         attempt: u64,
     },
     Admission(AdmissionCommand),
-    /// Activates every feature up to this protocol version. A node that lacks the version exits.
-    ActivateProtocolVersion(u32),
+    /// Replaces the state of a migrated ledger with the coordinator's.
+    AdoptState(crate::adoption::StateChunk),
     Checkpoint(CheckpointCommand),
     /// Sets the number of steps in flight, from the first step that no replica can have started.
     SetDepth(u64),
@@ -79,15 +78,14 @@ pub enum Command {
     },
     /// Excludes a replica's process from the answers of all gateways.
     Contradiction(crate::Contradiction),
-    /// Lists the required datasets of which a member has a whole copy or an object store. Needs `Feature::LongRunRules`.
+    /// Lists the required datasets of which a member has a whole copy or an object store.
     ReportDatasets {
         member_id: MemberId,
         digests: BTreeSet<Digest>,
-        /// The datasets of which it has only some shards, and those of `digests` that it has not hashed. Needs `Feature::ReturnRules`.
+        /// The datasets of which it has only some shards, and those of `digests` that it has not hashed.
         #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
         partial_digests: BTreeSet<Digest>,
     },
-    /// Needs `Feature::ReturnRules`.
     SettleFinalCharges(FinalCharges),
 }
 
@@ -104,7 +102,6 @@ impl Command {
                 *member_id == proposer
                     && ledger.can_report_datasets(proposer)
                     && (digests | partial_digests).is_subset(&ledger.list_required_datasets())
-                    && (partial_digests.is_empty() || ledger.is_active(crate::feature::Feature::ReturnRules))
             }
             Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
             Self::SettleFinalCharges(charges) => charges.is_pending(ledger) && charges.is_valid(ledger),
@@ -189,7 +186,6 @@ pub struct Save {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ignored_target_count: Option<u64>,
     /// The tokens that each member has computed, in the stages whose plan has changed since they finished the step.
-    /// Needs `Feature::LongRunRules`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub computed_tokens: BTreeMap<MemberId, u64>,
 }
@@ -223,8 +219,8 @@ pub enum Refusal {
     InactiveProtocolVersion(u32),
     #[error("lease command {received_number} is not the expected command {expected_number}")]
     WrongLeaseNumber { expected_number: u64, received_number: u64 },
-    #[error("protocol version {version} is not above the active version {active_version}")]
-    OutdatedProtocolVersion { version: u32, active_version: u32 },
+    #[error("the state chunk at offset {offset} of ledger index {ledger_index} does not continue a migration")]
+    UnexpectedStateChunk { ledger_index: u64, offset: usize },
     #[error("attempt {received_attempt} is not the current attempt {expected_attempt}")]
     WrongAttempt { expected_attempt: u64, received_attempt: u64 },
     #[error("position {received:?} is not the expected position {expected:?}")]

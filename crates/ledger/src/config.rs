@@ -35,7 +35,7 @@ pub struct RunConfig {
     pub serving: ServingConfig,
     /// The digest of each stage of an imported model. Without them the initial weights are random.
     pub imported_digests: Vec<Digest>,
-    /// Absent in runs that start without [`Feature::SafetyRules`](crate::feature::Feature::SafetyRules).
+    /// Absent in runs that 0.2.0 or an earlier release created.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imported_model: Option<ImportedModelConfig>,
     pub containment: ContainmentConfig,

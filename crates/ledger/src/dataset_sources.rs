@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use crate::feature::Feature;
 use crate::version::Digest;
 use crate::{Ledger, MemberId, Refusal};
 
@@ -18,10 +17,9 @@ impl Ledger {
         digests.filter(|digest| listed_digests.insert(*digest)).collect()
     }
 
-    /// Returns [`Self::list_usable_datasets`]. Before `Feature::ReturnRules`, a finished run requires none.
+    /// Returns [`Self::list_usable_datasets`] as a set.
     pub fn list_required_datasets(&self) -> BTreeSet<Digest> {
-        let is_required = self.get_saved_step() < self.total_steps || self.is_active(Feature::ReturnRules);
-        self.list_usable_datasets().into_iter().filter(|_| is_required).collect()
+        self.list_usable_datasets().into_iter().collect()
     }
 
     pub fn is_dataset_source(&self, member_id: MemberId, digest: Digest) -> bool {
@@ -63,9 +61,7 @@ impl Ledger {
     }
 
     pub fn can_report_datasets(&self, member_id: MemberId) -> bool {
-        self.is_active(Feature::LongRunRules)
-            && self.get_member_stage(member_id) == Some(0)
-            && self.is_active_quorum_member(member_id)
+        self.get_member_stage(member_id) == Some(0) && self.is_active_quorum_member(member_id)
     }
 
     pub(crate) fn record_dataset_source(

@@ -9,9 +9,9 @@ use serde_json::value::{RawValue, Value};
 
 use crate::admission::MINIMUM_VOTER_COUNT;
 use crate::config::RunConfig;
-use crate::feature::{BASE_PROTOCOL_VERSION, Feature, PROTOCOL_VERSION, check_protocol_version};
 use crate::identity::{PublicKey, compute_digest};
-use crate::migration::{insert_later_settings, normalize_version1_genesis, remove_later_settings};
+use crate::protocol_version::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
+use crate::released_genesis::{insert_later_settings, normalize_version1_genesis};
 
 /// The smallest number of founders that a genesis may name.
 pub const MINIMUM_FOUNDER_COUNT: usize = 3;
@@ -97,28 +97,16 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    /// Creates the genesis of a run that has all features of this build.
     pub fn new(contents: GenesisContents) -> Self {
-        Self::with_protocol_version(contents, PROTOCOL_VERSION)
-    }
-
-    /// Creates the genesis of a run that starts in `protocol_version`.
-    pub fn with_protocol_version(mut contents: GenesisContents, protocol_version: u32) -> Self {
         #[derive(Serialize)]
         struct GenesisFile<'a> {
             protocol_version: u32,
             #[serde(flatten)]
             contents: &'a GenesisContents,
         }
-        if protocol_version < Feature::SafetyRules.get_protocol_version() {
-            contents.config.imported_model = None;
-        }
+        let protocol_version = PROTOCOL_VERSION;
         let json = serde_json::to_string_pretty(&GenesisFile { protocol_version, contents: &contents });
-        let json = json.and_then(|json| {
-            let mut fields = serde_json::from_str(&json)?;
-            let is_changed = remove_later_settings(&mut fields, protocol_version);
-            if is_changed { serde_json::to_string_pretty(&fields) } else { Ok(json) }
-        });
+
         let json = json.and_then(RawValue::from_string).expect("a genesis is serializable");
         Self {
             contents,
@@ -136,7 +124,7 @@ impl Genesis {
             Some(version) => (u32::deserialize(version)?, (compute_run_id(&json), json)),
             None => (BASE_PROTOCOL_VERSION, normalize_version1_genesis(&json)?),
         };
-        check_protocol_version(protocol_version, PROTOCOL_VERSION).map_err(serde_json::Error::custom)?;
+        check_protocol_version(protocol_version).map_err(serde_json::Error::custom)?;
         let mut fields = Value::Object(fields);
         insert_later_settings(&mut fields);
         Ok(Self {
@@ -177,7 +165,7 @@ impl Genesis {
         self.run_id
     }
 
-    /// Returns the protocol version in which the run starts.
+    /// Returns the protocol version of the release that created the run.
     pub fn get_protocol_version(&self) -> u32 {
         self.protocol_version
     }

@@ -3,8 +3,8 @@
 //! The ledger holds digests and public keys, never weights or seeds, and its size does not depend on the
 //! number of steps or rotations.
 
-mod activation;
 pub mod admission;
+mod adoption;
 pub mod amendments;
 mod apply;
 pub mod checkpoints;
@@ -12,6 +12,7 @@ mod command;
 mod compact;
 pub mod config;
 mod contradictions;
+mod conversion;
 mod dataset_sources;
 pub mod disk_budget;
 mod entry;
@@ -38,12 +39,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shapeshift_formats::{compression, encoding, feature, identity, merkle, migration, version};
+use shapeshift_formats::{
+    compression, encoding, feature, identity, merkle, protocol_version, released_genesis, version,
+};
 
 pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
 pub use self::config::RunConfig;
 pub use self::contradictions::Contradiction;
+pub use self::conversion::LedgerConverter;
 pub use self::entry::{Entry, extend_history};
 pub use self::genesis::{Genesis, GenesisContents};
 pub use self::lineage::{DeliveredHistory, Lineage};
@@ -56,11 +60,11 @@ pub use self::witness_sets::{ConfirmationQuorum, SetSelection, WitnessSets};
 use crate::admission::AdmissionState;
 use crate::amendments::Amendments;
 use crate::checkpoints::CheckpointState;
-use crate::encoding::{DecodeError, decode_known_fields};
-use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
+use crate::encoding::{DecodeError, decode_known_fields, decode_versioned};
 use crate::identity::PublicKey;
 use crate::metering::Metering;
-use crate::migration::decode_snapshot;
+use crate::protocol_version::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
+
 use crate::segments::Segmented;
 use crate::serving::ServingLedger;
 use crate::version::{Digest, Position, Version};
@@ -143,6 +147,9 @@ impl Transition {
 pub struct Ledger {
     #[serde(default = "get_base_protocol_version")]
     protocol_version: u32,
+    /// The committed chunks of the coordinator's state. Present from a migration until the last [`Command::AdoptState`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    adopted_bytes: Option<bytes::Bytes>,
     pub genesis: Arc<Genesis>,
     /// The consensus index of the last applied entry.
     pub index: u64,
@@ -183,7 +190,7 @@ pub struct Ledger {
     epoch_start: Option<(u64, u64)>,
     /// The plans for unsaved steps, ordered by `first_step`.
     pub plans: Vec<Plan>,
-    /// Oldest first. Needs `Feature::ReturnRules`.
+    /// Oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     replaced_plans: Vec<plan_history::ReplacedPlan>,
     pub total_steps: u64,
@@ -201,7 +208,7 @@ pub struct Ledger {
     pub verdicts: BTreeMap<MemberId, Offense>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub lead_penalties: BTreeMap<MemberId, u32>,
-    /// The datasets that each member of stage 0 can supply without its peers. Needs `Feature::LongRunRules`.
+    /// The datasets that each member of stage 0 can supply without its peers.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     dataset_sources: BTreeMap<MemberId, BTreeSet<Digest>>,
     /// The datasets that each member no longer reports in `dataset_sources`, for example because one shard is corrupt.
@@ -219,7 +226,8 @@ impl Ledger {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let config = &genesis.config;
         let mut ledger = Self {
-            protocol_version: genesis.get_protocol_version(),
+            protocol_version: PROTOCOL_VERSION,
+            adopted_bytes: None,
             index: 0,
             history_digest: Digest([0; 32]),
             lineage: Lineage::default(),
@@ -258,31 +266,51 @@ impl Ledger {
             let member_id = ledger.add_member(voter.public_key, 0, voter.addresses.clone());
             ledger.replicas[0].insert(member_id);
         }
-        if ledger.is_active(feature::Feature::OperationCredit) {
-            ledger.metering.weight_credit_by_operations(&genesis.config.model);
-        }
+        ledger.metering.weight_credit_by_operations(&genesis.config.model);
         ledger.update_witness_sets();
         ledger
     }
 
+    /// Decodes a snapshot of the present protocol version. The `migration` crate reads earlier ones.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let result = decode_versioned::<Self>(bytes);
+        // Another protocol version may have fields and values that this build cannot decode.
+        let version = result.as_ref().map_or_else(
+            |_| Self::read_protocol_version(bytes).unwrap_or(PROTOCOL_VERSION),
+            Self::get_protocol_version,
+        );
+        check_protocol_version(version)?;
+        if version < PROTOCOL_VERSION {
+            return Err(DecodeError::UnmigratedLedger(version));
+        }
+        result?.validate_snapshot()
+    }
+
+    /// Returns the protocol version of a tagged snapshot.
+    pub fn read_protocol_version(bytes: &[u8]) -> Result<u32, DecodeError> {
         #[derive(Deserialize)]
         struct SnapshotHeader {
+            #[serde(default = "get_base_protocol_version")]
             protocol_version: u32,
         }
-        let mut ledger: Self = decode_snapshot(bytes).or_else(|error| {
-            // A newer protocol version may have fields and values that this build cannot decode.
-            if let Ok(SnapshotHeader { protocol_version }) = decode_known_fields(bytes) {
-                check_protocol_version(protocol_version, PROTOCOL_VERSION)?;
-            }
-            Err(error)
-        })?;
-        check_protocol_version(ledger.protocol_version, PROTOCOL_VERSION)?;
-        if ledger.restore_amendments().is_err() || !ledger.is_well_formed() {
+        Ok(decode_known_fields::<SnapshotHeader>(bytes)?.protocol_version)
+    }
+
+    /// Checks a deserialized ledger, and restores its derived fields.
+    pub fn validate_snapshot(mut self) -> Result<Self, DecodeError> {
+        if self.restore_amendments().is_err() || !self.is_well_formed() {
             return Err(DecodeError::Inconsistent("ledger snapshot"));
         }
-        ledger.member_ids = ledger.members.iter().map(|(id, member)| (member.public_key, *id)).collect();
-        Ok(ledger)
+        self.member_ids = self.members.iter().map(|(id, member)| (member.public_key, *id)).collect();
+        Ok(self)
+    }
+
+    pub fn get_protocol_version(&self) -> u32 {
+        self.protocol_version
+    }
+
+    pub fn is_active(&self, _: feature::Feature) -> bool {
+        true
     }
 
     /// Whether every per-stage list and every reference to a member is valid and every counter is in range, so that

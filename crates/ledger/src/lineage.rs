@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, Ledger};
 use crate::entry::extend_history;
-use crate::feature::Feature;
 use crate::version::Digest;
 
 const MAX_RANGE_COUNT: usize = 128;
@@ -75,7 +74,8 @@ impl DeliveredHistory {
 impl Ledger {
     /// Records the entry that was just applied.
     pub(crate) fn extend_lineage(&mut self) {
-        if !self.is_active(Feature::Lineage) {
+        // Release 0.1.0 had no lineage, and its nodes begin their replays at different indices.
+        if self.awaits_adoption() && self.lineage.0.is_empty() {
             return;
         }
         let Lineage(ranges) = &mut self.lineage;

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use shapeshift_model::compute_stage_lag;
 
 use super::{Ledger, Plan, Refusal, StagePlan};
-use crate::feature::Feature;
 
 /// A change of the number of steps in flight. An increase takes effect by one a step, so that no step needs older
 /// weights than its predecessor.
@@ -39,15 +38,14 @@ impl StaleSource {
 impl Ledger {
     /// Whether a step may start before the previous one has ended.
     pub fn overlaps_steps(&self) -> bool {
-        self.get_config().training.overlap_steps && self.is_active(Feature::PlannedOverlap)
+        self.get_config().training.overlap_steps
     }
 
     /// The numbers of steps in flight among which the coordinator chooses. A run starts with the largest.
     pub fn get_depth_range(&self) -> RangeInclusive<u64> {
-        match (self.overlaps_steps(), self.is_active(Feature::PipelineDepth)) {
-            (false, _) => 1..=1,
-            (true, false) => 2..=2,
-            (true, true) => self.get_config().training.min_steps_in_flight..=self.get_config().get_max_depth(),
+        match self.overlaps_steps() {
+            false => 1..=1,
+            true => self.get_config().training.min_steps_in_flight..=self.get_config().get_max_depth(),
         }
     }
 
@@ -95,7 +93,7 @@ impl Ledger {
         let lag = compute_stage_lag(self.get_depth(step), config.get_stale_stage_count(), stage_index);
         let lag = lag.min(parent_step.saturating_sub(self.restart_step));
         let (step, gain) = (parent_step - lag, config.optimizer.extrapolation_gain);
-        let is_extrapolated = gain > 0.0 && step > self.restart_step && self.is_active(Feature::PipelineDepth);
+        let is_extrapolated = gain > 0.0 && step > self.restart_step;
         (lag > 0).then_some(StaleSource { step, extrapolation_factor: is_extrapolated.then_some(gain * lag as f32) })
     }
 

@@ -3,7 +3,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::feature::Feature;
 use crate::{Ledger, MemberId, StagePlan};
 
 /// Revisions expire with saved steps, but a stalled run saves none while its members change.
@@ -36,7 +35,7 @@ impl Ledger {
         let last_step = self.get_saved_step().saturating_add(self.get_config().training.max_unsaved_steps);
         // No replica has seen a revision of the present entry.
         let may_be_used = self.is_training() && first_step <= last_step && plan.revision < self.index;
-        if may_be_used && self.is_active(Feature::ReturnRules) {
+        if may_be_used {
             self.replaced_plans.push(ReplacedPlan { stage_index, first_step, last_step, plan: plan.clone() });
             if self.replaced_plans.len() > MAX_PLANS_PER_STAGE * self.get_stage_count() {
                 self.replaced_plans.remove(0);

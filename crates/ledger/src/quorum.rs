@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Ledger, MemberId};
 use crate::admission::get_majority_size;
-use crate::feature::Feature;
 
 /// The number of durable copies that a save needs: a majority of `replica_count`, and at least two.
 pub fn get_quorum_size(replica_count: usize) -> usize {
@@ -21,7 +20,7 @@ pub fn get_quorum_size(replica_count: usize) -> usize {
 impl Ledger {
     /// Whether open members are excluded from quorums and bounded in number.
     pub fn restricts_open_members(&self) -> bool {
-        self.is_active(Feature::VettedQuorums) && !self.get_config().placement.disable_defenses
+        !self.get_config().placement.disable_defenses
     }
 
     /// Whether `member_id` may lead its stage, and counts toward its quorums while it is a voting machine.
@@ -64,9 +63,9 @@ impl Ledger {
             return replicas.clone();
         }
         let mut replicas = Vec::from_iter(replicas.iter().copied());
-        let is_preferred = |id: MemberId| self.is_active(Feature::SafetyRules) && self.is_quorum_member(id);
+
         replicas.sort_by_cached_key(|id| {
-            (self.is_quorum_replica(*id), is_preferred(*id), self.is_available(*id), Reverse(*id))
+            (self.is_quorum_replica(*id), self.is_quorum_member(*id), self.is_available(*id), Reverse(*id))
         });
         BTreeMap::from_iter(replicas.into_iter().map(|id| (self.get_operator(id), id))).into_values().collect()
     }
@@ -121,13 +120,6 @@ impl Ledger {
         let placement = &self.get_config().placement;
         (0..self.get_stage_count())
             .all(|index| self.count_available_quorum_replicas(index) >= placement.get_formation_size(index))
-    }
-
-    /// Converts a run that began without [`Feature::VettedQuorums`]. Open members may be the only holders of its
-    /// unguarded stages, so those that it already has keep counting until vetted replicas can take over.
-    pub(super) fn record_provisional_members(&mut self) {
-        let open_members = self.members.keys().copied().filter(|member_id| !self.admission.is_vetted(*member_id));
-        self.admission.provisional_members = open_members.collect();
     }
 
     /// Stops counting the provisional members of each stage whose vetted replicas suffice. It runs after every entry.

@@ -15,7 +15,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteArray;
 
 use crate::encoding::{TAGGED_FORMAT, append_tagged};
-use crate::feature::Feature;
 use crate::identity::{PublicKey, compute_digest};
 use crate::version::Digest;
 use crate::{Ledger, MemberId};
@@ -94,9 +93,6 @@ impl Ledger {
 
     /// Returns the digest that an endorsement covers: that of [`Self::to_bytes`], or of its segments' digests.
     pub fn compute_state_digest(&self) -> Digest {
-        if !self.is_active(Feature::LongRunRules) {
-            return Digest::from_content(&self.to_bytes());
-        }
         match Vec::from_iter(self.encode_segments().iter().map(|segment| segment.digest))[..] {
             [digest] => digest,
             ref digests => Digest(compute_digest("shapeshift ledger segments v1", digests)),

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::ResultKind;
 
 use crate::admission::AdmissionStatus;
-use crate::feature::Feature;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::{Ledger, MemberId, QuarantineCause, Refusal};
 
@@ -56,7 +55,7 @@ impl std::fmt::Display for Offense {
 
 impl Ledger {
     pub fn verifies_work(&self) -> bool {
-        self.get_config().training.verify_work && self.is_active(Feature::VerifiedWork)
+        self.get_config().training.verify_work
     }
 
     /// Whether `checker` is a vetted replica without a verdict, in the stage of `member_id` and of another operator.
@@ -81,12 +80,10 @@ impl Ledger {
 
     /// Checks that `verdict` has a quorum, and names an earlier step than any recorded verdict on its member.
     pub fn check_verdict(&self, Verdict { member_id, offense, votes }: &Verdict) -> Result<(), Refusal> {
-        if !self.verifies_work() {
-            return Err(Refusal::InactiveProtocolVersion(Feature::VerifiedWork.get_protocol_version()));
-        }
         let stage_index = self.get_member_stage(*member_id).ok_or(Refusal::UnknownMember(*member_id))?;
         let quorum_size = self.get_quorum_size(stage_index);
-        let is_valid = self.verdicts.get(member_id).is_none_or(|recorded| offense.step < recorded.step)
+        let is_valid = self.verifies_work()
+            && self.verdicts.get(member_id).is_none_or(|recorded| offense.step < recorded.step)
             && self.count_operators(votes.keys().copied()) >= quorum_size
             && votes.iter().all(|(voter, signature)| offense.verify_vote(self, *member_id, *voter, signature));
         if is_valid { Ok(()) } else { Err(Refusal::InvalidVerdict { member_id: *member_id, quorum_size }) }
@@ -106,7 +103,7 @@ impl Ledger {
         self.set_availability(member_id, false);
         self.members.entry(member_id).and_modify(|member| member.quarantine = quarantine);
         self.cancel_work(member_id);
-        if self.is_active(Feature::WithheldWork) { self.penalize_lead(member_id) } else { Ok(()) }
+        self.penalize_lead(member_id)
     }
 
     /// Follows a verdict on `member_id`, which may be a hardware fault rather than a sign that all its work was wrong.
@@ -116,7 +113,7 @@ impl Ledger {
             return;
         };
         let token_count = CANCELLED_STEP_COUNT.saturating_mul(self.get_config().training.batch_tokens as u64);
-        let max_work = if self.is_active(Feature::SafetyRules) && !self.has_reached_verdict_limit(operator) {
+        let max_work = if !self.has_reached_verdict_limit(operator) {
             self.metering.compute_training_work(stage_index, token_count)
         } else {
             u64::MAX

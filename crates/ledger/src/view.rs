@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use crate::admission::AdmissionState;
 use crate::checkpoints::CheckpointState;
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::{Genesis, Member, MemberId, SavedVersion};
 
@@ -16,7 +15,7 @@ pub(crate) struct RunView<'a> {
     /// The version that answers requests: the saved one, unless it has diverged.
     pub saved: Option<&'a SavedVersion>,
     pub checkpoints: &'a CheckpointState,
-    pub protocol_version: u32,
+
     pub ledger_index: u64,
 }
 
@@ -24,10 +23,6 @@ impl RunView<'_> {
     pub fn get_operator(&self, member_id: MemberId) -> Option<PublicKey> {
         let identity = self.members.get(&member_id)?.public_key;
         Some(self.admission.get_invitation(member_id).map_or(identity, |terms| terms.get_operator(identity)))
-    }
-
-    pub fn is_active(&self, feature: Feature) -> bool {
-        feature.get_protocol_version() <= self.protocol_version
     }
 }
 
@@ -40,7 +35,6 @@ macro_rules! borrow_run_view {
             admission: &$ledger.admission,
             saved: $ledger.checkpoints.get_served_checkpoint().map(|served| &served.saved).or($ledger.saved.as_ref()),
             checkpoints: &$ledger.checkpoints,
-            protocol_version: $ledger.protocol_version,
             ledger_index: $ledger.index,
         }
     };

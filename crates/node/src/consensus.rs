@@ -1,9 +1,10 @@
 //! Runs the ledger on the consensus crate.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, PeerId, Role, StateMachine, StoredState};
+use shapeshift_migration::{MigratingLedger, MigrationError};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input, SettledVoters};
@@ -16,30 +17,37 @@ use crate::error::NodeError;
 
 /// Consensus keeps its own copy of the ledger, from which it takes snapshots.
 struct LedgerMachine {
-    ledger: Ledger,
-    /// Set by a conversion, which removes data such as plaintext account names.
-    needs_compaction: bool,
+    ledger: MigratingLedger,
+    /// The converted ledger, if the last snapshot or entry was of an earlier release. It replaces that one's event.
+    converted_snapshot: Arc<Mutex<Option<Vec<u8>>>>,
+}
+
+impl LedgerMachine {
+    fn publish_conversion(&self, is_converted: Result<bool, MigrationError>) -> Result<(), String> {
+        // After a failed replay, the protocol must not apply the entry either.
+        let is_replaced = matches!(is_converted, Ok(true) | Err(MigrationError::UnreplayableEntry { .. }));
+        *self.converted_snapshot.lock().expect("no holder panics") = is_replaced.then(|| self.snapshot());
+        is_converted.map(drop).map_err(|error| error.to_string())
+    }
 }
 
 impl StateMachine for LedgerMachine {
     fn apply(&mut self, index: u64, command: &[u8]) -> Result<(), String> {
-        let protocol_version = self.ledger.get_protocol_version();
-        self.ledger.apply_entry(index, command).map_err(|error| error.to_string())?;
-        self.needs_compaction |= self.ledger.get_protocol_version() != protocol_version;
-        Ok(())
+        let is_converted = self.ledger.apply_entry(index, command);
+        self.publish_conversion(is_converted)
     }
 
     fn take_compaction_request(&mut self) -> bool {
-        std::mem::take(&mut self.needs_compaction)
+        self.ledger.take_compaction_request()
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        self.ledger.to_bytes()
+        self.ledger.get_ledger().to_bytes()
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        self.ledger = Ledger::from_bytes(snapshot).map_err(|error| error.to_string())?;
-        Ok(())
+        let is_converted = self.ledger.restore_snapshot(snapshot);
+        self.publish_conversion(is_converted)
     }
 }
 
@@ -58,8 +66,16 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
     config.snapshot_interval *= get_snapshot_interval_factor(ledger_byte_count) as u64;
     let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(directory)?);
     let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
+    let ledger = MigratingLedger::new(Ledger::new(genesis), driver.node.get_ledger().cloned());
+    let machine = LedgerMachine { ledger, converted_snapshot: Arc::default() };
+    let converted_snapshot = machine.converted_snapshot.clone();
     let handle_event = move |event| {
         let event = match event {
+            Event::Committed { .. } | Event::Restored { .. }
+                if let Some(snapshot) = converted_snapshot.lock().expect("no holder panics").take() =>
+            {
+                ConsensusEvent::Restored(snapshot.into())
+            }
             Event::Send { peer, bytes } => return transport.send_consensus_message(PublicKey(peer), &bytes),
             Event::Committed { previous_index, index, bytes } => {
                 ConsensusEvent::Committed(Entry { previous_index, index, bytes })
@@ -74,12 +90,7 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
         };
         handle.send_input(Input::Consensus(event));
     };
-    Ok(Consensus::start(
-        config,
-        file_system,
-        LedgerMachine { ledger: Ledger::new(genesis), needs_compaction: false },
-        handle_event,
-    )?)
+    Ok(Consensus::start(config, file_system, machine, handle_event)?)
 }
 
 /// Consensus uses the snapshot only if no later index is witnessed, and then `ledger` is the generation's first ledger.

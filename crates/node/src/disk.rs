@@ -50,7 +50,9 @@ impl StorageThread {
                         Input::FileRead(store.store.read_file(&name).map_err(|error| error.to_string()))
                     }
                     DiskRequest::ReadContents => Input::ContentsRead(
-                        store.store.reload_contents().map(Into::into).map_err(|error| error.to_string()),
+                        store.store.reload_contents().map_err(|error| error.to_string()).and_then(|contents| {
+                            shapeshift_migration::migrate_contents(contents.into()).map_err(|error| error.to_string())
+                        }),
                     ),
                 });
             }

@@ -238,7 +238,6 @@ impl Driver {
                 self.handle_input(Input::RefreshStageMetrics);
             }
             if let Some(ledger) = self.node.get_ledger() {
-                self.transport.network.require_protocol_version(ledger.get_protocol_version());
                 self.contact_files.follow_ledger(ledger);
             }
             let addresses = self.transport.network.get_local_addresses();

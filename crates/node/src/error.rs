@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use shapeshift_migration::MigrationError;
 use shapeshift_protocol::StartError;
 use shapeshift_protocol::encoding::DecodeError;
 use shapeshift_protocol::io::ExitReason;
@@ -66,7 +67,7 @@ impl NodeError {
             Self::Exited(ExitReason::Fenced) => 10,
             Self::Exited(ExitReason::Removed | ExitReason::RemovedByVerdict(_) | ExitReason::AdmissionLost) => 11,
             Self::Exited(ExitReason::Refused(_)) => 12,
-            Self::Exited(ExitReason::Outdated(_)) | Self::Start(StartError::Outdated(_)) => 13,
+            Self::Exited(ExitReason::Outdated(_)) => 13,
             Self::Start(StartError::StoredLedger(
                 DecodeError::UnsupportedProtocolVersion(_) | DecodeError::UnsupportedVersion(_),
             )) => 13,
@@ -78,6 +79,15 @@ impl NodeError {
     pub fn describe_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self + use<> {
         let path = path.to_owned();
         move |error| Self::Io { operation, path, error }
+    }
+}
+
+impl From<MigrationError> for NodeError {
+    fn from(error: MigrationError) -> Self {
+        match error {
+            MigrationError::Decode(error) => Self::Start(error.into()),
+            error => Self::Refused(error.to_string()),
+        }
     }
 }
 

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_matrices};
 use shapeshift_model::get_encoded_byte_count;
 use shapeshift_protocol::admission::IntroductionDetails;
-use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::ledger::admission::{InvitationToken, MachineClaim, compute_region_id};
 use shapeshift_protocol::{Genesis, RunConfig};
 
@@ -30,10 +29,6 @@ pub(crate) fn build_machine_claim(
 ) -> Result<MachineClaim, NodeError> {
     let config = &genesis.config;
     let permitted_stages = list_permitted_stages(config, details, settings.invitation.as_deref());
-    if genesis.get_protocol_version().max(details.protocol_version) < Feature::MachineClaims.get_protocol_version() {
-        // The draw ignores the claim.
-        check_capacity(config, settings, directory, &permitted_stages)?;
-    }
     Ok(MachineClaim {
         max_parameter_count: find_parameter_limit(config, settings, directory, permitted_stages)?,
         tokens_per_second: Some(estimate_tokens_per_second(config, settings) as u32),
@@ -122,28 +117,26 @@ mod tests {
     }
 
     /// Returns a run whose stages 0 and 3 are too large for the returned settings.
-    fn create_unequal_run(protocol_version: u32) -> (Genesis, NodeSettings) {
+    fn create_unequal_run() -> (Genesis, NodeSettings) {
         let (mut config, founders, voters, dataset_digest, nonce): (RunConfig, _, _, _, _) = Default::default();
         (config.model.stage_count, config.model.vocabulary_size) = (4, 200_000);
         let disk_bytes = Some(crate::estimate_disk_bytes(&config, 1) + (1 << 20));
         let settings = NodeSettings { limits: Limits { disk_bytes, ..Limits::default() }, ..NodeSettings::default() };
         let contents = GenesisContents { config, founders, voters, dataset_digest, nonce };
-        (Genesis::with_protocol_version(contents, protocol_version), settings)
+        (Genesis::new(contents), settings)
     }
 
     #[test]
-    fn requires_every_stage_to_fit_until_the_draw_respects_claims() {
-        let protocol_version = Feature::MachineClaims.get_protocol_version();
-        let (genesis, settings) = create_unequal_run(protocol_version - 1);
-        let build_claim = |details| build_machine_claim(&genesis, &details, &settings, &std::env::temp_dir());
-        assert!(build_claim(IntroductionDetails::default()).is_err());
-        let claim = build_claim(IntroductionDetails { protocol_version, ..Default::default() }).unwrap();
+    fn claims_only_the_stages_that_fit() {
+        let (genesis, settings) = create_unequal_run();
+        let claim =
+            build_machine_claim(&genesis, &IntroductionDetails::default(), &settings, &std::env::temp_dir()).unwrap();
         assert_eq!(claim.list_holdable_stages(&genesis.config, vec![0, 1, 2, 3]), [1, 2]);
     }
 
     #[test]
     fn checks_the_stages_of_the_vetter() {
-        let (genesis, mut settings) = create_unequal_run(shapeshift_protocol::feature::PROTOCOL_VERSION);
+        let (genesis, mut settings) = create_unequal_run();
         let [vetter, operator] = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
         let token = InvitationToken::from_vetter(&genesis, &vetter, operator.get_public_key(), 0);
         settings.invitation = Some(token.to_string());

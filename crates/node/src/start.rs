@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use shapeshift_network::{Incoming, Network, NetworkConfig, NetworkError, is_emulated_address, is_relay_url};
 use shapeshift_protocol::Node;
-use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::io::{ExitReason, NodeOptions};
 use shapeshift_protocol::ledger::admission::InvitationToken;
+use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 
@@ -28,7 +28,6 @@ use crate::error::NodeError;
 use crate::handle::NodeHandle;
 use crate::history::{HistoryWriter, get_unix_seconds};
 use crate::memory::MemoryBudget;
-use crate::protocol_version::get_max_protocol_version;
 use crate::recording::Recorder;
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
@@ -81,7 +80,7 @@ impl StartedNode {
         let file_system = disk_emulator.wrap_file_system(OsFileSystem::open(directory.get_state_path())?);
         let (store, contents) = Store::open(file_system)?;
         report_truncated_logs(&contents);
-        let mut contents = contents.into();
+        let mut contents = shapeshift_migration::migrate_contents(contents.into())?;
         let history_path = directory.get_history_path();
         let history = HistoryWriter::open(&history_path).map_err(NodeError::describe_io("open", &history_path))?;
         let listener = Listener::bind(&directory.0);
@@ -103,7 +102,6 @@ impl StartedNode {
             invitation,
             addresses: addresses.clone(),
             entropy: rand::random(),
-            max_protocol_version: get_max_protocol_version()?,
             unix_time: Duration::from_secs_f64(get_unix_seconds()),
         };
         let inference = Inference::new(handle.clone());
@@ -232,8 +230,7 @@ impl StartOptions {
             emulated_link: link.or(default_link),
             upload_limit_bits_per_second: settings.limits.upload_bits_per_second,
             declared_uplink_bits_per_second: settings.uplink_bits_per_second,
-            protocol_versions: BASE_PROTOCOL_VERSION..=get_max_protocol_version()?,
-            ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, BASE_PROTOCOL_VERSION)
+            ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, PROTOCOL_VERSION)
         })
     }
 }

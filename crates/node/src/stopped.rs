@@ -1,5 +1,6 @@
 //! Reads the state of a node that is not running.
 
+use shapeshift_migration::migrate_contents;
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
@@ -41,7 +42,7 @@ impl StoppedNode {
         let missing = || NodeError::NoSavedStage(self.directory.0.clone());
         let stage_index = self.get_stage_index(identity).ok_or_else(missing)?;
         let version = self.ledger.get_saved_version(stage_index).ok_or_else(missing)?;
-        let contents = read_contents(&OsFileSystem::open(self.directory.get_state_path())?)?.into();
+        let contents = migrate_contents(read_contents(&OsFileSystem::open(self.directory.get_state_path())?)?.into())?;
         let state = restore_stored_version(&contents, &self.ledger.genesis, stage_index, version).map_err(|error| {
             NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() }
         })?;
@@ -56,6 +57,6 @@ fn decode_ledger_log<T, E: ToString>(
 ) -> Result<T, NodeError> {
     let path = directory.get_state_path().join(LEDGER_LOG_NAME);
     let logs = [(LEDGER_LOG_NAME.to_owned(), read_log(&path)?)].into();
-    decode(&StoredContents { logs, ..StoredContents::default() })
+    decode(&migrate_contents(StoredContents { logs, ..StoredContents::default() })?)
         .map_err(|error| NodeError::InvalidFile { path, reason: error.to_string() })
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use crate::feature::Feature;
 use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
 use crate::ledger::{Ledger, MemberId};
 use crate::version::Digest;
@@ -39,7 +38,7 @@ impl HeldDatasets {
 
     /// Returns the held datasets that `ledger` requires and can record as partial copies.
     fn list_required_digests(&self, ledger: &Ledger) -> BTreeSet<Digest> {
-        let digests = self.digests.as_ref().filter(|_| ledger.is_active(Feature::ReturnRules));
+        let digests = self.digests.as_ref();
         digests.map(|digests| digests & &ledger.list_required_datasets()).unwrap_or_default()
     }
 }

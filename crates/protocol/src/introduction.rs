@@ -12,7 +12,6 @@ use crate::identity::{PublicKey, Signature};
 #[serde(default)]
 pub struct IntroductionDetails {
     pub ledger_index: u64,
-    pub protocol_version: u32,
     /// The stages that each vetter's operators can draw.
     pub vetter_stages: BTreeMap<PublicKey, BTreeSet<usize>>,
     pub address_records: Vec<AddressRecord>,

@@ -14,7 +14,6 @@ use shapeshift_storage::{Contents, Spool};
 
 use crate::encoding::DecodeError;
 use crate::event::Event;
-use crate::feature::UnsupportedProtocolVersion;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey};
 use crate::inference::{ServingRequest, ServingResponse};
@@ -22,6 +21,7 @@ use crate::ledger::Entry;
 use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
 use crate::memory_limits::MemoryLimits;
 use crate::message::Message;
+use crate::protocol_version::UnsupportedProtocolVersion;
 
 /// How often the driver feeds `Input::Tick`, unless `Node::get_max_tick_interval` allows a longer interval.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -41,8 +41,6 @@ pub struct NodeOptions {
     pub entropy: [u8; 32],
     /// Wall-clock time at the start. Safety never depends on it.
     pub unix_time: Duration,
-    /// The newest protocol version that the node accepts, at most [`crate::feature::PROTOCOL_VERSION`].
-    pub max_protocol_version: u32,
 }
 
 /// Replaces the random initial weights of this node's stage.

@@ -13,7 +13,6 @@ use crate::admission::{
 use crate::context::Environment;
 use crate::control::{read_stored_announcement, read_stored_quorum_index};
 use crate::encoding::DecodeError;
-use crate::feature::UnsupportedProtocolVersion;
 use crate::feed::{SnapshotDownloads, SnapshotUploads, read_endorsed_ledger};
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
@@ -38,8 +37,6 @@ pub enum StartError {
     StoredLedger(DecodeError),
     #[error(transparent)]
     StoredRecord(#[from] RecordError),
-    #[error(transparent)]
-    Outdated(#[from] UnsupportedProtocolVersion),
     #[error(transparent)]
     Invitation(#[from] InvitationError),
     #[error("the invitation is for run {invitation_run_id}, but this node belongs to run {run_id}")]
@@ -102,7 +99,6 @@ impl Node {
         let mut environment = Environment::new(&options, now);
         let ledger =
             read_endorsed_ledger(&contents)?.or_else(|| options.genesis.map(|genesis| Ledger::new(genesis).into()));
-        ledger.iter().try_for_each(|stored| environment.check_ledger_version(&stored.ledger))?;
         check_stored_records(&contents)?;
         environment.ledger_log.attested_index = ledger.as_ref().map_or(0, |stored| stored.ledger.index);
         let identity = environment.public_key;

@@ -405,8 +405,6 @@ impl Participant {
         if !self.admission.has_access(context.ledger, context.member_id) {
             (report.health.is_current, report.health.missing_input) = (false, None);
         }
-        let max_version = context.environment.max_protocol_version;
-        report.newer_protocol_version = (max_version > context.ledger.get_protocol_version()).then_some(max_version);
         report.health.is_leaving = self.is_departure_reported();
         let has_contact = self.group.has_coordinator_contact(context.now);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);

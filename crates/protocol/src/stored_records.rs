@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::DecodeError;
+use crate::encoding::{DecodeError, decode_versioned};
 use crate::io::StoredContents;
-use crate::migration::decode_stored;
 
 /// The `expect` message for a log that is read again after the start.
 pub(crate) const CHECKED_AT_START: &str = "Node::new has decoded every stored record";
@@ -19,13 +18,12 @@ pub struct RecordError {
 }
 
 impl StoredContents {
-    /// Decodes all records of `log_name`. A missing log has none. `Version1` is the frozen definition of `T`.
-    pub(crate) fn read_records<'a, Version1, T>(&'a self, log_name: &str) -> Result<Vec<T>, RecordError>
-    where
-        Version1: Serialize + Deserialize<'a>,
-        T: Serialize + Deserialize<'a>,
-    {
-        self.decode_records(log_name, decode_stored::<Version1, T>)
+    /// Decodes all records of `log_name`. A missing log has none.
+    pub(crate) fn read_records<'a, T: Serialize + Deserialize<'a>>(
+        &'a self,
+        log_name: &str,
+    ) -> Result<Vec<T>, RecordError> {
+        self.decode_records(log_name, decode_versioned)
     }
 
     pub(crate) fn decode_records<'a, T>(

@@ -49,10 +49,8 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
     };
     let (record, state, offer, chunk) = match (transition, forgery) {
         (Transition::Fold(_), Forgery::Seeds) => {
-            let (commitments, kind) = (
-                ledger.get_seed_commitments(position.epoch, stage_index)?,
-                ledger.get_fold_kind(ledger.find_rotation(position.epoch)?.is_frozen),
-            );
+            let (commitments, kind) =
+                (ledger.get_seed_commitments(position.epoch, stage_index)?, shapeshift_model::FoldKind::Boundary);
             let seeds = Vec::from_iter(commitments.iter().map(|commitment| Seed::from_bytes(commitment.0)));
             let state = state.fold(&seeds[0], seeds.get(1), kind);
             (create_record(&state, commitments, None), state, OperationOffer::from_fold(seeds, kind), None)

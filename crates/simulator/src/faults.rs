@@ -107,7 +107,6 @@ impl World {
         if has_ended && self.rollback.is_none() {
             return self.advance_liveness_phase();
         }
-        self.advance_upgrade();
         self.send_false_offer();
         if self.now >= self.faults.next_fault_time {
             let index = self.rng.random_range(0..self.machines.len());

@@ -39,7 +39,6 @@ pub mod scripted;
 mod setting_changes;
 mod spool;
 mod unrounded_sums;
-mod upgrades;
 mod voter;
 mod world;
 mod wrong_replicas;
@@ -116,7 +115,6 @@ pub struct Statistics {
     /// Saves of a stage in which a machine that its operator had invited held the vote.
     pub successor_vote_count: u64,
     /// Activations of a protocol version.
-    pub activation_count: u64,
     /// Restarts that lost committed entries which no node had confirmed.
     pub unreported_loss_count: u64,
     /// Nodes that gave up such entries without the founders.
@@ -147,7 +145,6 @@ impl Statistics {
         self.unreported_loss_count += other.unreported_loss_count;
         self.resolved_fork_count += other.resolved_fork_count;
         self.reported_fork_count += other.reported_fork_count;
-        self.activation_count += other.activation_count;
         self.checkpoint_rollback_count += other.checkpoint_rollback_count;
         self.successor_vote_count += other.successor_vote_count;
         self.recovery_count += other.recovery_count;

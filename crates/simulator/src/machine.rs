@@ -45,7 +45,6 @@ pub(crate) struct Machine {
     pub job_duration: Duration,
     pub write_duration: Duration,
     pub memory_limits: MemoryLimits,
-    pub max_protocol_version: u32,
     /// A fault has destroyed data on the disk, and the node has not yet held a saved version again.
     pub has_damaged_disk: bool,
     /// A fault has damaged the disk at any time, possibly in a file that the node has not read since.
@@ -74,7 +73,6 @@ impl Machine {
             job_duration: Duration::ZERO,
             write_duration: Duration::ZERO,
             memory_limits: MemoryLimits::UNLIMITED,
-            max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             has_damaged_disk: false,
             had_damaged_disk: false,
             corruption_position: None,

@@ -1,7 +1,7 @@
 //! Open identities that outnumber a stage's vetted replicas, outlast them for a while, and then vanish together.
 
 use rand::Rng;
-use shapeshift_protocol::{Feature, SecretKey};
+use shapeshift_protocol::SecretKey;
 use shapeshift_storage::MemoryFileSystem;
 
 use crate::faults::Repair;
@@ -29,8 +29,6 @@ impl World {
     }
 
     pub(crate) fn add_joiner(&mut self, is_vetted: bool) {
-        // Without the feature, open members count toward quorums, so the promises do not cover their loss.
-        let is_vetted = is_vetted || !self.consensus.ledger.is_active(Feature::VettedQuorums);
         let secret_key = SecretKey::from_bytes(self.rng.random());
         self.scenario.open_identities.extend((!is_vetted).then(|| secret_key.get_public_key()));
         self.add_machine(secret_key);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use shapeshift_protocol::ledger::admission::{InvitationToken, Vetting};
-use shapeshift_protocol::{Feature, PublicKey, SecretKey};
+use shapeshift_protocol::{PublicKey, SecretKey};
 
 use crate::checkers::Promise;
 use crate::machine::MachineIndex;
@@ -25,7 +25,7 @@ impl World {
     }
 
     pub(crate) fn add_operator_machine(&mut self) {
-        if !self.options.adds_operator_machines || !self.consensus.ledger.is_active(Feature::Operators) {
+        if !self.options.adds_operator_machines {
             return;
         }
         let (genesis, indices) = (&self.scenario.genesis, 0..self.machines.len());

@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use shapeshift_protocol::Feature;
 
 use crate::machine::MachineIndex;
 use crate::world::World;
@@ -17,7 +16,6 @@ impl World {
     pub(crate) fn cut_minority_links(&mut self, minorities: &BTreeSet<MachineIndex>) -> bool {
         if self.scenario.loses_majorities
             || self.options.crashes_recovery_voters
-            || !self.consensus.ledger.is_active(Feature::Reachability)
             || !(self.rng.random_bool(PARTIAL_PARTITION_PROBABILITY) || self.options.favors_rare_faults)
         {
             return false;

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shapeshift_protocol::Feature;
 
 use crate::machine::MachineIndex;
 use crate::scenario::draw_milliseconds;
@@ -30,9 +29,8 @@ pub(crate) enum VoterCrash {
 }
 
 impl World {
-    /// Runs without promises lose entries after such a crash.
     pub(crate) fn draw_voter_crash(&mut self) -> VoterCrash {
-        if !self.consensus.ledger.is_active(Feature::SafetyRules) || !self.draw_crash_event(CRASH_PROBABILITY) {
+        if !self.draw_crash_event(CRASH_PROBABILITY) {
             VoterCrash::None
         } else if self.rng.random() {
             VoterCrash::AtGenerationStart

@@ -9,7 +9,6 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use shapeshift_data::Dataset;
 use shapeshift_model::{CodecConfig, ModelConfig, TrainingPrecision};
-use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
@@ -130,9 +129,6 @@ impl Scenario {
         let mut draw_keys = |count| (0..count).map(|_| SecretKey::from_bytes(rng.random())).collect::<Vec<_>>();
         let (founders, initial_keys) = (draw_keys(3), draw_keys(vetted_count + open_count));
         let voters = initial_keys[..VOTER_COUNT].iter();
-        let has_upgrade = open_count == 0 && !overlaps_steps && rng.random_bool(0.25);
-        let version =
-            if has_upgrade { rng.random_range(BASE_PROTOCOL_VERSION..PROTOCOL_VERSION) } else { PROTOCOL_VERSION };
         let contents = GenesisContents {
             config,
             founders: founders.iter().map(SecretKey::get_public_key).collect(),
@@ -145,7 +141,7 @@ impl Scenario {
         let corrupt_dataset = create_corrupt_dataset([&training, &validation]);
         let dataset_digest = corrupt_dataset.get_manifest().expect("the dataset has shards").get_digest();
         Self {
-            genesis: Arc::new(Genesis::with_protocol_version(GenesisContents { dataset_digest, ..contents }, version)),
+            genesis: Arc::new(Genesis::new(GenesisContents { dataset_digest, ..contents })),
             corrupt_dataset: Some(Arc::new(corrupt_dataset)),
             dataset: Arc::new(Dataset::from_tokens(training, validation)),
             founders,

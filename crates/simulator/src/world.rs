@@ -212,7 +212,6 @@ impl World {
             } else {
                 MemoryLimits::UNLIMITED
             },
-            max_protocol_version: self.consensus.ledger.get_protocol_version(),
             ..Machine::new(secret_key, invitation)
         });
         self.start_process(index);
@@ -221,7 +220,6 @@ impl World {
     pub fn create_node_options(&mut self, index: MachineIndex) -> NodeOptions {
         let machine = &self.machines[index];
         NodeOptions {
-            max_protocol_version: machine.max_protocol_version,
             secret_key: machine.secret_key.clone(),
             genesis: (index < VOTER_COUNT).then(|| self.scenario.genesis.clone()),
             invitation: machine.invitation.clone(),
@@ -461,11 +459,6 @@ impl World {
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
                 Output::Exit(ExitReason::AdmissionLost) if self.has_superseded_admission(index) => {
                     self.retire_machine(index)
-                }
-                Output::Exit(ExitReason::Outdated(error))
-                    if error.max_version < self.consensus.ledger.get_protocol_version() =>
-                {
-                    self.upgrade_machine(index)
                 }
                 Output::Exit(reason) => {
                     self.report_violation(Promise::Progress, format!("machine {index} exited: {reason}"))

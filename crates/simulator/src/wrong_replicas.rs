@@ -1,7 +1,6 @@
 //! In a third of the seeds, one member of every stage computes finite but wrong inference results.
 
 use shapeshift_protocol::PublicKey;
-use shapeshift_protocol::feature::Feature;
 
 use crate::checkers::Promise;
 use crate::world::World;
@@ -14,8 +13,7 @@ impl World {
     pub(crate) fn get_inference_scale(&self, identity: PublicKey) -> Option<f32> {
         let ledger = &self.consensus.ledger;
         let [selector, rank, scale_index, ..] = ledger.get_run_id().map(usize::from);
-        if selector % 3 != 0 || ledger.genesis.get_protocol_version() < Feature::VerifiedAnswers.get_protocol_version()
-        {
+        if selector % 3 != 0 {
             return None;
         }
         let stage_index = ledger.get_member_stage(ledger.find_member_id(&identity)?)?;

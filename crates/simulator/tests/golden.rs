@@ -9,7 +9,7 @@ fn transcode_sample(sample: &Sample) -> Result<Sample, DecodeError> {
     let bytes = match sample.kind {
         SampleKind::Message => Message::decode(&sample.bytes)?.encode().into(),
         SampleKind::Entry => encode_versioned(&decode_versioned::<Vec<Command>>(&sample.get_record())?),
-        SampleKind::Snapshot => Ledger::from_bytes(&sample.bytes)?.to_bytes(),
+        SampleKind::Snapshot => decode_versioned::<Ledger>(&sample.bytes)?.to_bytes(),
     };
     Ok(Sample { kind: sample.kind, bytes })
 }

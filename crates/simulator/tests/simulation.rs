@@ -26,7 +26,6 @@ fn keep_every_promise_on_a_thousand_seeds() {
     assert!(totals.corruption_count > 30, "too few corrupt transfer files were read: {totals:?}");
     assert!(totals.partial_partition_count > 200, "too few lasting partitions: {totals:?}");
     assert!(totals.checkpoint_rollback_count > 100, "too few rollbacks finished: {totals:?}");
-    assert!(totals.activation_count > 50, "too few upgrades finished: {totals:?}");
     assert!(totals.open_majority_count > 20 && totals.recovery_count > 100, "too few lost quorums: {totals:?}");
     assert!(totals.recovery_crash_count > 50, "too few voters of a recovery crashed: {totals:?}");
 }

@@ -7,7 +7,6 @@ use anyhow::{Context, ensure};
 use shapeshift_data::Dataset;
 use shapeshift_node::control::ControlRequest;
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
-use shapeshift_protocol::Feature;
 use shapeshift_protocol::inference::{MAX_TOP_COUNT, Sampling};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::AccountUpdate;
@@ -19,7 +18,6 @@ use crate::cluster::{AppliedOptions, ClusterOptions, open_cluster};
 use crate::corpus::get_validation_sequence_count;
 use crate::founder::{
     Execution, Founders, apply_founder_changes, fetch_ledger, get_unix_time, request_ledger, submit_action,
-    wait_for_accounting,
 };
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
@@ -225,7 +223,7 @@ async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
     let pending_path = path.with_extension("pending");
     let key_hash = ensure_api_key(&pending_path)?;
     let directory = supervisor.cluster.directory.0.clone();
-    let ledger = supervisor.supervise_during(wait_for_accounting(&directory)).await??;
+    let ledger = supervisor.supervise_during(request_ledger(&directory)).await??;
     // An interrupted start may have committed the key and its deposit.
     if ledger.metering.get_member(&key_hash).is_err() {
         let (cluster, new_key) = (&supervisor.cluster, Some(key_hash));
@@ -234,14 +232,13 @@ async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
             Founders::open(&cluster.directory.0)?.create_account_action(&ledger.genesis, Some(&ledger), &update)?;
         execute_action(supervisor, action).await?;
     }
-    if ledger.is_active(Feature::DetailedAnswers) {
-        let (founders, genesis) = (Founders::open(&directory)?, ledger.genesis.clone());
-        let ledger = supervisor.supervise_during(wait_for_accounting(&directory)).await??;
-        // The node that answers may not have the new account yet. Only a converted account's name must be looked up.
-        let ledger = Some(&ledger).filter(|ledger| ledger.metering.get_member(&key_hash).is_ok());
-        execute_action(supervisor, founders.create_top_count_action(&genesis, ledger, "local".into(), MAX_TOP_COUNT)?)
-            .await?;
-    }
+
+    let (founders, genesis) = (Founders::open(&directory)?, ledger.genesis.clone());
+    let ledger = supervisor.supervise_during(request_ledger(&directory)).await??;
+    // The node that answers may not have the new account yet. Only a converted account's name must be looked up.
+    let ledger = Some(&ledger).filter(|ledger| ledger.metering.get_member(&key_hash).is_ok());
+    execute_action(supervisor, founders.create_top_count_action(&genesis, ledger, "local".into(), MAX_TOP_COUNT)?)
+        .await?;
     std::fs::rename(&pending_path, &path).with_context(|| format!("cannot write {}", path.display()))
 }
 

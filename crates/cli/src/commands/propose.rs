@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
 use shapeshift_protocol::inference::MAX_TOP_COUNT;
@@ -260,10 +259,7 @@ impl AccountOptions {
         if let Some(ledger) = ledger.as_ref().filter(|_| update.may_create_account() && !create) {
             refuse_misspelled_name(&update.member, founders.decrypt_names(ledger)?.into_values().collect())?;
         }
-        if create
-            && ledger.is_none()
-            && shapeshift_node::get_max_protocol_version()? >= Feature::LongRunRules.get_protocol_version()
-        {
+        if create && ledger.is_none() {
             let update = update.replace_member(founders.seal_account_name(genesis, None, &update)?);
             return Ok(FounderAction::Metering(MeteringCommand::CreateSealedAccount(Box::new(update))));
         }
@@ -389,13 +385,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Dataset { datasets, from_step: first_step, uploaded, first_dataset } => {
             let first_directory = first_dataset.or_else(|| Some(arguments.founder.data_dir.as_ref()?.join("dataset")));
             let first_directory = first_directory.context("pass --first-dataset DIR")?;
-            let mixture = Some(install_mixture(
-                &genesis,
-                &datasets,
-                &first_directory,
-                uploaded,
-                arguments.founder.data_dir.as_deref(),
-            )?);
+            let mixture = Some(install_mixture(&genesis, &datasets, &first_directory, uploaded)?);
             FounderAction::ScheduleChange(ScheduledChange { first_step, mixture, ..Default::default() })
         }
         Action::BillingKey { billing_key, allowance } => FounderAction::SetBillingKey { billing_key, allowance },

@@ -12,7 +12,7 @@ use shapeshift_protocol::metering::{
     AccountUpdate, MeteringCommand, MeteringError, NameSealer, SealedName, normalize_name,
 };
 
-use super::{Founders, wait_for_accounting};
+use super::{Founders, request_ledger};
 
 /// Keeps a proposal well below the size limit of a ledger entry.
 const MAX_RESEALED_NAME_COUNT: usize = 32;
@@ -26,7 +26,7 @@ pub fn seal_proposal(directory: &Path, proposal: Proposal) -> anyhow::Result<Pro
     if crate::target::is_node_directory(directory) {
         return Ok(proposal);
     }
-    let (founders, ledger) = (Founders::open(directory)?, crate::runtime::block_on(wait_for_accounting(directory))?);
+    let (founders, ledger) = (Founders::open(directory)?, crate::runtime::block_on(request_ledger(directory))?);
     proposal.verify_signatures(&ledger.genesis).map_err(AdmissionRefusal::UnsignedProposal)?;
     let action = founders.create_account_action(&ledger.genesis, Some(&ledger), update)?;
     let mut sealed_proposal = Proposal::new(&ledger.genesis, ProposalTerms { action, ..proposal.terms });

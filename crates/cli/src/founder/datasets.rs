@@ -6,12 +6,10 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 use shapeshift_data::{Dataset, DatasetManifest, get_hash_file_name};
 use shapeshift_node::locate_dataset;
-use shapeshift_protocol::Feature;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::amendments::Mixture;
 use shapeshift_protocol::version::Digest;
 
-use super::fetch_or_read_ledger;
 use crate::corpus::fit_config_to_dataset;
 
 /// The sum of a mixture's weights in the ledger.
@@ -43,7 +41,6 @@ pub fn install_mixture(
     datasets: &[WeightedDataset],
     first_directory: &Path,
     is_uploaded: bool,
-    data_directory: Option<&Path>,
 ) -> anyhow::Result<Mixture> {
     let has_weights = datasets.iter().all(|dataset| dataset.weight.is_some());
     ensure!(has_weights || datasets.len() == 1, "each dataset of a mixture needs a weight, as in web=0.8 code=0.2");
@@ -63,7 +60,7 @@ pub fn install_mixture(
             "the tokenizer of {name} differs from the run's; prepare it with --tokenizer {}",
             first_directory.display()
         );
-        check_format_version(genesis, &manifest, &name, data_directory)?;
+
         fit_config_to_dataset(&mut genesis.config.clone(), &manifest, &name)?;
         let digest = Digest(manifest.get_digest());
         if digest.0 != genesis.dataset_digest && !is_uploaded {
@@ -76,29 +73,6 @@ pub fn install_mixture(
         link_dataset(&manifest, directory, &locate_dataset(first_directory, genesis.dataset_digest, digest))?;
     }
     Ok(mixture)
-}
-
-/// Refuses a dataset that some members may be unable to read. Without a ledger it can only warn.
-fn check_format_version(
-    genesis: &Genesis,
-    manifest: &DatasetManifest,
-    name: &str,
-    data_directory: Option<&Path>,
-) -> anyhow::Result<()> {
-    let required_version = Feature::SafetyRules.get_protocol_version();
-    if manifest.is_readable_by_version_3() || genesis.get_protocol_version() >= required_version {
-        return Ok(());
-    }
-    let message = format!(
-        "{name} needs protocol version {required_version}; until the run has it, prepare the dataset with \
-         SHAPESHIFT_MAX_PROTOCOL_VERSION={}",
-        required_version - 1
-    );
-    match data_directory {
-        Some(directory) => ensure!(fetch_or_read_ledger(directory)?.is_active(Feature::SafetyRules), message),
-        None => eprintln!("warning: {message}"),
-    }
-    Ok(())
 }
 
 fn link_file(source_path: &Path, path: &Path) -> std::io::Result<()> {

@@ -2,17 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::ensure;
 use shapeshift_node::control::{ControlClient, ControlRequest};
-use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::status::Status;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(6);
-const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
-const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the ledger of the node in `directory`, or of a running node of the local cluster there.
 pub fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
@@ -41,18 +38,6 @@ pub(super) fn fetch_synchronized_ledger(directory: &Path) -> anyhow::Result<Ledg
         ensure!(is_synchronized, "the node in {path} has reached no coordinator within {CONFIRMATION_TIMEOUT:?}");
         Ok(ControlClient::get_ledger(&node_directory).await?)
     })
-}
-
-/// Returns the ledger once an upgraded run has activated [`Feature::Accounting`], or else after a timeout.
-pub async fn wait_for_accounting(directory: &Path) -> anyhow::Result<Ledger> {
-    let deadline = Instant::now() + ACTIVATION_TIMEOUT;
-    loop {
-        let ledger = request_ledger(directory).await?;
-        if ledger.is_active(Feature::Accounting) || Instant::now() >= deadline {
-            return Ok(ledger);
-        }
-        tokio::time::sleep(ACTIVATION_POLL_INTERVAL).await;
-    }
 }
 
 /// Waits until the node has confirmed `ledger`, which was read from it. Returns whether it has, and its last status.

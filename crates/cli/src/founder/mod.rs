@@ -27,7 +27,7 @@ pub use self::datasets::{WeightedDataset, install_mixture};
 pub use self::invitation_signer::InvitationSigner;
 pub use self::key_changes::apply_founder_changes;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
-pub use self::ledger::{confirm_ledger, fetch_ledger, fetch_or_read_ledger, request_ledger, wait_for_accounting};
+pub use self::ledger::{confirm_ledger, fetch_ledger, fetch_or_read_ledger, request_ledger};
 pub use self::misspelling::refuse_misspelled_name;
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
 pub use self::submission::{Execution, check_retry_age, describe_replay, submit_action, submit_proposal};
@@ -63,7 +63,7 @@ pub fn create_genesis(
     dataset_digest: [u8; 32],
 ) -> anyhow::Result<Genesis> {
     let contents = GenesisContents { config, founders, voters, dataset_digest, nonce: generate_random_bytes()? };
-    let genesis = Genesis::with_protocol_version(contents, shapeshift_node::get_max_protocol_version()?);
+    let genesis = Genesis::new(contents);
     validate_genesis(&genesis)?;
     shapeshift_protocol::size_limits::check_size_limits(&genesis.config)?;
     Ok(genesis)

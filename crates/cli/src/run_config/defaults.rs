@@ -4,7 +4,6 @@ use shapeshift_model::{
     CodecConfig, Layout, ModelConfig, OptimizerConfig, ReductionCodec, TrainingPrecision, compute_stage_lag,
 };
 use shapeshift_protocol::config::{RunConfig, TrainingConfig};
-use shapeshift_protocol::feature::Feature;
 
 use super::settings::ExplicitSettings;
 
@@ -67,14 +66,8 @@ pub fn derive_defaults(
     // The rules below compute stage sizes, which only a valid model has.
     config.model.validate()?;
     config.codec.validate()?;
-    let protocol_version = shapeshift_node::get_max_protocol_version()?;
-    let [has_deep_pipelines, has_int8_passes] =
-        [Feature::PipelineDepth, Feature::Int8Passes].map(|feature| protocol_version >= feature.get_protocol_version());
     settings.apply_defaults(config, |config| {
         config.training.max_steps_in_flight = choose_max_depth(config, settings);
-        if !has_deep_pipelines {
-            (config.training.min_steps_in_flight, config.training.max_steps_in_flight) = (2, 2);
-        }
     })?;
     settings.apply_defaults(config, |config| {
         let max_depth = config.get_max_depth();
@@ -83,16 +76,13 @@ pub fn derive_defaults(
         if max_depth > 2 && !is_imported {
             config.optimizer = OptimizerConfig::create_for_deep_pipeline();
         }
-        if !has_deep_pipelines {
-            config.optimizer.extrapolation_gain = 0.0;
-        }
         config.training.stale_stage_fraction = choose_stale_stage_fraction(config.model.stage_count, max_depth);
         if config.training.overlap_steps {
             config.codec = config.codec.fit_to_overlap();
         }
     })?;
     settings.apply_defaults(config, |RunConfig { model, serving, .. }| {
-        let is_int8 = has_int8_passes && !is_imported && model.width >= MIN_INT8_WIDTH;
+        let is_int8 = !is_imported && model.width >= MIN_INT8_WIDTH;
         model.training_precision = if is_int8 { TrainingPrecision::Int8 } else { TrainingPrecision::Bf16 };
         let factor = count_max_stage_values(model).div_ceil(VALUES_PER_VALIDATION_INTERVAL);
         serving.validation_interval =

@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use shapeshift_model::{BlockLayout, ModelConfig};
 use shapeshift_protocol::config::RunConfig;
-use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
 use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::protocol_version::BASE_PROTOCOL_VERSION;
 
 use self::defaults::InitialWeights;
 use self::settings::ExplicitSettings;

@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 use shapeshift_node::control::{Connection, ControlRequest, Listener};
 use shapeshift_node::{NodeMetrics, NodeStatus};
-use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, Proposal};
 use shapeshift_protocol::ledger::{Command, Ledger};
 use shapeshift_protocol::status::Status;
@@ -145,17 +144,10 @@ struct MockRun {
 
 impl MockRun {
     fn start() -> Self {
-        Self::start_with_version(PROTOCOL_VERSION)
-    }
-
-    fn start_with_version(protocol_version: u32) -> Self {
         let workspace = Workspace::new();
         workspace.run_successfully("prepare --output dataset");
         let (options, _) = generate_genesis_keys(&workspace);
         let mut init = workspace.build_command(&format!("init --config config.toml --dataset dataset {options}"));
-        if protocol_version < PROTOCOL_VERSION {
-            init.env("SHAPESHIFT_MAX_PROTOCOL_VERSION", protocol_version.to_string());
-        }
         assert!(init.output().unwrap().status.success());
         workspace.write_file("node/node.json", "");
         let genesis = shapeshift_node::read_json(&workspace.get_path("genesis.json")).unwrap();
@@ -278,13 +270,6 @@ fn check_random_proposals(run: &MockRun) {
 #[test]
 fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
     check_random_proposals(&MockRun::start());
-}
-
-/// The ledger of protocol version 33 records no action for an executed ID.
-#[test]
-#[should_panic(expected = "has_collision=true")]
-fn model_detects_colliding_ids_of_the_previous_protocol_version() {
-    check_random_proposals(&MockRun::start_with_version(Feature::SafetyRules.get_protocol_version() - 1));
 }
 
 #[test]
@@ -591,18 +576,4 @@ fn new_founder_signs_the_resealing_if_a_second_key_is_lost() {
         assert_eq!(description.contains("only the author vouches"), action == "reseal-names", "{description}");
         run.workspace.run_successfully(&format!("submit --data-dir node {signed}"));
     }
-}
-
-#[test]
-fn resealed_names_keep_the_format_of_an_older_protocol_version() {
-    let run = MockRun::start_with_version(Feature::SafetyRules.get_protocol_version() - 1);
-    let list_ciphertext_lengths = || {
-        let names = serde_json::to_value(run.node.lock().unwrap().history.ledger.metering.get_sealed_names()).unwrap();
-        Vec::from_iter(names.as_object().unwrap().values().map(|name| name["ciphertext"].as_array().unwrap().len()))
-    };
-    let expected = list_ciphertext_lengths();
-    for action in [&run.prepare_replacement("founder-0"), "reseal-names"] {
-        run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
-    }
-    assert_eq!(list_ciphertext_lengths(), expected);
 }

@@ -52,7 +52,6 @@ async fn run_peer(secret_key: SecretKey, invitation: InvitationToken, mut interc
     };
     let (network, mut incoming) = Network::bind(config).await.unwrap();
     let options = NodeOptions {
-        max_protocol_version: PROTOCOL_VERSION,
         secret_key,
         genesis: None,
         invitation: Some(invitation),

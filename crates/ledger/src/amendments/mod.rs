@@ -20,7 +20,6 @@ pub use self::schedule::ScheduledChange;
 pub(crate) use self::settings::get_required_feature;
 pub use self::settings::{SettingChanges, list_changeable_settings};
 use crate::admission::{FounderAction, Proposal, QuorumError};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::version::Digest;
 use crate::{Genesis, Ledger, Refusal};
@@ -32,7 +31,7 @@ const MAX_FOUNDER_CHANGE_COUNT: usize = 64;
 pub struct Amendments {
     /// Each replaces one key, and is signed by the founders before it.
     pub founder_changes: Vec<Proposal>,
-    /// The changes from before [`Feature::ScheduledChanges`]. `schedule` overrides them and `dataset_digest`.
+    /// The changes of a migrated run. `schedule` overrides them and `dataset_digest`.
     settings: SettingChanges,
     learning_rate_periods: Vec<LearningRatePeriod>,
     dataset_digest: Option<Digest>,
@@ -135,15 +134,7 @@ impl Ledger {
 
     pub(crate) fn change_dataset(&mut self, digest: Digest) -> Result<(), AmendmentRefusal> {
         let mixture = Mixture::from_dataset(digest);
-        if self.is_active(Feature::ScheduledChanges) {
-            return self.schedule_change(&ScheduledChange { mixture: Some(mixture), ..Default::default() });
-        }
-        if mixture != self.get_mixture() {
-            self.amendments.dataset_digest = Some(digest);
-            self.forget_losses();
-            self.abort_attempt();
-        }
-        Ok(())
+        self.schedule_change(&ScheduledChange { mixture: Some(mixture), ..Default::default() })
     }
 
     pub(crate) fn set_deposit_allowance(&mut self, billing_key: PublicKey, allowance: u64) {
@@ -177,13 +168,6 @@ impl Ledger {
 
     /// The settings apply from the next unsaved step.
     pub(crate) fn change_settings(&mut self, settings: &SettingChanges) -> Result<(), AmendmentRefusal> {
-        if self.is_active(Feature::ScheduledChanges) {
-            return self.schedule_change(&ScheduledChange { settings: settings.clone(), ..Default::default() });
-        }
-        let changes = self.get_setting_changes().into_iter().chain(settings.clone()).collect();
-        self.genesis = Arc::new(self.genesis.replace_config(self.genesis.derive_config(&changes)?));
-        self.amendments.settings = changes;
-        self.abort_attempt();
-        Ok(())
+        self.schedule_change(&ScheduledChange { settings: settings.clone(), ..Default::default() })
     }
 }

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::settings::select_update_changes;
 use super::{AmendmentRefusal, Mixture, SettingChanges};
-use crate::feature::Feature;
 use crate::version::Digest;
 use crate::{Ledger, RunConfig};
 
@@ -130,7 +129,7 @@ impl Ledger {
         }
         amended.validate_schedule()?;
         amended.apply_due_changes(&self.get_mixture());
-        if self.is_active(Feature::SafetyRules) && !amended.is_well_formed() {
+        if !amended.is_well_formed() {
             let reason = format!("with {change}, the run's token count or data position would overflow");
             return Err(AmendmentRefusal::InvalidValue(reason));
         }

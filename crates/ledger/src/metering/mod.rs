@@ -79,9 +79,6 @@ pub enum MeteringError {
     /// Executing the proposal would reveal a name.
     #[error("the proposal is from version 1 and holds the name in plaintext; create it again with `propose account`")]
     PlaintextName,
-    /// The run's protocol version lacks the command.
-    #[error("the run has not activated this release's accounting yet; it does once its nodes run this release")]
-    UpgradePending,
     /// The sum of all deposits would overflow.
     #[error("deposit={deposit} exceeds {max_deposit}, the most that the ledger can still count")]
     ExcessiveDeposit { deposit: u64, max_deposit: u64 },

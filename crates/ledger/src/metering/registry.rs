@@ -95,10 +95,19 @@ impl Metering {
         if !may_create {
             return Err(MeteringError::UnconfirmedName);
         }
-        let account_id = name.derive_account_id();
+        self.insert_sealed_account(update)
+    }
+
+    pub(crate) fn insert_sealed_account(&mut self, update: &AccountUpdate<SealedName>) -> Result<(), MeteringError> {
+        let account_id = update.member.derive_account_id();
         self.update_account(&update.replace_member(account_id.clone()))?;
-        self.names.insert(account_id, name.clone());
+        self.names.insert(account_id, update.member.clone());
         Ok(())
+    }
+
+    /// Applies an update of release 0.1.0, unless the names have been sealed.
+    pub(crate) fn update_plaintext_account(&mut self, update: &AccountUpdate) -> Result<(), MeteringError> {
+        if self.names.is_empty() { self.update_account(update) } else { Err(MeteringError::PlaintextName) }
     }
 
     /// A new founder can neither read the existing names nor compare a new name with them.

@@ -17,7 +17,6 @@ use crate::io::{ExitReason, StoredContents};
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim, Redemption, describe_vacancy_wait};
 use crate::message::AdmissionMessage;
-use crate::migration::version1;
 use crate::status::Status;
 use crate::stored_records::RecordError;
 
@@ -38,7 +37,7 @@ const FALLBACK_DELAY: Duration = Duration::from_secs(10);
 
 /// Reads the invitation with which a node joined from its directory.
 pub fn read_stored_invitation(contents: &StoredContents) -> Result<Option<InvitationToken>, RecordError> {
-    Ok(contents.read_records::<version1::InvitationToken, _>(INVITATION_FILE_NAME)?.pop())
+    Ok(contents.read_records(INVITATION_FILE_NAME)?.pop())
 }
 
 /// Keeps `invitation` for restarts.
@@ -226,9 +225,6 @@ impl Applicant {
                 let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
                 ledger.find_member_id(&environment.public_key)?;
                 match snapshot.verify(&ledger, self.run_id, None, &mut environment.gate) {
-                    Ok(()) if let Err(error) = environment.check_ledger_version(&ledger) => {
-                        self.request_exit(environment, error.into())
-                    }
                     Ok(()) => return Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }),
                     Err(error) => environment.reject_message(peer, error),
                 }

@@ -32,7 +32,6 @@ pub(crate) fn send_introduction(context: &mut Context, peer: PublicKey, address_
     let appointments = ledger.admission.vetters.keys().filter_map(|vetter| ledger.admission.get_appointment(*vetter));
     let details = Box::new(IntroductionDetails {
         ledger_index: ledger.index,
-        protocol_version: ledger.get_protocol_version(),
         vetter_stages: appointments.map(|it| (it.vetter, it.stage_indices.clone())).collect(),
         address_records,
     });

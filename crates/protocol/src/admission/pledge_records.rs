@@ -12,13 +12,12 @@ use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::MemberId;
 use crate::ledger::admission::Assignment;
 use crate::message::VoterMessage;
-use crate::migration::version1;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const LOG_NAME: &str = "assignments.log";
 
 pub(crate) fn read_stored_pledges(contents: &StoredContents) -> Result<Vec<Vec<Assignment>>, RecordError> {
-    contents.read_records::<Vec<version1::Assignment>, _>(LOG_NAME)
+    contents.read_records(LOG_NAME)
 }
 
 /// The first stage and operator seen for each identity and operator, and the first identity seen for each invitation.

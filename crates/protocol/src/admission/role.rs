@@ -28,7 +28,6 @@ use crate::ledger::admission::{
 };
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
-use crate::migration::version1;
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::Version;
@@ -114,7 +113,7 @@ pub(super) fn take_timeout(timer: &mut Option<Instant>, now: Instant, interval: 
 }
 
 pub(crate) fn read_stored_certificate(contents: &StoredContents) -> Result<Option<Certificate>, RecordError> {
-    Ok(contents.read_records::<version1::Certificate, _>(CERTIFICATE_FILE_NAME)?.pop())
+    Ok(contents.read_records(CERTIFICATE_FILE_NAME)?.pop())
 }
 
 impl AdmissionRole {

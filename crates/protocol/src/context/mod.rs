@@ -24,7 +24,6 @@ pub(crate) use self::gate::Gate;
 use self::outbox::Outbox;
 use self::record_writes::RecordWrite;
 use crate::event::Event;
-use crate::feature::{UnsupportedProtocolVersion, check_protocol_version};
 use crate::held_copies::HeldDatasets;
 use crate::identity::{PublicKey, Signer};
 use crate::io::{
@@ -34,6 +33,7 @@ use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::memory_limits::MemoryLimits;
 use crate::message::{Message, PublicMessage};
+use crate::protocol_version::{UnsupportedProtocolVersion, check_protocol_version};
 use crate::version::Position;
 
 /// Assumed for a peer whose round trip is not measured yet.
@@ -95,7 +95,6 @@ pub(crate) struct Environment {
     pub held_datasets: HeldDatasets,
     /// Each weight tape of this node has a clone.
     pub weight_tape_marker: Arc<()>,
-    pub max_protocol_version: u32,
     pub rejected_message_count: u64,
     pub outbox: Outbox,
     /// Commands on their way to the coordinator.
@@ -132,7 +131,6 @@ impl Environment {
             free_disk_bytes: u64::MAX,
             held_datasets: HeldDatasets::default(),
             weight_tape_marker: Arc::default(),
-            max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,
             outbox: Outbox::new(options.secret_key.get_public_key()),
             proposals: Vec::new(),
@@ -147,11 +145,6 @@ impl Environment {
         }
     }
 
-    /// Checks that this node supports the protocol version of an authentic `ledger`.
-    pub fn check_ledger_version(&self, ledger: &Ledger) -> Result<(), UnsupportedProtocolVersion> {
-        check_protocol_version(ledger.get_protocol_version(), self.max_protocol_version)
-    }
-
     /// Checks that no trusted peer has refused this node as too old. Any other peer may be Byzantine.
     pub fn check_peer_versions(
         &self,
@@ -159,7 +152,7 @@ impl Environment {
     ) -> Result<(), UnsupportedProtocolVersion> {
         self.links.iter().try_for_each(|(peer, link)| {
             let Some(version) = link.required_protocol_version else { return Ok(()) };
-            match check_protocol_version(version, self.max_protocol_version) {
+            match check_protocol_version(version) {
                 Err(error) if is_trusted(peer) => Err(error),
                 _ => Ok(()),
             }
@@ -337,7 +330,7 @@ impl Context<'_> {
     /// Refuses a non-finite, outsized or malformed tensor, and asks the ledger to have its work redone elsewhere.
     pub fn report_invalid_tensor(&mut self, sender: MemberId, step: u64, reason: impl Display) {
         self.reject_message(sender, reason);
-        let step = self.ledger.is_active(crate::feature::Feature::SafetyRules).then_some(step);
+        let step = Some(step);
         let (reporter, ledger_index) = (self.member_id, self.ledger.index);
         self.propose(AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index, step }.into());
     }

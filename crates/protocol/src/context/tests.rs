@@ -6,7 +6,6 @@ use bytes::Bytes;
 use shapeshift_model::Seed;
 
 use super::*;
-use crate::feature::PROTOCOL_VERSION;
 use crate::genesis::Contact;
 use crate::message::{SeedMessage, StepBody, StepMessage, StepTag, TensorKind};
 use crate::version::Position;
@@ -37,7 +36,6 @@ fn is_sent(ledger: &Ledger, message: Message) -> bool {
         addresses: Vec::new(),
         entropy: [0; 32],
         unix_time: Duration::ZERO,
-        max_protocol_version: PROTOCOL_VERSION,
     };
     let (now, expected) = (Instant::now(), message.encode());
     let environment = &mut Environment::new(&options, now);

@@ -37,7 +37,7 @@ impl CoordinatorAnnouncement {
 pub(crate) fn read_stored_announcement(
     contents: &StoredContents,
 ) -> Result<Option<CoordinatorAnnouncement>, RecordError> {
-    Ok(contents.read_records::<CoordinatorAnnouncement, _>(ANNOUNCEMENT_LOG_NAME)?.pop())
+    Ok(contents.read_records(ANNOUNCEMENT_LOG_NAME)?.pop())
 }
 
 /// The newest announcement that this node has verified or signed.

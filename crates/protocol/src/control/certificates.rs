@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Save, StagePlan, StageSave, Transition};
 use crate::message::VersionCertificate;
 use crate::version::{Version, VersionRecord};
@@ -42,34 +41,11 @@ pub(super) struct CertificatePool {
     /// The last step whose stages used different versions, and the attempt that repeats it. That attempt runs it on saved
     /// versions only, so its checksums are ignored, and a member that forges them cannot stop the run.
     repeated_step: Option<(u64, u64)>,
-    /// The attempt and the index of the ledger that was last seen.
-    observed_state: Option<(u64, u64)>,
-    /// An attempt that began under this coordinator, and a ledger index before its start.
-    attempt_start: Option<(u64, u64)>,
 }
 
 impl CertificatePool {
-    fn observe_attempt(&mut self, ledger: &Ledger) {
-        if let Some((attempt, index)) = self.observed_state.replace((ledger.attempt, ledger.index))
-            && attempt != ledger.attempt
-        {
-            self.attempt_start = Some((ledger.attempt, index));
-        }
-    }
-
-    /// Without checksums nothing shows a replaced version. Only a new revision of a plan replaces one, so the attempt
-    /// is suspect unless it is known to be newer than every revision.
-    fn may_have_replaced_version(&self, ledger: &Ledger) -> bool {
-        let mut revisions = ledger.plans.iter().flat_map(|plan| &plan.stages).map(|stage| stage.revision);
-        let start = self.attempt_start.filter(|(attempt, _)| *attempt == ledger.attempt);
-        !ledger.is_active(Feature::VersionChecksums)
-            && ledger.is_training()
-            && revisions.any(|revision| start.is_none_or(|(_, index)| revision > index))
-    }
-
     /// Keeps the valid signatures of `certificate`, so that a lead cannot invent an acknowledgement.
     pub fn add_certificate(&mut self, ledger: &Ledger, stage_index: usize, certificate: VersionCertificate) {
-        self.observe_attempt(ledger);
         let VersionCertificate { record, signatures } = certificate;
         let is_pending = |record: &VersionRecord| {
             record.attempt == ledger.attempt && Some(record.version.position) > ledger.get_saved_position()
@@ -106,7 +82,7 @@ impl CertificatePool {
     /// The commit records of the consecutive positions for which every stage has a quorum. One entry carries them all,
     /// so the round trip of a commit does not bound the step rate.
     pub fn build_saves(&self, ledger: &Ledger) -> impl Iterator<Item = Save> {
-        let first_save = self.build_save(ledger, None).filter(|_| !self.may_have_replaced_version(ledger));
+        let first_save = self.build_save(ledger, None);
         std::iter::successors(first_save, |save| {
             ledger.saved.as_ref().and_then(|_| self.build_save(ledger, Some(save)))
         })
@@ -115,14 +91,13 @@ impl CertificatePool {
     /// Returns whether the attempt must be aborted, because a pass of the next step may have run on a version that a
     /// repair has replaced.
     pub fn detect_replaced_version(&mut self, ledger: &Ledger) -> bool {
-        self.observe_attempt(ledger);
         let step = ledger.get_saved_step() + 1;
         let quorums = (0..ledger.get_stage_count()).filter_map(|index| self.find_successor(ledger, None, index));
         let has_conflict = self.has_checksum_conflict(ledger, step, quorums.map(|(record, _)| record));
         if has_conflict {
             self.repeated_step = Some((step, ledger.attempt + 1));
         }
-        has_conflict || self.may_have_replaced_version(ledger)
+        has_conflict
     }
 
     fn has_checksum_conflict<'a>(
@@ -163,7 +138,7 @@ impl CertificatePool {
         records: impl Iterator<Item = &'a VersionRecord>,
     ) -> BTreeMap<MemberId, u64> {
         let mut token_counts = BTreeMap::new();
-        for (stage_index, record) in records.enumerate().filter(|_| ledger.is_active(Feature::LongRunRules)) {
+        for (stage_index, record) in records.enumerate() {
             let step = record.version.position.step;
             let votes = self.stages[&stage_index].iter().find(|votes| votes.record == *record);
             if let Some(plan) = votes.and_then(|votes| votes.plan.as_ref())
@@ -202,8 +177,7 @@ impl CertificatePool {
 
 /// A loss of 0 stands for a step without targets, so one that has rounded to 0 becomes the least positive number.
 fn mark_zero_loss(ledger: &Ledger, loss: f32, ignored_target_count: Option<u64>) -> f32 {
-    let has_targets = ledger.is_active(Feature::SafetyRules)
-        && ignored_target_count.unwrap_or(0) < ledger.get_config().training.batch_tokens as u64;
+    let has_targets = ignored_target_count.unwrap_or(0) < ledger.get_config().training.batch_tokens as u64;
     if has_targets && loss == 0.0 { f32::MIN_POSITIVE } else { loss }
 }
 

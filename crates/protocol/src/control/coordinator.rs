@@ -15,7 +15,6 @@ use super::quarantine::{StepTiming, find_blocked_links};
 use super::removals::PendingRemovals;
 use super::schedule::{Schedule, find_running_step};
 use super::succession::Succession;
-use super::upgrade::Upgrade;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
@@ -42,7 +41,6 @@ pub(crate) struct Coordinator {
     planner: Planner,
     /// When the decisions that read every member's report last ran on the present ledger.
     review_time: Option<Instant>,
-    upgrade: Upgrade,
     succession: Succession,
     lead_penalties: LeadPenalties,
     /// The saved position, and when this coordinator first saw it.
@@ -66,7 +64,6 @@ impl Coordinator {
             schedule: Schedule::new(ledger, now, last_rotation_time),
             planner: Planner::default(),
             review_time: None,
-            upgrade: Upgrade::default(),
             succession: Succession::default(),
             lead_penalties: LeadPenalties::default(),
             last_save: (ledger.get_saved_position(), now),
@@ -234,10 +231,8 @@ impl Coordinator {
         if !self.is_commit_overdue {
             entry.extend(self.removals.take_safe_removal(context, &mut self.membership, &entry));
         }
-        // The other commands were decided under the present rules, so the activation comes last.
-        let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
-        if is_review_due {
-            entry.extend(self.upgrade.decide_version(ledger, now, members).map(Command::ActivateProtocolVersion));
+        if let Some(command) = ledger.create_adoption_command() {
+            entry = vec![command];
         }
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
@@ -292,7 +287,7 @@ impl Coordinator {
             links.into_iter().for_each(|link| self.membership.withholding.record_incident(ledger, now, link));
             lead_ids.retain(|stage_index, _| self.certificates.find_successor(ledger, None, *stage_index).is_none());
             if 2 * lead_ids.len() <= ledger.get_stage_count() {
-                lead_ids.into_values().for_each(|lead_id| self.lead_penalties.penalize_lead(ledger, lead_id));
+                lead_ids.into_values().for_each(|lead_id| self.lead_penalties.penalize_lead(lead_id));
             }
         }
         true

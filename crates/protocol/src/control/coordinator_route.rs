@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::{ControlMessage, FeedMessage, Message};
 
@@ -59,7 +58,7 @@ pub(super) fn choose_alternates(
 pub(crate) fn send_proposals(context: &mut Context, coordinator: MemberId, commands: Vec<Command>) {
     let message = Message::Control(ControlMessage::Proposals(commands));
     let is_broken = |member_id| context.get_link(member_id).is_some_and(|link| !link.unreachable_duration.is_zero());
-    if is_broken(coordinator) && context.ledger.is_active(Feature::Reachability) {
+    if is_broken(coordinator) {
         let (ledger, own_id) = (context.ledger, context.member_id);
         // The ledger can list the only reachable voter as unavailable.
         let get_rank = |relay: &MemberId| (is_broken(*relay), !ledger.is_live(*relay));

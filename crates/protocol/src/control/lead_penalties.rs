@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use super::missing_inputs::can_be_live;
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::{ControlMessage, Health, Message};
 
@@ -29,12 +28,11 @@ impl ReportMonitor {
     pub fn check_own_state(&mut self, context: &mut Context, health: Health, coordinator_id: Option<MemberId>) {
         let Context { ledger, member_id, now, .. } = *context;
         let is_misreported = !ledger.is_live(member_id)
-            && can_be_live(ledger, health)
+            && can_be_live(health)
             && !health.has_storage_failed
             && !health.is_leaving
             && context.is_registered()
-            && ledger.is_quorum_replica(member_id)
-            && ledger.is_active(Feature::WithheldWork);
+            && ledger.is_quorum_replica(member_id);
         let previous = self.misreport_times.take().filter(|(_, poll_time)| now - *poll_time < MAX_POLL_INTERVAL);
         let Some(coordinator_id) = coordinator_id.filter(|_| is_misreported) else { return };
         let start_time = previous.map_or(now, |(start_time, _)| start_time);
@@ -61,12 +59,12 @@ impl LeadPenalties {
         let min_interval = OBJECTION_TIMEOUT * ((1 << count.min(10)) - 1);
         if ledger.is_quorum_replica(objector) && !ledger.is_live(objector) && now - last_time >= min_interval {
             self.objections.insert(objector, (now, count + 1));
-            self.penalize_lead(ledger, lead_id);
+            self.penalize_lead(lead_id);
         }
     }
 
-    pub fn penalize_lead(&mut self, ledger: &Ledger, lead_id: MemberId) {
-        if ledger.is_active(Feature::WithheldWork) && !self.pending_lead_ids.contains(&lead_id) {
+    pub fn penalize_lead(&mut self, lead_id: MemberId) {
+        if !self.pending_lead_ids.contains(&lead_id) {
             self.pending_lead_ids.push(lead_id);
         }
     }

@@ -12,7 +12,6 @@ use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
-use crate::feature::Feature;
 use crate::ledger::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::{MemberSummary, Performance, StageReport};
@@ -276,18 +275,17 @@ impl Membership {
             healthy_members.partition(|member| member.health.is_current);
         let live_replicas = current_members.iter().map(|member| member.member_id).collect();
         let mut quarantined = self.quarantines.select_members(ledger, now, report, timing, &live_replicas);
-        if ledger.is_active(Feature::SafetyRules) {
-            let idle_members = other_members.iter().filter(|member| member.health.missing_input.is_some());
-            quarantined.extend(idle_members.map(|member| (member.member_id, QuarantineCause::MissingInput)));
-        }
+
+        let idle_members = other_members.iter().filter(|member| member.health.missing_input.is_some());
+        quarantined.extend(idle_members.map(|member| (member.member_id, QuarantineCause::MissingInput)));
         let silent = report.silent_members.iter().copied().filter(|member_id| is_described(*member_id));
         let member_ids = silent.chain(members.iter().map(|member| member.member_id));
         for member_id in member_ids.filter(|id| replicas.contains(id) && !awaited_members.contains(id)) {
             let (member, cause) = (&ledger.members[&member_id], quarantined.get(&member_id).copied());
             let is_available = live_replicas.contains(&member_id) && cause.is_none();
-            let quarantine = cause.filter(|_| ledger.is_active(Feature::Reachability));
-            if (member.is_available, member.quarantine) != (is_available, quarantine) {
-                commands.push(set_availability(ledger, member_id, is_available, quarantine));
+
+            if (member.is_available, member.quarantine) != (is_available, cause) {
+                commands.push(set_availability(ledger, member_id, is_available, cause));
                 let event = cause.map(|cause| Event::Quarantined { member: member.public_key, cause });
                 event.into_iter().for_each(|event| context.emit_event(event));
             }
@@ -319,8 +317,7 @@ impl Membership {
         let leavers = members.iter().filter(|member| member.health.is_leaving);
         let leavers = BTreeSet::from_iter(leavers.map(|member| member.member_id));
         let is_leaving = |id: &MemberId| leavers.contains(id) || self.removal_targets.contains(id);
-        let followers =
-            members.iter().filter(|member| can_be_live(ledger, member.health) && !is_leaving(&member.member_id));
+        let followers = members.iter().filter(|member| can_be_live(member.health) && !is_leaving(&member.member_id));
         let (promoted, trailing): (Vec<_>, Vec<_>) =
             followers.map(|member| member.member_id).partition(|member_id| holders.contains(member_id));
         let extended: BTreeSet<_> = current.iter().copied().chain(promoted).collect();

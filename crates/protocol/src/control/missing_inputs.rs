@@ -1,12 +1,11 @@
 //! Finds a stage that cannot train because none of its replicas has the data or the memory.
 
-use crate::feature::Feature;
 use crate::ledger::Ledger;
 use crate::message::{Health, MemberSummary, MissingInput, StageReport};
 
-/// Whether a replica with `health` is live. Without `Feature::SafetyRules`, one with a missing input is not.
-pub(super) fn can_be_live(ledger: &Ledger, health: Health) -> bool {
-    health.is_current || (health.follows_saved_version() && ledger.is_active(Feature::SafetyRules))
+/// Whether a replica with `health` is live. It may lack an input.
+pub(super) fn can_be_live(health: Health) -> bool {
+    health.is_current || health.follows_saved_version()
 }
 
 /// Returns what the vetted replicas in `report` lack, if none of them can train. Its members that lack nothing else

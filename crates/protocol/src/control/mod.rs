@@ -29,7 +29,6 @@ mod stage_summary;
 mod stall_monitor;
 mod standby_links;
 mod succession;
-mod upgrade;
 mod voter_survey;
 mod witnesses;
 mod work_limits;

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use super::certificates::MAX_RECORDS_PER_STAGE;
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::MemberId;
 use crate::message::{ControlMessage, CoordinatorAnnouncement, Message, StageReport};
 
@@ -21,7 +20,6 @@ pub(crate) fn relay_message(
     message: ControlMessage,
 ) {
     if let Some(announcement) = announcement.filter(|announcement| announcement.member_id != context.member_id)
-        && context.ledger.is_active(Feature::Reachability)
         && context.ledger.is_voter(context.member_id)
     {
         context.send(announcement.member_id, Message::Control(message));

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use super::work_limits::WorkLimits;
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::{Command, Ledger};
 use crate::message::MemberSummary;
 use crate::version::Position;
@@ -116,7 +115,7 @@ impl Schedule {
     pub fn decide_epoch_start(&mut self, context: &Context) -> Option<Command> {
         let (Context { ledger, now, .. }, unix_time) = (context, context.environment.get_unix_time());
         let Some(start_time) = ledger.get_epoch_start() else {
-            let is_recordable = ledger.saved.is_some() && ledger.is_active(Feature::EpochStart);
+            let is_recordable = ledger.saved.is_some();
             self.has_epoch_start = true;
             return is_recordable.then_some(Command::SetEpochStart { unix_seconds: unix_time.as_secs() });
         };

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use super::stage_summary::StageView;
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AwaitedResult, ControlMessage, Message, MissingInput, PassCounts, StageMetrics};
 use crate::status::Status;
@@ -54,9 +53,7 @@ pub(crate) struct MetricsPoller {
 impl MetricsPoller {
     pub fn send_due_request(&mut self, context: &mut Context, coordinator_id: MemberId) {
         let interval = if context.stage_index == 0 { FIRST_STAGE_POLL_INTERVAL } else { POLL_INTERVAL };
-        if context.ledger.is_active(Feature::StageMetrics)
-            && self.request_time.is_none_or(|time| context.now - time >= interval)
-        {
+        if self.request_time.is_none_or(|time| context.now - time >= interval) {
             self.request_time = Some(context.now);
             context.send(coordinator_id, Message::Control(ControlMessage::MetricsRequest));
         }

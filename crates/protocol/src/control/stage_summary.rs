@@ -58,14 +58,7 @@ pub(super) fn summarize_stage(context: &mut Context, view: &StageView) -> StageR
         let holds_saved_version = report.durable_version == saved
             || report.acknowledgements.iter().any(|vote| Some(vote.record.version) == saved);
         let (health, performance) = (report.health, report.performance.clone());
-        let newer_protocol_version = report.newer_protocol_version;
-        summary.members.push(MemberSummary {
-            member_id,
-            health,
-            holds_saved_version,
-            newer_protocol_version,
-            performance,
-        });
+        summary.members.push(MemberSummary { member_id, health, holds_saved_version, performance });
         summary.broken_links.extend(report.unreachable_members.iter().map(|peer| (member_id, *peer)));
         if ledger.is_quorum_replica(member_id) {
             replica_reports.push((member_id, report));

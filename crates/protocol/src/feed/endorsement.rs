@@ -5,11 +5,9 @@
 
 use crate::context::Gate;
 use crate::encoding::DecodeError;
-use crate::feature::Feature;
 use crate::identity::{PublicKey, Signer};
 use crate::ledger::{Ledger, MemberId, extend_history};
 use crate::message::{Endorsement, EntryBatch, Snapshot};
-use crate::migration::encode_version1_snapshot;
 use crate::version::Digest;
 
 const ENDORSEMENT_DOMAIN: &str = "shapeshift ledger endorsement v1";
@@ -84,14 +82,8 @@ impl EntryBatch {
 }
 
 impl Snapshot {
-    /// Encodes `ledger` in the format that `endorsement` covers, which is version 1 until the first entry after an
-    /// upgrade from that version.
     pub(crate) fn new(ledger: &Ledger, endorsement: Endorsement) -> Self {
-        let mut bytes = ledger.to_bytes();
-        if ledger.compute_state_digest() != endorsement.state_digest {
-            bytes = encode_version1_snapshot(ledger.genesis.get_json(), ledger).unwrap_or(bytes);
-        }
-        Self { bytes: bytes.into(), endorsement }
+        Self { bytes: ledger.to_bytes().into(), endorsement }
     }
 
     /// Checks the endorsement of `decoded`, the ledger in `bytes`. `current` is the receiver's ledger, if it has one.
@@ -108,11 +100,7 @@ impl Snapshot {
             return Err(EndorsementError::WrongRun { received: decoded.genesis.get_run_id(), expected: run_id });
         }
         let identity = decoded.members.get(&signer).ok_or(EndorsementError::NotVoter { index, signer })?.public_key;
-        let received_digest = match decoded.is_active(Feature::LongRunRules) {
-            true => decoded.compute_state_digest(),
-            false => Digest::from_content(&self.bytes),
-        };
-        if received_digest != state_digest {
+        if decoded.compute_state_digest() != state_digest {
             return Err(EndorsementError::InvalidSignature { index, signer });
         }
         self.endorsement.verify_signature(identity, run_id, index, decoded.history_digest)?;

@@ -6,8 +6,6 @@
 
 mod claims;
 mod endorsement;
-#[cfg(test)]
-mod format_tests;
 mod stored;
 mod transfer;
 mod writer;
@@ -18,7 +16,7 @@ use std::time::{Duration, Instant};
 use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
 pub(crate) use self::stored::read_endorsed_ledger;
-pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
+pub use self::stored::{LEDGER_LOG_NAME, StoredLedger, StoredRecord, read_stored_index, read_stored_ledger};
 pub(crate) use self::transfer::{SnapshotDownloads, SnapshotUploads, create_offer};
 use self::writer::LedgerWriter;
 pub(crate) use self::writer::MAX_UNSYNCED_ENTRY_COUNT;
@@ -37,7 +35,7 @@ const MAX_EXTENDED_TAIL_BYTES: usize = 12 << 20;
 /// An answer from an extended tail is not repeated before a link of this rate could have delivered it.
 const MIN_LINK_BYTES_PER_SECOND: usize = 256 << 10;
 
-/// A ledger, with an endorsement of its present state unless that state came from consensus or from the genesis.
+/// A ledger, with an endorsement of its present state unless that state came from consensus, the genesis or a migration.
 pub(crate) struct EndorsedLedger {
     pub ledger: Ledger,
     pub endorsement: Option<Endorsement>,
@@ -120,11 +118,9 @@ impl LedgerFeed {
     ) -> Result<(), ExitReason> {
         (self.was_voter, self.endorsement) = (self.ledger.is_voter(self.member_id), endorsement);
         let mut has_voter_change = false;
-        let protocol_version = self.ledger.get_protocol_version();
         for entry in entries {
             let results = self.ledger.apply_entry(entry.index, &entry.bytes);
             let results = results.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
-            environment.check_ledger_version(&self.ledger)?;
             for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
                 has_voter_change |= command.changes_voters(&self.ledger);
                 observe_command(&self.ledger, command);
@@ -139,10 +135,6 @@ impl LedgerFeed {
             self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
         }
         self.claims.remove_fulfilled(self.ledger.index);
-        if self.ledger.get_protocol_version() != protocol_version {
-            // A conversion removes data, such as plaintext account names, that must also leave the disk.
-            self.writer.require_snapshot();
-        }
         // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
         let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
         self.writer.append_entries(environment, &self.ledger, (entries, &self.endorsement), sync);

@@ -4,11 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::EndorsedLedger;
-use crate::encoding::DecodeError;
+use crate::encoding::{DecodeError, decode_known_fields, decode_versioned};
 use crate::io::StoredContents;
 use crate::ledger::{Entry, Ledger};
 use crate::message::Endorsement;
-use crate::migration::{decode_stored, version1};
 
 /// The log that holds a node's copy of the ledger.
 pub const LEDGER_LOG_NAME: &str = "ledger.log";
@@ -16,35 +15,53 @@ pub const LEDGER_LOG_NAME: &str = "ledger.log";
 /// Each record has the endorsement of the state that it leads to, so that a restarted node can relay its ledger. What
 /// came from consensus has none.
 #[derive(Serialize, Deserialize)]
-pub(super) enum StoredRecord {
+pub enum StoredRecord {
     Snapshot(Bytes, Option<Endorsement>),
     Entries(Vec<Entry>, Option<Endorsement>),
 }
 
-/// Whether `entries` continue at `index`. They do not if an earlier write has failed.
-fn is_continuation(entries: &[Entry], index: u64) -> bool {
-    entries.first().is_some_and(|first| first.previous_index == index)
+/// The last snapshot of a ledger log, the entries that continue it, and the endorsement of the resulting state.
+pub struct StoredLedger {
+    pub snapshot: Bytes,
+    pub entries: Vec<Entry>,
+    endorsement: Option<Endorsement>,
+    index: u64,
+}
+
+impl StoredLedger {
+    pub fn from_contents(contents: &StoredContents) -> Result<Option<Self>, DecodeError> {
+        #[derive(Deserialize)]
+        struct SnapshotHeader {
+            index: u64,
+        }
+        let mut stored = None;
+        for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
+            match (decode_versioned(record)?, &mut stored) {
+                (StoredRecord::Snapshot(snapshot, endorsement), _) => {
+                    let SnapshotHeader { index } = decode_known_fields(&snapshot)?;
+                    stored = Some(Self { snapshot, entries: Vec::new(), endorsement, index });
+                }
+                // Entries do not continue the log if an earlier write has failed.
+                (StoredRecord::Entries(entries, endorsement), Some(stored))
+                    if entries.first().is_some_and(|first| first.previous_index == stored.index) =>
+                {
+                    (stored.index, stored.endorsement) = (entries[entries.len() - 1].index, endorsement);
+                    stored.entries.extend(entries);
+                }
+                (StoredRecord::Entries(..), _) => {}
+            }
+        }
+        Ok(stored)
+    }
 }
 
 pub(crate) fn read_endorsed_ledger(contents: &StoredContents) -> Result<Option<EndorsedLedger>, DecodeError> {
-    let mut stored: Option<EndorsedLedger> = None;
-    for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
-        match (decode_stored::<version1::LedgerRecord, _>(record)?, &mut stored) {
-            (StoredRecord::Snapshot(bytes, endorsement), _) => {
-                stored = Some(EndorsedLedger { ledger: Ledger::from_bytes(&bytes)?, endorsement });
-            }
-            (StoredRecord::Entries(entries, endorsement), Some(stored))
-                if is_continuation(&entries, stored.ledger.index) =>
-            {
-                for entry in entries {
-                    stored.ledger.apply_entry(entry.index, &entry.bytes)?;
-                }
-                stored.endorsement = endorsement;
-            }
-            (StoredRecord::Entries(..), _) => {}
-        }
+    let Some(stored) = StoredLedger::from_contents(contents)? else { return Ok(None) };
+    let mut ledger = Ledger::from_bytes(&stored.snapshot)?;
+    for entry in stored.entries {
+        ledger.apply_entry(entry.index, &entry.bytes)?;
     }
-    Ok(stored)
+    Ok(Some(EndorsedLedger { ledger, endorsement: stored.endorsement }))
 }
 
 /// Reads the ledger from a node's directory. It may be outdated.
@@ -54,15 +71,5 @@ pub fn read_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, D
 
 /// Returns the index that [`read_stored_ledger`] would reach, without applying entries or verifying their signatures.
 pub fn read_stored_index(contents: &StoredContents) -> Result<Option<u64>, DecodeError> {
-    let mut index = None;
-    for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
-        match decode_stored::<version1::LedgerRecord, _>(record)? {
-            StoredRecord::Snapshot(bytes, _) => index = Some(Ledger::from_bytes(&bytes)?.index),
-            StoredRecord::Entries(entries, _) if index.is_some_and(|index| is_continuation(&entries, index)) => {
-                index = entries.last().map(|entry| entry.index);
-            }
-            StoredRecord::Entries(..) => {}
-        }
-    }
-    Ok(index)
+    Ok(StoredLedger::from_contents(contents)?.map(|stored| stored.index))
 }

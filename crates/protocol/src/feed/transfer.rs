@@ -9,7 +9,6 @@ use bytes::Bytes;
 use rand::Rng;
 
 use crate::context::Environment;
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::ledger::{Ledger, Lineage};
 use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapshot, SnapshotKind, SnapshotTransfer};
@@ -33,7 +32,7 @@ type TransferKey = (PublicKey, SnapshotKind);
 
 /// Returns the message that replaces a snapshot of `ledger`, if that is large.
 pub(crate) fn create_offer(ledger: &Ledger, kind: SnapshotKind) -> Option<AdmissionMessage> {
-    (ledger.is_active(Feature::LongRunRules) && ledger.count_bytes() > MAX_UNCHUNKED_BYTES).then(|| {
+    (ledger.count_bytes() > MAX_UNCHUNKED_BYTES).then(|| {
         let offer = SnapshotTransfer::Offer { index: ledger.index, lineage: ledger.get_lineage().clone() };
         AdmissionMessage::SnapshotTransfer(kind, offer)
     })

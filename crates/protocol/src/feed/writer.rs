@@ -36,11 +36,6 @@ pub(crate) struct LedgerWriter {
 }
 
 impl LedgerWriter {
-    /// Makes the next [`Self::flush_log`] replace the log.
-    pub fn require_snapshot(&mut self) {
-        self.stored_entry_count = None;
-    }
-
     pub fn append_entries(
         &mut self,
         environment: &mut Environment,

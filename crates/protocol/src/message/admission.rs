@@ -98,13 +98,13 @@ pub enum AdmissionMessage {
         /// The sender's ledger names the recipient.
         is_member: bool,
     },
-    /// To a voter, from a temporary identity of a gateway's replaced process. Needs `Feature::ReturnRules`.
+    /// To a voter, from a temporary identity of a gateway's replaced process.
     FinalCharges(Box<FinalCharges>),
     /// The sender's ledger has no reservation of the `FinalCharges` that begin with `first_request_id`.
     FinalChargesSettled {
         first_request_id: u64,
     },
-    /// From a node that defers a recovery, to a replica of that generation. Needs `Feature::HolderRules` there.
+    /// From a node that defers a recovery, to a replica of that generation.
     HolderRequest(Version),
     /// The sender has an intact copy of `version`, which is the requested one or its ledger's saved one.
     HolderReply {

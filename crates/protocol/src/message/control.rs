@@ -83,9 +83,6 @@ pub struct MemberReport {
     pub health: Health,
     /// Available members to which messages are undeliverable.
     pub unreachable_members: Vec<MemberId>,
-    /// The newest protocol version that the member supports, if that is above the run's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub newer_protocol_version: Option<u32>,
     pub performance: Performance,
     /// See [`StageMetrics`]. It is not sent, because the lead has applied the same gradient.
     #[serde(skip)]
@@ -203,9 +200,6 @@ pub struct MemberSummary {
     pub health: Health,
     /// The version at `StageReport::saved_position` is on the member's disk.
     pub holds_saved_version: bool,
-    /// The newest protocol version that the member supports, if that is above the run's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub newer_protocol_version: Option<u32>,
     pub performance: Performance,
 }
 

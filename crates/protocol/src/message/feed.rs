@@ -34,8 +34,7 @@ pub enum FeedMessage {
     /// Asks which side of a fork the recipient is on.
     LineageRequest,
     Lineage(Lineage),
-    /// Replaces `Durable` while the sender cannot rule out that its disk has lost a promise to a recovery. It needs
-    /// `Feature::LongRunRules`.
+    /// Replaces `Durable` while the sender cannot rule out that its disk has lost a promise to a recovery.
     DurableAfterRestart(LedgerStateId),
 }
 
@@ -77,7 +76,7 @@ pub struct Snapshot {
     pub endorsement: Endorsement,
 }
 
-/// The transfer of a snapshot that is too large for one message. Needs `Feature::LongRunRules`.
+/// The transfer of a snapshot that is too large for one message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotTransfer {
     /// Replaces the snapshot of a ledger with this index and lineage.

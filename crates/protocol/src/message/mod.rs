@@ -34,8 +34,8 @@ pub use self::verification::{Challenge, ResultId, ResultItem, VerificationMessag
 pub use self::version_checksum::VersionChecksums;
 use crate::compression::{compress_record, decompress_record};
 use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, decode_known_fields, encode_versioned, split_header};
-pub use crate::feature::PROTOCOL_VERSION;
 use crate::ledger::Ledger;
+pub use crate::protocol_version::PROTOCOL_VERSION;
 use crate::size_limits::{MAX_CONTROL_MESSAGE_BYTES, MAX_TRANSFER_MESSAGE_BYTES};
 
 /// The transport's limit, which also applies after decompression.

@@ -35,8 +35,7 @@ pub struct GradientPart {
     pub shard_index: usize,
     /// The summed loss of the microbatches in this part; zero before the last stage.
     pub loss: shapeshift_model::LossSum,
-    /// The wrapping sum of those microbatches' `VersionChecksums::total`. A shard's sum has none before
-    /// `Feature::VersionChecksums`, because older replicas would sign a record without it.
+    /// The wrapping sum of those microbatches' `VersionChecksums::total`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<u32>,
     /// The shard's encoded blocks, or a shorter Zstandard frame of them.

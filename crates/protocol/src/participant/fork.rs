@@ -45,7 +45,7 @@ pub(crate) struct ForkRecord {
 }
 
 pub(crate) fn read_stored_fork(contents: &StoredContents) -> Result<Option<ForkRecord>, RecordError> {
-    Ok(contents.read_records::<ForkRecord, _>(FORK_LOG_NAME)?.pop())
+    Ok(contents.read_records(FORK_LOG_NAME)?.pop())
 }
 
 /// The state of a node that a fork has stopped.
@@ -240,9 +240,6 @@ impl Participant {
     }
 
     fn set_history_aside(&mut self, environment: &mut Environment, other: EndorsedLedger) {
-        if let Err(error) = environment.check_ledger_version(&other.ledger) {
-            return self.request_exit(environment, error.into());
-        }
         if self.has_recorded_fork() {
             environment.store(StorageRequest::Delete { name: FORK_LOG_NAME.to_owned() });
         }

@@ -144,9 +144,6 @@ impl Participant {
     }
 
     pub(super) fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
-        if let Err(error) = environment.check_ledger_version(&endorsed.ledger) {
-            return self.request_exit(environment, error.into());
-        }
         if endorsed.ledger.get_generation_number() > self.get_ledger().get_generation_number() {
             self.replace_history(environment, endorsed);
         } else if self.process.feed.install_ledger(environment, endorsed) {

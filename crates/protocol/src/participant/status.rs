@@ -65,13 +65,6 @@ impl Participant {
             ));
         }
         describe_broken_links(&mut status, ledger, self.process.member_id, &self.group.own_report.unreachable_members);
-        let (run_version, max_version) = (ledger.get_protocol_version(), environment.max_protocol_version);
-        if run_version < max_version {
-            status.warnings.push(format!(
-                "the run stays at protocol version {run_version} until enough available replicas of every stage \
-                 support version {max_version}"
-            ));
-        }
         let rotation_age = environment.now - self.last_rotation.1;
         if ledger.saved.is_some() && self.delay_monitor.is_rotation_overdue(ledger, rotation_age) {
             let (epoch, seconds) = (status.epoch, rotation_age.as_secs());

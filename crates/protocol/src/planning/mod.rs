@@ -35,7 +35,6 @@ pub use self::projection::{MachineSpeed, project_step_seconds};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use self::steady_state::PeriodBounds;
 use crate::config::Routing;
-use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Plan, StagePlan};
 use crate::message::Performance;
 
@@ -105,7 +104,7 @@ impl Planner {
             let is_settled = now - *self.deficit_time.get_or_insert(now) >= SETTLING_TIME;
             return (is_everyone_back || is_settled).then(|| {
                 let model = self.history.build_cost_model(ledger, performances);
-                build_plan(ledger, &model, choose_candidate(&model, routing, None, rng), ledger.get_saved_step() + 1)
+                build_plan(&model, choose_candidate(&model, routing, None, rng), ledger.get_saved_step() + 1)
             });
         }
         self.deficit_time = None;
@@ -138,7 +137,7 @@ impl Planner {
             return None;
         }
         self.plan_time = Some(now);
-        Some(build_plan(ledger, &model, candidate, first_step))
+        Some(build_plan(&model, candidate, first_step))
     }
 
     /// Returns a new number of steps in flight. `step_duration` is the measured time between saves.
@@ -157,9 +156,9 @@ impl Planner {
     }
 }
 
-fn build_plan(ledger: &Ledger, model: &CostModel, candidate: Candidate, first_step: u64) -> Plan {
+fn build_plan(model: &CostModel, candidate: Candidate, first_step: u64) -> Plan {
     let mut plan = candidate.build_plan(model, first_step);
-    if !ledger.is_active(Feature::TakeoverWeights) || model.is_uniform() {
+    if model.is_uniform() {
         plan.stages.iter_mut().for_each(|stage| stage.takeover_weights.clear());
     }
     plan

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::Command;
 use crate::version::Digest;
 
@@ -31,11 +30,10 @@ impl DatasetReporter {
         let mut digests = ledger.list_required_datasets();
         let is_recorded = |digest: &Digest| ledger.may_hold_dataset(member_id, *digest);
         // The ledger's record stands until the driver has listed the shards.
-        let (held_digests, has_rules) =
-            (&context.environment.held_datasets.digests, ledger.is_active(Feature::ReturnRules));
+        let held_digests = &context.environment.held_datasets.digests;
         let is_held =
             |digest: &Digest| held_digests.as_ref().map_or_else(|| is_recorded(digest), |it| it.contains(digest));
-        let mut unsupplied = digests.iter().filter(|digest| has_rules && !is_supplied(digest));
+        let mut unsupplied = digests.iter().filter(|digest| !is_supplied(digest));
         let partial_digests =
             unsupplied.clone().copied().filter(is_held).chain(digests.iter().copied().filter(is_unverified)).collect();
         if unsupplied.any(|digest| is_held(digest) != is_recorded(digest))

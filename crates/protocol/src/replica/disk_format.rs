@@ -12,11 +12,10 @@ use shapeshift_model::compute::{LoggedUpdate, StoredBases, StoredState};
 use shapeshift_model::{ModelError, StageState, read_basis_digest};
 
 use super::basis_files::read_basis_files;
-use crate::encoding::{DecodeError, POSITIONAL_FORMAT, decode_known_fields};
+use crate::encoding::{DecodeError, decode_known_fields};
 use crate::genesis::Genesis;
 use crate::io::StoredContents;
 use crate::ledger::amendments::SettingChanges;
-use crate::migration::version1;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Position, Version};
 
@@ -38,16 +37,7 @@ pub(super) struct StoredUpdate<'a> {
 
 /// Borrows the gradient from `record`. The general decoders would copy it, which takes time on the event loop.
 fn decode_update(record: &[u8]) -> Result<StoredUpdate<'_>, DecodeError> {
-    let [POSITIONAL_FORMAT, content @ ..] = record else { return decode_known_fields(record) };
-    let (parent, version, learning_rate_scale, gradient): version1::StoredUpdate = postcard::from_bytes(content)?;
-    Ok(StoredUpdate {
-        parent,
-        version,
-        learning_rate_scale,
-        gradient,
-        basis_digest: None,
-        setting_changes: SettingChanges::new(),
-    })
+    decode_known_fields(record)
 }
 
 /// Why a version cannot be read back.
@@ -191,9 +181,7 @@ mod tests {
     use crate::encoding::encode_versioned;
 
     #[test]
-    fn update_records_of_both_format_versions_keep_their_meaning() {
-        let version1_record =
-            [&[1, 7, 2][..], &[b'p'; 32], &[8, 2], &[b'v'; 32], &0.5_f32.to_le_bytes(), b"\x03abc"].concat();
+    fn update_record_keeps_its_meaning() {
         let tagged_record = [
             &b"\x02\x84\xa6parent\x82\xa8position\x82\xa4step\x07\xa5epoch\x02\xa6digest\xc4\x20"[..],
             &[b'p'; 32],
@@ -202,8 +190,6 @@ mod tests {
             b"\xb3learning_rate_scale\xca\x3f\0\0\0\xa8gradient\xc4\x03abc",
         ]
         .concat();
-        for record in [&version1_record, &tagged_record] {
-            assert_eq!(encode_versioned(&decode_update(record).unwrap()), tagged_record);
-        }
+        assert_eq!(encode_versioned(&decode_update(&tagged_record).unwrap()), tagged_record);
     }
 }

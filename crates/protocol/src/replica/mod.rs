@@ -328,7 +328,6 @@ impl Replica {
         let oldest_job_time = context.environment.job_submission_times.values().next().copied();
         let is_measured = !self.trainer.speed.is_expired(context.now);
         MemberReport {
-            newer_protocol_version: None,
             incarnation: context.incarnation,
             durable_version: self.chain.get_base_version().filter(|base| self.persistence.is_durable(*base)),
             acknowledgements: self.chain.iter().filter_map(|held| held.acknowledgement.clone()).collect(),

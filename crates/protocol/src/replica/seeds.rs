@@ -58,7 +58,7 @@ impl SeedExchange {
                     position,
                     attempt: ledger.attempt,
                     is_initial: ledger.saved.is_none(),
-                    kind: ledger.get_fold_kind(rotation.is_frozen),
+                    kind: FoldKind::Boundary,
                     commitments: None,
                     start_time: context.now,
                     resend_time: None,

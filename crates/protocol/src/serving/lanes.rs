@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Chunk, StreamId};
@@ -16,7 +15,7 @@ pub(super) const REQUIRED_OPERATOR_COUNT: usize = 2;
 pub(super) const LANE_NUMBER_STRIDE: u64 = 4;
 
 pub(super) fn verifies_answers(ledger: &Ledger) -> bool {
-    ledger.get_config().serving.verify_answers && ledger.is_active(Feature::VerifiedAnswers)
+    ledger.get_config().serving.verify_answers
 }
 
 /// Returns the operator that vouches for `member_id`. All open members share `None`, since one person may run them.
@@ -24,7 +23,6 @@ pub(super) fn verifies_answers(ledger: &Ledger) -> bool {
 pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Option<PublicKey> {
     let is_vetted = |id: &MemberId| ledger.admission.is_vetted(*id);
     let defers_to_vetted_replica = !is_vetted(&member_id)
-        && ledger.is_active(Feature::LongRunRules)
         && ledger.restricts_open_members()
         && ledger.get_member_stage(member_id).is_some_and(|index| ledger.replicas[index].iter().any(is_vetted));
     ledger.get_operator(member_id).filter(|_| ledger.is_quorum_member(member_id) && !defers_to_vetted_replica)
@@ -99,9 +97,9 @@ pub(super) fn divide_replicas(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::encoding::encode_versioned;
+
     use crate::genesis::{Contact, Genesis, GenesisContents};
-    use crate::ledger::Command;
+    use crate::ledger::LedgerConverter;
     use crate::ledger::admission::InvitationTerms;
 
     /// Returns an upgraded ledger of protocol version 1, in which `open_count` of the three replicas of stage 0 are open.
@@ -109,13 +107,12 @@ mod tests {
         let (config, founders, dataset_digest, nonce) = Default::default();
         let voters = (0..3).map(|byte| Contact { public_key: PublicKey([byte; 32]), addresses: Vec::new() }).collect();
         let contents = GenesisContents { config, founders, voters, dataset_digest, nonce };
-        let mut ledger = Ledger::new(Genesis::with_protocol_version(contents, 1).into());
+        let mut ledger = Ledger::new(Genesis::new(contents).into());
         for index in 0..open_count {
             let record = ledger.admission.records.get_mut(&MemberId(index)).unwrap();
             record.invitation = Some(InvitationTerms::new(PublicKey([9 + index as u8; 32]), false, 0));
         }
-        let activation = Command::ActivateProtocolVersion(crate::feature::PROTOCOL_VERSION);
-        ledger.apply_entry(1, &encode_versioned(&vec![activation])).unwrap();
+        LedgerConverter(&mut ledger).record_provisional_members();
         assert!(ledger.is_quorum_member(MemberId(0)));
         ledger
     }

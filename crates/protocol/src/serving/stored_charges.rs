@@ -49,8 +49,8 @@ pub(crate) struct ChargeRecord {
 
 /// Returns the intact records of both logs.
 pub(crate) fn read_stored_charges(contents: &StoredContents) -> Result<Vec<ChargeRecord>, RecordError> {
-    let mut records = contents.read_records::<ChargeRecord, _>(CHARGE_LOG_NAME)?;
-    records.extend(contents.read_records::<ChargeRecord, _>(COPY_LOG_NAME)?);
+    let mut records = contents.read_records(CHARGE_LOG_NAME)?;
+    records.extend(contents.read_records(COPY_LOG_NAME)?);
     Ok(records)
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shapeshift_protocol::feature::PROTOCOL_VERSION;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::message::{AdmissionMessage, SeedMessage, StepBody, StepMessage, TransferMessage};
 use shapeshift_protocol::{Ledger, Message};
@@ -54,8 +53,7 @@ impl World {
         let recipient_stage = present_stage.or(ended_stage);
         let is_allowed = match message {
             Message::Transfer(TransferMessage::Checkpoint(_))
-                if self.scenario.open_identities.contains(&self.machines[recipient].public_key)
-                    && self.scenario.genesis.get_protocol_version() == PROTOCOL_VERSION =>
+                if self.scenario.open_identities.contains(&self.machines[recipient].public_key) =>
             {
                 false
             }

@@ -131,7 +131,7 @@ impl World {
             models.iter().rfind(|(position, _)| position.step <= step).ok_or("a stale source was never saved")?;
         let mut epochs = BTreeSet::from_iter(models.range(source..).map(|(position, _)| position.epoch));
         epochs.retain(|later_epoch| (source.epoch + 1..=epoch).contains(later_epoch));
-        let kind = self.consensus.ledger.get_fold_kind(false);
+        let kind = shapeshift_model::FoldKind::Boundary;
         epochs.into_iter().try_fold(stages[stage_index].clone(), |state, epoch| {
             let [incoming, outgoing] =
                 [stage_index, stage_index + 1].map(|index| self.checkers.fold_seeds.find_seed(epoch, index));

@@ -9,7 +9,7 @@ use shapeshift_model::StageState;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::ledger::Save;
 use shapeshift_protocol::version::{Digest, Position, Version};
-use shapeshift_protocol::{Feature, Input, Ledger, StoredContents, restore_stored_version};
+use shapeshift_protocol::{Input, Ledger, StoredContents, restore_stored_version};
 use shapeshift_storage::{FileSystem, read_contents};
 
 use super::Promise;
@@ -115,7 +115,7 @@ impl World {
         let (lost_ledger, ledger, checkers) =
             (self.consensus.truncate_log(last_entry), &self.consensus.ledger, &mut self.checkers);
         // The model tracks one lost history, which it recognizes by its lineage.
-        checkers.has_unmodeled_loss = self.lost_history.is_some() || !ledger.is_active(Feature::Lineage);
+        checkers.has_unmodeled_loss = self.lost_history.is_some();
         checkers.lost_models = checkers.saved_models.clone();
         checkers.saved_models.retain(|position, _| Some(*position) <= ledger.get_saved_position());
         checkers.save_indices.retain(|index, _| *index <= ledger.index);
@@ -166,7 +166,6 @@ impl World {
         let (ledger, reported_index) = (&self.consensus.ledger, self.checkers.reported_index);
         let is_abandoned = |index: &u64| {
             *index > start_index
-                && ledger.is_active(Feature::SafetyRules)
                 && recovered.get_lineage().contains_history(&ledger.get_lineage().get_prefix(*index)) == Some(false)
         };
         let end_index = ledger.index + 1;

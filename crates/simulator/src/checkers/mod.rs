@@ -135,7 +135,6 @@ impl World {
                 Command::CommitSeed { epoch, boundary_index, commitment } if result.is_ok() => {
                     self.checkers.fold_seeds.commitments.insert((*epoch, *boundary_index), commitment.0);
                 }
-                Command::ActivateProtocolVersion(_) if result.is_ok() => self.statistics.activation_count += 1,
                 Command::Checkpoint(command) if result.is_ok() => self.check_checkpoint_command(command),
                 Command::Save(save) if result.is_ok() => {
                     if let Some((stages, schedule)) = self.check_durability(save).zip(schedules.pop_front()) {

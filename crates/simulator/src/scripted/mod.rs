@@ -78,7 +78,6 @@ pub struct TestNode {
     pub rejections: Vec<String>,
     /// The stages that have sent this node state, tensors or seeds, with the message counts.
     pub restricted_counts: BTreeMap<usize, usize>,
-    pub max_protocol_version: u32,
     /// The highest index and term that the present process has passed to consensus as witnessed.
     pub witnessed: (u64, u64),
     known_term: u64,
@@ -118,15 +117,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts the first voters.
     pub fn start(config: RunConfig) -> Self {
-        Self::start_with_version(config, shapeshift_protocol::feature::PROTOCOL_VERSION)
-    }
-
-    /// Starts the first voters of a run in `protocol_version`, which is also the newest that its nodes support.
-    pub fn start_with_version(config: RunConfig, protocol_version: u32) -> Self {
-        let mut run = TestRun::new(config, 0);
-        run.genesis =
-            shapeshift_protocol::Genesis::with_protocol_version((**run.genesis).clone(), protocol_version).into();
-        Self::start_run(run)
+        Self::start_run(TestRun::new(config, 0))
     }
 
     /// Starts the first voters of `run`.
@@ -199,7 +190,6 @@ impl TestCluster {
             exit_reason: None,
             rejections: Vec::new(),
             restricted_counts: BTreeMap::new(),
-            max_protocol_version: self.run.genesis.get_protocol_version(),
             witnessed: (0, 0),
             known_term: 0,
         });
@@ -220,7 +210,6 @@ impl TestCluster {
         let options = NodeOptions {
             invitation: node.invitation.clone(),
             entropy: self.run.rng.random(),
-            max_protocol_version: node.max_protocol_version,
             ..self.world.create_node_options(index)
         };
         self.world.create_process(index, options)?;

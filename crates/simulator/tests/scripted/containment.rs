@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use shapeshift_protocol::Message;
-use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::ledger::admission::AdmissionStatus;
 use shapeshift_protocol::message::{StepBody, TensorKind};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -52,10 +51,10 @@ fn repeat_sender_is_suspended_and_training_is_unaffected() {
 
 /// Applies each group of `incidents`, the indices of refused replicas of stage 1, to its own step and attempt of an
 /// overlapped run with five replicas a stage. Returns how many that stage keeps.
-fn count_replicas_after_refusals(protocol_version: u32, incidents: &[&[usize]]) -> usize {
+fn count_replicas_after_refusals(incidents: &[&[usize]]) -> usize {
     let mut config = create_config(3, 5);
     (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 3);
-    let mut cluster = TestCluster::start_with_version(config, protocol_version);
+    let mut cluster = TestCluster::start(config);
     cluster.complete_formation();
     let mut ledger = cluster.ledger.clone();
     let [reporters, senders] = [0, 1].map(|stage_index| Vec::from_iter(ledger.replicas[stage_index].clone()));
@@ -74,16 +73,14 @@ fn count_replicas_after_refusals(protocol_version: u32, incidents: &[&[usize]]) 
 
 #[test]
 fn refusals_of_several_replicas_in_aborted_attempts_evict_nobody() {
-    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0, 1][..]; 3]), 5);
-    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0, 1][..], &[0, 2], &[0]].repeat(20)), 5);
-    let old_version = Feature::ReturnRules.get_protocol_version() - 1;
-    assert_eq!(count_replicas_after_refusals(old_version, &[&[0, 1][..]; 3]), 3, "the earlier rule has changed");
+    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..]; 3]), 5);
+    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..], &[0, 2], &[0]].repeat(20)), 5);
 }
 
 #[test]
 fn minority_that_keeps_sending_invalid_tensors_is_evicted_with_overlapped_steps() {
-    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0][..]; 3]), 4);
-    assert_eq!(count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0, 1][..]; 12]), 3);
+    assert_eq!(count_replicas_after_refusals(&[&[0][..]; 3]), 4);
+    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..]; 12]), 3);
 }
 
 #[test]
@@ -109,7 +106,7 @@ fn false_reports_by_one_member_evict_at_most_one_replica() {
 #[should_panic(expected = "known issue: refusals in aborted attempts count against a sole sender")]
 fn known_issue_sole_sender_of_tensors_that_no_peer_has_recomputed_is_not_suspended() {
     assert_eq!(
-        count_replicas_after_refusals(PROTOCOL_VERSION, &[&[0][..]; 3]),
+        count_replicas_after_refusals(&[&[0][..]; 3]),
         5,
         "known issue: refusals in aborted attempts count against a sole sender"
     );

@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shapeshift_protocol::Message;
-use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::message::ControlMessage;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -99,27 +98,4 @@ fn credit_a_failed_replica_after_a_change_of_the_coordinator() {
 fn credit_a_failed_replica_after_the_election_of_a_restarted_voter() {
     let (credited_tokens, computed_tokens) = fail_replicas_before_save(1, 2, Coordinator::RestartedSuccessor);
     assert_eq!(credited_tokens, computed_tokens);
-}
-
-/// The record of an update names its plan revision from `Feature::LongRunRules`, and a stage of two needs both votes.
-#[test]
-fn stages_of_two_replicas_save_and_credit_every_step_across_the_activation() {
-    for upgrade_delay in (0..6).map(|tick_count| tick_count * TICK_INTERVAL) {
-        let mut config = create_config(3, 3);
-        config.placement.formation_sizes = vec![3, 2, 2];
-        let mut cluster = TestCluster::start_with_version(config, Feature::LongRunRules.get_protocol_version() - 1);
-        cluster.complete_formation();
-        for index in (0..cluster.nodes.len()).rev() {
-            cluster.wait_for_steps(1);
-            cluster.run_for(upgrade_delay);
-            cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
-            cluster.restart_node(index);
-            cluster.wait_until(|cluster| cluster.is_serving(index));
-        }
-        cluster.wait_until(|cluster| cluster.ledger.get_protocol_version() == PROTOCOL_VERSION);
-        let attempt = cluster.ledger.attempt;
-        cluster.wait_for_steps(10);
-        let expected = 3 * cluster.ledger.get_saved_step() * cluster.ledger.get_config().training.batch_tokens as u64;
-        assert_eq!((list_credited_tokens(&cluster).iter().sum(), cluster.ledger.attempt), (expected, attempt));
-    }
 }

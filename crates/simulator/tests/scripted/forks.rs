@@ -9,7 +9,7 @@ use shapeshift_protocol::ledger::admission::{
 };
 use shapeshift_protocol::ledger::{Command, Entry, Ledger};
 use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, Snapshot};
-use shapeshift_protocol::{Feature, Input, Message};
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
@@ -107,44 +107,6 @@ fn assert_recovery_is_refused(cluster: &mut TestCluster) {
     assert_eq!(cluster.ledger.total_steps, 20_000);
     let reasons = cluster.get_status(2).wait_reasons.join("; ");
     assert!(reasons.contains("a recovery cannot name this node first"), "{reasons}");
-}
-
-/// Returns a paused run that admits nodes of release 0.2.0, in which only the history without voter 2 is confirmed.
-fn create_fork_before_upgrade() -> TestCluster {
-    let mut config = create_config(2, 3);
-    config.membership.eviction_timeout = Duration::from_secs(3600);
-    let mut cluster = TestCluster::start_with_version(config, Feature::Lineage.get_protocol_version());
-    cluster.complete_formation();
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-    split_history(&mut cluster);
-    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
-    assert!(confirm_ledger(&mut cluster, 0));
-    cluster.partition.clear();
-    cluster
-}
-
-#[test]
-fn fork_notice_of_an_earlier_release_does_not_stop_the_confirmed_history() {
-    let mut cluster = create_fork_before_upgrade();
-    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::Lineage(_))));
-    for _ in 0..5 {
-        let notice = Message::Feed(FeedMessage::ForkNotice { generation_number: 0 });
-        [0, 1, 3, 4, 5].into_iter().for_each(|index| cluster.inject_message(2, index, notice.clone()));
-        cluster.run_for(Duration::from_secs(1));
-    }
-    assert!(!(0..6).any(|index| cluster.read_disk(index).logs.contains_key("fork.log")));
-    cluster.execute_action(0, FounderAction::Resume);
-    cluster.wait_for_steps(5);
-}
-
-#[test]
-fn recovery_is_refused_if_witnesses_of_an_earlier_release_may_have_confirmed_the_other_history() {
-    let mut cluster = create_fork_before_upgrade();
-    [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
-    cluster.interceptor =
-        Box::new(|sender, _, message| sender == 2 || !matches!(message, Message::Feed(FeedMessage::Lineage(_))));
-    assert_recovery_is_refused(&mut cluster);
 }
 
 #[test]

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shapeshift_data::{Dataset, PrepareOptions, prepare_dataset};
-use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
 use shapeshift_protocol::message::TransferMessage;
+
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -215,34 +215,26 @@ fn leavers_wait_for_copies_of_pinned_checkpoint() {
 
 /// Returns an upgraded run of the first protocol version, and the open members that alone hold its stage 1.
 fn form_upgraded_cluster() -> (TestCluster, [usize; 3]) {
-    let mut cluster = TestCluster::start_with_version(create_config(3, 3), BASE_PROTOCOL_VERSION);
-    let open_members = [(); 3].map(|()| cluster.invite_node(false));
-    cluster.wait_until(|cluster| open_members.iter().all(|index| cluster.is_serving(*index)));
-    (0..3).for_each(|_| _ = add_vetted_node(&mut cluster, 2));
-    cluster.wait_for_steps(1);
-    for index in 0..cluster.nodes.len() {
-        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
-        cluster.restart_node(index);
-    }
-    cluster.wait_until(|cluster| cluster.ledger.get_protocol_version() == PROTOCOL_VERSION);
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let open_members: [usize; 3] = cluster.list_replicas(1).try_into().unwrap();
+    let member_ids = open_members.map(|index| cluster.get_member_id(index).unwrap());
+    cluster.forge_ledger(|ledger| {
+        for member_id in member_ids {
+            ledger.admission.records.get_mut(&member_id).unwrap().invitation.as_mut().unwrap().is_vetted = false;
+        }
+        shapeshift_protocol::ledger::LedgerConverter(ledger).record_provisional_members();
+    });
     (cluster, open_members)
 }
 
-fn invite_upgraded_node(cluster: &mut TestCluster) -> usize {
-    let index = cluster.invite_node(true);
-    cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
-    cluster.restart_node(index);
-    index
-}
-
 fn invite_upgraded_nodes(cluster: &mut TestCluster) {
-    (0..3).for_each(|_| _ = invite_upgraded_node(cluster));
+    (0..3).for_each(|_| _ = cluster.invite_node(true));
 }
 
 #[test]
 fn first_vetted_replica_of_an_upgraded_stage_holds_every_save() {
     let (mut cluster, _) = form_upgraded_cluster();
-    let index = invite_upgraded_node(&mut cluster);
+    let index = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(index));
     cluster.wait_for_steps(3);
     assert_eq!(cluster.nodes[index].stage_index, Some(1));

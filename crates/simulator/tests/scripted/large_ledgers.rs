@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use shapeshift_protocol::encoding::encode_versioned;
-use shapeshift_protocol::feature::PROTOCOL_VERSION;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::{SecretKey, compute_digest};
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
 use shapeshift_protocol::ledger::admission::{AdmissionStatus, FounderAction, InvitationError, InvitationTerms};
 use shapeshift_protocol::message::{AdmissionMessage, SnapshotTransfer};
+use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, StoredContents};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
@@ -60,7 +60,6 @@ fn create_aged_run(departed_count: u32) -> (Ledger, Node) {
         invitation: None,
         addresses: Vec::new(),
         entropy: [0; 32],
-        max_protocol_version: PROTOCOL_VERSION,
         unix_time: Duration::ZERO,
     };
     (ledger, Node::new(options, StoredContents::default(), Instant::now()).unwrap())
@@ -225,23 +224,4 @@ fn member_copies_a_large_ledger_from_a_contact_that_its_own_does_not_name() {
     let expected_index = cluster.ledger.index;
     assert!(get_index(&cluster) < expected_index);
     cluster.wait_until(|cluster| get_index(cluster) >= expected_index);
-}
-
-#[test]
-fn run_with_a_large_ledger_upgrades_node_by_node() {
-    let mut cluster = TestCluster::start_with_version(create_config(2, 3), 33);
-    cluster.complete_formation();
-    cluster.forge_ledger(|ledger| add_departed_members(ledger, 10_000));
-    assert_eq!(cluster.ledger.compute_state_digest(), Digest::from_content(&encode_versioned(&cluster.ledger)));
-    for index in 0..cluster.nodes.len() {
-        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
-        cluster.restart_node(index);
-        cluster.wait_until(|cluster| cluster.is_serving(index));
-    }
-    cluster.wait_until(|cluster| cluster.ledger.get_protocol_version() == PROTOCOL_VERSION);
-    let index = cluster.list_replicas(1)[0];
-    cluster.stop_node(index);
-    cluster.wipe_disk(index);
-    cluster.restart_node(index);
-    cluster.wait_until(|cluster| cluster.is_serving(index));
 }

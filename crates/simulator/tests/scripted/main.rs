@@ -45,6 +45,6 @@ mod stragglers;
 mod striping;
 mod surge;
 mod undos;
-mod upgrades;
+mod unknown_formats;
 mod verdicts;
 mod withholding;

@@ -8,7 +8,7 @@ use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, ProposalTerms};
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
-use shapeshift_protocol::{Feature, Input, Ledger, Message, PublicKey, StoredContents};
+use shapeshift_protocol::{Input, Ledger, Message, PublicKey, StoredContents};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
@@ -209,8 +209,8 @@ fn recovery_is_refused_until_every_stage_holds_its_version() {
 }
 
 /// Returns the first voter's wait reasons during a recovery in which stage 1 drops every `RetentionRequest`.
-fn describe_recovery_without_retention_replies(protocol_version: u32) -> String {
-    let mut cluster = TestCluster::start_with_version(create_config(2, 3), protocol_version);
+fn describe_recovery_without_retention_replies() -> String {
+    let mut cluster = TestCluster::start(create_config(2, 3));
     cluster.complete_formation();
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
@@ -234,36 +234,9 @@ fn describe_recovery_without_retention_replies(protocol_version: u32) -> String 
 }
 
 #[test]
-fn recovery_asks_for_an_upgrade_of_a_stage_that_cannot_retain_its_version() {
-    let reasons = describe_recovery_without_retention_replies(11);
-    assert!(reasons.contains("replicas of stage 1") && reasons.contains("upgrade"), "{reasons}");
-    // Release 0.2.0 exits in a run with a later protocol version.
-    let reasons = describe_recovery_without_retention_replies(12);
+fn recovery_is_refused_while_a_stage_does_not_retain_its_version() {
+    let reasons = describe_recovery_without_retention_replies();
     assert!(reasons.contains("refused") && !reasons.contains("upgrade"), "{reasons}");
-}
-
-#[test]
-fn retained_version_outlives_restarts_and_later_saves_of_the_old_generation() {
-    // Only a run without promises can save after a recovery has finished.
-    let mut cluster =
-        TestCluster::start_with_version(create_config(3, 3), Feature::SafetyRules.get_protocol_version() - 1);
-    cluster.complete_formation();
-    let proposal = cluster.run.create_proposal(
-        FounderAction::Recover { generation: 1, voters: cluster.nodes[..3].iter().map(|node| node.identity).collect() },
-        2,
-    );
-    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
-    cluster.run_for(Duration::from_millis(2800));
-    // The first voter fails with the new generation's ledger on its disk, before any peer has received that.
-    let mut recovered = cluster.ledger.clone();
-    recovered.execute_proposal(&proposal, 0).unwrap();
-    (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
-    cluster.wait_for_steps(20);
-
-    cluster.install_ledger(0, &recovered);
-    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
-    cluster.wait_for_steps(5);
-    cluster.wait_until(|cluster| !(0..cluster.nodes.len()).any(|index| has_retained_file(cluster, index)));
 }
 
 #[test]

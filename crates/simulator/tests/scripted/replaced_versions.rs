@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use shapeshift_model::CodecConfig;
 use shapeshift_protocol::Message;
-use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::message::{StepBody, StepMessage};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -27,27 +26,19 @@ struct Observations {
     saved_steps: BTreeSet<StepKey>,
 }
 
-fn form_cluster(overlaps_steps: bool, protocol_version: u32) -> TestCluster {
+fn form_cluster(overlaps_steps: bool) -> TestCluster {
     let mut config = create_config(2, 4);
     config.codec.reduction_bits = CodecConfig::default().reduction_bits;
     (config.training.overlap_steps, config.training.stale_stage_fraction) = (overlaps_steps, 0.5);
     (config.training.max_unsaved_steps, config.training.microbatch_sequences) = (4, 1);
-    let mut cluster = TestCluster::start_with_version(config, protocol_version);
+    let mut cluster = TestCluster::start(config);
     cluster.complete_formation();
     cluster
 }
 
 #[test]
 fn repeat_the_steps_that_used_a_replaced_version() {
-    assert_eq!(replace_versions(PROTOCOL_VERSION), [Outcome { is_replaced: true, attempts: (0, 1) }; 4]);
-}
-
-#[test]
-fn repeat_the_steps_after_a_repair_in_a_run_without_checksums() {
-    // The abort may come before the repair has replaced anything.
-    for Outcome { attempts, .. } in replace_versions(Feature::VersionChecksums.get_protocol_version() - 1) {
-        assert!((1..=4).contains(&(attempts.1 - attempts.0)), "attempts = {attempts:?}");
-    }
+    assert_eq!(replace_versions(), [Outcome { is_replaced: true, attempts: (0, 1) }; 4]);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,10 +50,10 @@ struct Outcome {
 }
 
 /// Fails the only holder of a version in each stage, with and without overlap.
-fn replace_versions(protocol_version: u32) -> Vec<Outcome> {
+fn replace_versions() -> Vec<Outcome> {
     let mut outcomes = Vec::new();
     for (stage_index, overlaps_steps) in [(0, false), (1, false), (0, true), (1, true)] {
-        let mut cluster = form_cluster(overlaps_steps, protocol_version);
+        let mut cluster = form_cluster(overlaps_steps);
         let (replicas, failure_step) = (cluster.list_replicas(stage_index), cluster.ledger.get_saved_step() + 8);
         let observations = Rc::new(RefCell::new(Observations::default()));
         let (message_observations, entry_observations) = (observations.clone(), observations.clone());
@@ -114,7 +105,7 @@ fn replace_versions(protocol_version: u32) -> Vec<Outcome> {
 
 /// Saves 20 steps while the returned node forges its checksums.
 fn forge_checksums() -> (TestCluster, usize) {
-    let mut cluster = form_cluster(true, PROTOCOL_VERSION);
+    let mut cluster = form_cluster(true);
     let byzantine_index = cluster.list_replicas(1)[1];
     cluster.interceptor = Box::new(move |sender, _, message| {
         if let Message::Step(StepMessage { body: StepBody::Tensor { checksums, .. }, .. }) = message {
@@ -142,7 +133,7 @@ fn known_issue_forger_of_checksums_loses_its_work() {
 /// One replica gets an earlier step's sum, so it sends tensors of a version that no other replica has.
 #[test]
 fn repeat_the_step_after_a_divergence_without_a_repair() {
-    let mut cluster = form_cluster(false, PROTOCOL_VERSION);
+    let mut cluster = form_cluster(false);
     cluster.wait_for_steps(10);
     cluster.forge_ledger(|ledger| ledger.abort_attempt());
     cluster.wait_for_steps(3);

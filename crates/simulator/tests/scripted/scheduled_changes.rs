@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
 use shapeshift_protocol::version::Digest;
-use shapeshift_protocol::{Feature, Ledger, restore_stored_version};
+use shapeshift_protocol::{Ledger, restore_stored_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::checkpoints::{get_refusal, roll_back};
@@ -105,12 +105,4 @@ fn mixture_reads_each_sequence_of_each_dataset_once() {
         assert!(indices.len().abs_diff(expected_count) <= 2, "{}", indices.len());
         assert_eq!(indices, Vec::from_iter(0..indices.len() as u64));
     }
-}
-
-#[test]
-fn run_with_older_nodes_refuses_settings_that_they_cannot_change() {
-    let version = Feature::ScheduledChanges.get_protocol_version();
-    let mut cluster = TestCluster::start_with_version(create_config(2, 3), version - 1);
-    let action = FounderAction::Configure([("training.batch_tokens".to_owned(), "32".to_owned())].into());
-    assert!(get_refusal(&mut cluster, action).contains(&version.to_string()));
 }

@@ -18,7 +18,6 @@ use anyhow::Context;
 use rayon::prelude::*;
 use shapeshift_network::is_emulated_address;
 use shapeshift_node::{Breakpoints, DeviceSelection, Limits, NodeSettings, Supervision, write_json};
-use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig};
 
@@ -124,8 +123,6 @@ impl Cluster {
         let thread_count = profile.thread_count.or(NonZeroUsize::new((core_count / self.profiles.len()).max(1)));
         let profile_index = self.manifest.nodes[node_index].profile_index;
         let machine = profile.build_settings(self.scenario.get_pinned_stage(&self.genesis.config, profile_index));
-        // Release 0.2.0, whose last feature this is, refuses `machine_node_count`.
-        let has_node_count = shapeshift_node::get_max_protocol_version()? > Feature::BlockLayout.get_protocol_version();
         let settings = NodeSettings {
             invitation,
             listen: Some(self.manifest.get_address(node_index)),
@@ -143,7 +140,7 @@ impl Cluster {
             supervision: Some(Supervision {
                 lock_path: self.directory.get_lock_path(),
                 seed: self.manifest.seed,
-                machine_node_count: NonZeroU64::new(self.profiles.len() as u64).filter(|_| has_node_count),
+                machine_node_count: NonZeroU64::new(self.profiles.len() as u64),
                 link: profile.link.clone().or(has_emulated_links(&self.genesis).then(Default::default)),
                 recording_byte_limit: self.manifest.nodes[node_index].recording_byte_limit,
                 breakpoints: Breakpoints { supervisor_directory: self.directory.0.clone(), filters },

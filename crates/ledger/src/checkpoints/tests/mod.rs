@@ -45,8 +45,7 @@ impl TestRun {
         let founders = vec![create_key(100).get_public_key()];
         let contents =
             GenesisContents { config, founders, voters: voters.collect(), dataset_digest: [0; 32], nonce: [0; 32] };
-        let mut ledger =
-            Ledger::new(Arc::new(Genesis::with_protocol_version(contents, crate::feature::PROTOCOL_VERSION)));
+        let mut ledger = Ledger::new(Arc::new(Genesis::new(contents)));
         for index in 3..6 {
             let member_id = ledger.add_member(create_key(index).get_public_key(), 1, Vec::new());
             ledger.admission.records.insert(member_id, ledger.admission.records[&MemberId(0)].clone());

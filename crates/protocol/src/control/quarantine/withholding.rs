@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use super::is_link_planned;
 use super::links::Link;
-use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::MemberSummary;
 
@@ -54,7 +53,7 @@ pub(in crate::control) struct WithholdingIncidents {
 impl WithholdingIncidents {
     /// Reports about a sender whose incident has not ended belong to that incident.
     pub fn record_incident(&mut self, ledger: &Ledger, now: Instant, (reporter, sender): Link) {
-        if !ledger.is_active(Feature::WithheldWork) || !is_link_planned(ledger, reporter, sender) {
+        if !is_link_planned(ledger, reporter, sender) {
             return;
         }
         self.end_times.retain(|_, end_time| now < *end_time + RETENTION_DURATION);

@@ -21,7 +21,6 @@ use crate::event::Event;
 use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
 use crate::ledger::MemberId;
 use crate::message::{Message, PUSH_CREDIT_BYTES, TransferMessage};
-use crate::migration::version1;
 use crate::replica::ReplicaJobResult;
 use crate::replica::chain::Chain;
 use crate::replica::training::trainer::Trainer;
@@ -128,7 +127,7 @@ pub(in crate::replica) struct CatchUp {
 }
 
 fn read_download_records(contents: &StoredContents) -> Result<Vec<DownloadRecord>, RecordError> {
-    contents.read_records::<version1::DownloadRecord, _>(DOWNLOAD_LOG_NAME)
+    contents.read_records(DOWNLOAD_LOG_NAME)
 }
 
 pub(crate) fn check_download_records(contents: &StoredContents) -> Result<(), RecordError> {

@@ -126,9 +126,7 @@ fn check_unsaved_operation(
                 .zip(ledger.get_seed_commitments(position.epoch, context.stage_index))
             {
                 None => Ok(Readiness::AwaitsLedger),
-                Some((rotation, agreed))
-                    if agreed == record.seed_commitments && ledger.get_fold_kind(rotation.is_frozen) == kind =>
-                {
+                Some((_, agreed)) if agreed == record.seed_commitments && FoldKind::Boundary == kind => {
                     Ok(Readiness::Ready)
                 }
                 Some(_) => Err(OfferError::Fold(position)),

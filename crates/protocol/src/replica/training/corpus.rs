@@ -7,7 +7,6 @@ use std::sync::Arc;
 use shapeshift_data::{Dataset, Sequences};
 use shapeshift_model::compute::{Backend, Corpus, Job, JobError, PassInput, StageConfig, StateId};
 
-use crate::feature::Feature;
 use crate::ledger::Ledger;
 use crate::version::Digest;
 
@@ -26,18 +25,9 @@ pub(in crate::replica) struct TrainingCorpus {
 impl TrainingCorpus {
     /// Returns `None` if `datasets` lacks one that the microbatch needs, or if the settings have changed since `step`.
     pub fn new(ledger: &Ledger, datasets: &Datasets, step: u64, microbatch_index: u32) -> Option<Self> {
-        // All replicas must read the same targets, or they would dispute each other's results.
-        let get_dataset = |digest| {
-            let dataset = datasets.get(&digest)?;
-            Some(if ledger.is_active(Feature::LongRunRules) {
-                dataset.clone()
-            } else {
-                Arc::new(dataset.with_released_targets())
-            })
-        };
         let locate_parts = |step| -> Option<Vec<_>> {
             let parts = Some(ledger.locate_microbatch(step, microbatch_index)).filter(|parts| !parts.is_empty())?;
-            parts.into_iter().map(|(digest, sequences)| Some((get_dataset(digest)?, sequences))).collect()
+            parts.into_iter().map(|(digest, sequences)| Some((datasets.get(&digest)?.clone(), sequences))).collect()
         };
         let later_parts = (step + 1..=step + PREFETCHED_STEP_COUNT).filter_map(locate_parts).flatten().collect();
         Some(Self { parts: locate_parts(step)?, later_parts })

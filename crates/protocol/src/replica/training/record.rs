@@ -10,7 +10,6 @@ use super::corpus::{Datasets, MicrobatchTokens};
 use super::routes::Routes;
 use crate::config::RunConfig;
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::identity::compute_digest;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{ResultId, ResultItem, StepTag, TensorKind};
@@ -85,13 +84,7 @@ fn list_format_settings(RunConfig { model, codec, .. }: &RunConfig) -> impl serd
 pub(super) fn compute_settings_digest(ledger: &Ledger, step: u64) -> Digest {
     let config = ledger.get_config();
     let batch = (config.training.batch_tokens, config.training.microbatch_sequences, ledger.locate_batch(step));
-    // The feature changes the targets of some datasets, so a result from before its activation cannot be checked after it.
-    let domain = if ledger.is_active(Feature::LongRunRules) {
-        "shapeshift step settings v2"
-    } else {
-        "shapeshift step settings v1"
-    };
-    Digest(compute_digest(domain, &(list_format_settings(config), batch)))
+    Digest(compute_digest("shapeshift step settings v2", &(list_format_settings(config), batch)))
 }
 
 impl StepRecord {

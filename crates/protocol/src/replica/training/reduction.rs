@@ -24,7 +24,6 @@ use super::step::{StepJobOutput, StepScope};
 use crate::config::RunConfig;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
-use crate::feature::Feature;
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::{MemberId, StagePlan};
 use crate::message::{GradientPart, StepBody};
@@ -333,7 +332,7 @@ impl Reduction {
         };
         let (revision, loss) = (self.revision, shard.contributions.values().map(|part| part.loss).sum());
         let checksum = shard.contributions.values().try_fold(0_u32, |sum, part| Some(sum.wrapping_add(part.checksum?)));
-        let checksum = checksum.filter(|_| context.ledger.is_active(Feature::VersionChecksums));
+
         let metadata = SumMetadata { loss, checksum };
         scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, job, move |result| {
             StepJobOutput::Reduction(revision, ReductionJobOutput::Reduced { shard_index, metadata, result })

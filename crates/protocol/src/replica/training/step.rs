@@ -413,15 +413,14 @@ impl StepWork {
         let config = context.ledger.get_config();
         let is_last_stage = context.stage_index + 1 == config.model.stage_count;
         let training_loss = is_last_stage.then(|| loss.compute_mean(config.training.batch_tokens) as f32);
-        let is_recorded = is_last_stage && context.ledger.is_active(crate::feature::Feature::SafetyRules);
         let derivation = Derivation {
             position,
             attempt,
             seed_commitments: Vec::new(),
             training_loss,
-            ignored_target_count: Some(loss.ignored_count).filter(|count| is_recorded && *count > 0),
+            ignored_target_count: Some(loss.ignored_count).filter(|count| is_last_stage && *count > 0),
             checksum,
-            plan_revision: context.ledger.is_active(crate::feature::Feature::LongRunRules).then_some(revision),
+            plan_revision: Some(revision),
             expected_digest: None,
         };
         chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress });

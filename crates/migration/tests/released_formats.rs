@@ -1,33 +1,37 @@
-//! Pins the genesis, the ledger's state digest and signed statements against the data of a released build.
+//! Migrates the ledgers of released builds, and pins their geneses and signed statements.
 //!
 //! If an expected value here no longer matches, nodes of different builds would disagree. Fix the type, not the value.
 
 use serde_json::{Value, json};
+use shapeshift_formats::released_genesis::insert_later_settings;
+use shapeshift_migration::{migrate_contents, migrate_ledger};
+use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::ledger::{Command, Ledger, MemberId, Registration};
+use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
+use shapeshift_protocol::metering::MeteringCommand;
+use shapeshift_protocol::version::{Digest, VersionRecord};
+use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, SecretKey, StoredContents};
 use shapeshift_storage::{FileSystem, MemoryFileSystem, read_contents};
 
-use super::{EndorsedLedger, LEDGER_LOG_NAME, read_endorsed_ledger};
-use crate::context::Gate;
-use crate::encoding::{decode_versioned, encode_versioned};
-use crate::ledger::admission::{FounderAction, Proposal};
-use crate::ledger::{Ledger, MemberId, Registration};
-use crate::message::{AnnouncementVersion, CoordinatorAnnouncement, Snapshot};
-use crate::metering::MeteringCommand;
-use crate::migration::insert_later_settings;
-use crate::version::{Digest, VersionRecord};
-use crate::{Genesis, GenesisContents, SecretKey};
-
 fn read_fixture_file(fixture_name: &str, path: &str) -> Vec<u8> {
-    let archive_path = format!("{}/../../tests/fixtures/v1/{fixture_name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive_path = format!("{}/../../tests/fixtures/{fixture_name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let output = std::process::Command::new("tar").args(["xzOf", &archive_path, path]).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     output.stdout
 }
 
-fn read_fixture_ledger(fixture_name: &str, node_index: usize) -> EndorsedLedger {
+fn read_fixture_ledger(fixture_name: &str, node_index: usize) -> Ledger {
+    let contents = migrate_contents(read_fixture_contents(fixture_name, node_index)).unwrap();
+    shapeshift_protocol::read_stored_ledger(&contents).unwrap().unwrap()
+}
+
+fn read_fixture_contents(fixture_name: &str, node_index: usize) -> StoredContents {
     let disk = MemoryFileSystem::new();
     let path = format!("cluster/node-{node_index:03}/state/{LEDGER_LOG_NAME}");
     disk.append_file(LEDGER_LOG_NAME, &read_fixture_file(fixture_name, &path)).unwrap();
-    read_endorsed_ledger(&read_contents(&disk).unwrap().into()).unwrap().unwrap()
+    read_contents(&disk).unwrap().into()
 }
 
 fn list_field_paths(prefix: &str, value: &Value) -> Vec<String> {
@@ -36,29 +40,9 @@ fn list_field_paths(prefix: &str, value: &Value) -> Vec<String> {
 }
 
 #[test]
-fn migrated_ledger_has_the_same_state_digest_in_every_build() {
-    let digests =
-        ["finished", "crashed"].map(|name| Digest::from_content(&read_fixture_ledger(name, 4).ledger.to_bytes()));
-    assert_eq!(format!("{digests:?}"), "[97a3a80427c94db7, 41756d8e90ac5870]");
-}
-
-#[test]
-fn witness_relays_a_migrated_ledger_under_its_version_1_endorsement() {
-    for (fixture_name, node_index) in [("finished", 4), ("finished", 7), ("crashed", 4), ("crashed", 7)] {
-        let EndorsedLedger { ledger, endorsement } = read_fixture_ledger(fixture_name, node_index);
-        // The node has rewritten its log in today's format, and has restarted.
-        let ledger = Ledger::from_bytes(&ledger.to_bytes()).unwrap();
-        let snapshot = Snapshot::new(&ledger, endorsement.unwrap());
-        let received = Ledger::from_bytes(&snapshot.bytes).unwrap();
-        snapshot.verify(&received, ledger.get_run_id(), None, &mut Gate::default()).unwrap();
-        assert_eq!(received.to_bytes(), ledger.to_bytes());
-    }
-}
-
-#[test]
 fn version_1_genesis_keeps_its_run_id_and_takes_no_later_default() {
     let (bytes, ledger) =
-        (read_fixture_file("finished", "cluster/genesis.json"), read_fixture_ledger("finished", 4).ledger);
+        (read_fixture_file("v1/finished", "cluster/genesis.json"), read_fixture_ledger("v1/finished", 4));
     let genesis: Genesis = serde_json::from_slice(&bytes).unwrap();
     assert_eq!(genesis.get_run_id(), ledger.get_run_id());
     assert_eq!(encode_versioned(&genesis), encode_versioned(&ledger.genesis));
@@ -66,13 +50,13 @@ fn version_1_genesis_keeps_its_run_id_and_takes_no_later_default() {
     let mut stored: Value = serde_json::from_slice(&bytes).unwrap();
     insert_later_settings(&mut stored);
     for path in list_field_paths("", &serde_json::to_value(&*genesis).unwrap()) {
-        assert!(stored.pointer(&path).is_some(), "add the earlier behavior of {path} to migration/settings.rs");
+        assert!(stored.pointer(&path).is_some(), "add the earlier behavior of {path} to released_genesis/settings.rs");
     }
 }
 
 #[test]
 fn run_id_covers_the_stored_text_except_whitespace_between_tokens() {
-    let old_text = String::from_utf8(read_fixture_file("finished", "cluster/genesis.json")).unwrap();
+    let old_text = String::from_utf8(read_fixture_file("v1/finished", "cluster/genesis.json")).unwrap();
     let text = old_text.replacen('{', r#"{"protocol_version": 2,"#, 1);
     let parse_run_id = |text: &str| hex::encode(serde_json::from_str::<Genesis>(text).unwrap().get_run_id());
     assert_eq!(parse_run_id(&text), "2598919df29708050934f4c5b2e49df43b9b6c0b661e9c61eb28ca7ccf9b39b0");
@@ -83,7 +67,7 @@ fn run_id_covers_the_stored_text_except_whitespace_between_tokens() {
 
 #[test]
 fn genesis_with_an_unknown_setting_or_version_is_refused() {
-    let old_genesis = read_fixture_ledger("finished", 4).ledger.genesis;
+    let old_genesis = read_fixture_ledger("v1/finished", 4).genesis;
     let genesis = Genesis::new(GenesisContents::clone(&old_genesis));
     assert_eq!(*decode_versioned::<Genesis>(&encode_versioned(&genesis)).unwrap(), *genesis);
     for (genesis, name, expected_text) in [
@@ -100,7 +84,7 @@ fn genesis_with_an_unknown_setting_or_version_is_refused() {
 
 #[test]
 fn proposal_keeps_its_text_and_every_kind_of_quota_change() {
-    let text = String::from_utf8(read_fixture_file("finished", "proposal.txt")).unwrap();
+    let text = String::from_utf8(read_fixture_file("v1/finished", "proposal.txt")).unwrap();
     let mut proposal: Proposal = text.parse().unwrap();
     assert_eq!(proposal.to_string(), text.trim());
     for token_quota in [None, Some(None), Some(Some(5))] {
@@ -114,7 +98,7 @@ fn proposal_keeps_its_text_and_every_kind_of_quota_change() {
 
 #[test]
 fn founder_actions_keep_their_signed_bytes() {
-    let key = crate::PublicKey([9; 32]);
+    let key = shapeshift_protocol::PublicKey([9; 32]);
     for (action, expected_bytes) in [
         (FounderAction::Pause, vec![0]),
         (FounderAction::Resume, vec![1]),
@@ -132,7 +116,7 @@ fn founder_actions_keep_their_signed_bytes() {
 /// The statements that no fixture stores.
 #[test]
 fn transient_statements_keep_their_signatures() {
-    let (ledger, key) = (read_fixture_ledger("finished", 4).ledger, SecretKey::from_bytes([1; 32]));
+    let (ledger, key) = (read_fixture_ledger("v1/finished", 4), SecretKey::from_bytes([1; 32]));
     let version = ledger.get_saved_version(1).unwrap();
     let seed_commitments = vec![version.digest];
     let record = VersionRecord {
@@ -158,4 +142,56 @@ fn transient_statements_keep_their_signatures() {
         .signature,
     );
     assert_eq!(format!("{:?}", Digest::from_content(&postcard::to_stdvec(&statements).unwrap())), "227ce0bfc551fdf2");
+}
+
+/// Commits the state of the first of `ledgers` on all of them, and returns the number of entries.
+fn adopt_first_state(ledgers: &mut [Ledger]) -> usize {
+    let mut entry_count = 0;
+    while let Some(command) = ledgers[0].create_adoption_command() {
+        let (index, bytes) = (ledgers[0].index + 1, ledgers[0].encode_entry(&[command]));
+        ledgers.iter_mut().for_each(|ledger| assert_eq!(ledger.apply_entry(index, &bytes).unwrap()[0].1, Ok(())));
+        entry_count += 1;
+    }
+    entry_count
+}
+
+#[test]
+fn all_nodes_of_each_release_adopt_one_ledger() {
+    for name in ["v1", "v11", "v33", "v37"].map(|version| format!("{version}/crashed")) {
+        let mut ledgers = Vec::from_iter((0..9).map(|node_index| read_fixture_ledger(&name, node_index)));
+        let last_index = ledgers.iter().map(|ledger| ledger.index).max();
+        ledgers.retain(|ledger| Some(ledger.index) == last_index);
+        ledgers[1].total_steps += 1;
+        assert_eq!(adopt_first_state(&mut ledgers), 1);
+        assert!(ledgers.iter().all(|ledger| ledger.to_bytes() == ledgers[0].to_bytes()), "{name}");
+    }
+}
+
+#[test]
+fn ledger_above_the_entry_limit_is_adopted_in_chunks() {
+    let mut ledgers = [0, 0].map(|node_index| read_fixture_ledger("v37/finished", node_index));
+    for index in 0..20_000_u32 {
+        ledgers[0].metering.add_training_tokens(PublicKey(Digest::from_content(&index.to_le_bytes()).0), 0, 1);
+    }
+    assert!(adopt_first_state(&mut ledgers) > 2);
+    assert_eq!(ledgers[0].to_bytes(), ledgers[1].to_bytes());
+}
+
+#[test]
+fn state_that_lacks_a_committed_entry_is_not_adopted() {
+    let mut ledger = read_fixture_ledger("v37/finished", 0);
+    let stale_entry = ledger.encode_entry(&[ledger.create_adoption_command().unwrap()]);
+    ledger.apply_entry(ledger.index + 1, &ledger.encode_entry(&[])).unwrap();
+    assert!(ledger.apply_entry(ledger.index + 1, &stale_entry).unwrap()[0].1.is_err() && ledger.awaits_adoption());
+}
+
+#[test]
+fn replay_that_would_drop_a_save_is_refused_with_the_remedy() {
+    let mut stored = StoredLedger::from_contents(&read_fixture_contents("v37/finished", 4)).unwrap().unwrap();
+    let ledger = read_fixture_ledger("v37/finished", 4);
+    let is_save = |command: &Command| matches!(command, Command::Save(save) if save.position.step == 5);
+    let entry = stored.entries.iter_mut().find(|entry| ledger.decode_entry(&entry.bytes).unwrap().iter().any(is_save));
+    entry.unwrap().bytes = ledger.encode_entry(&[]).into();
+    let error = migrate_ledger(&stored.snapshot, &stored.entries).unwrap_err().to_string();
+    assert!(error.contains("restart this node once"), "{error}");
 }

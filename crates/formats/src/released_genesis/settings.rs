@@ -2,8 +2,6 @@
 
 use serde_json::{Value, json};
 
-use crate::feature::Feature;
-
 /// Returns every setting that was added after version 1, with the value that reproduces the behavior before it existed.
 /// The setting's default applies only to new runs.
 fn get_later_settings() -> Value {
@@ -16,18 +14,14 @@ fn get_later_settings() -> Value {
             },
             "training": {
                 "stale_stage_fraction": 0.5, "min_steps_in_flight": 2, "max_steps_in_flight": 2,
-                // Verification starts only once `Feature::VerifiedWork` is active.
                 "verify_work": true,
             },
             "rotation": {},
             "membership": {},
-            // The limit applies only once `Feature::VettedQuorums` is active.
             "placement": { "max_open_members_per_stage": 32 },
-            // These apply only once `Feature::Checkpoints` is active.
             "checkpoints": {
                 "interval_steps": null, "periodic_count": 3, "divergence_loss_ratio": 1.5, "divergence_step_count": 5,
             },
-            // Verification starts only once `Feature::VerifiedAnswers` is active.
             "serving": { "verify_answers": true },
             "containment": {},
         },
@@ -37,28 +31,6 @@ fn get_later_settings() -> Value {
 /// Adds the settings that the JSON form of a genesis lacks.
 pub fn insert_later_settings(genesis: &mut Value) {
     insert_missing_fields(genesis, get_later_settings());
-}
-
-/// Removes the settings that are newer than `protocol_version` and release 0.2.0, whose builds refuse unknown fields. One
-/// that [`insert_later_settings`] would not restore stays. Returns whether any was removed.
-pub fn remove_later_settings(genesis: &mut Value, protocol_version: u32) -> bool {
-    let (earlier_values, mut is_changed) = (get_later_settings(), false);
-    for (table, name, feature) in [
-        ("/config/serving", "verify_answers", Feature::VerifiedAnswers),
-        ("/config/training", "min_steps_in_flight", Feature::PipelineDepth),
-        ("/config/training", "max_steps_in_flight", Feature::PipelineDepth),
-        ("/config/optimizer", "extrapolation_gain", Feature::PipelineDepth),
-        ("/config", "checkpoints", Feature::Checkpoints),
-        ("/config/training", "verify_work", Feature::VerifiedWork),
-    ] {
-        if protocol_version < feature.get_protocol_version()
-            && let Some(Value::Object(fields)) = genesis.pointer_mut(table)
-            && fields.get(name) == earlier_values.pointer(&format!("{table}/{name}"))
-        {
-            is_changed |= fields.remove(name).is_some();
-        }
-    }
-    is_changed
 }
 
 fn insert_missing_fields(target: &mut Value, source: Value) {

@@ -1,0 +1,75 @@
+//! Access to the ledger's private state for the `migration` crate. No rule calls these methods.
+
+use crate::admission::{FounderAction, Proposal};
+use crate::metering::{MeteringCommand, MeteringError};
+use crate::protocol_version::PROTOCOL_VERSION;
+use crate::{Ledger, Refusal};
+
+/// Changes a ledger that an earlier release has stored.
+pub struct LedgerConverter<'a>(pub &'a mut Ledger);
+
+impl LedgerConverter<'_> {
+    /// Sets the present protocol version, and makes the ledger await [`crate::Command::AdoptState`].
+    pub fn require_adoption(&mut self) {
+        (self.0.protocol_version, self.0.adopted_bytes) = (PROTOCOL_VERSION, Some(Default::default()));
+    }
+
+    pub fn seal_account_names(&mut self) {
+        let Ledger { metering, genesis, history_digest, serving, .. } = self.0;
+        metering.convert_accounts(genesis, *history_digest, serving.get_reservations_mut());
+    }
+
+    pub fn weight_credit_by_operations(&mut self) {
+        self.0.metering.weight_credit_by_operations(&self.0.genesis.config.model);
+    }
+
+    /// Open members may be the only holders of a stage, so the existing ones vote until vetted replicas suffice.
+    pub fn record_provisional_members(&mut self) {
+        let Ledger { members, admission, .. } = self.0;
+        admission.provisional_members = members.keys().copied().filter(|id| !admission.is_vetted(*id)).collect();
+    }
+
+    /// Replaces all checkpoints with one of the saved version.
+    pub fn reset_checkpoints(&mut self) {
+        self.0.checkpoints = Default::default();
+        self.0.add_periodic_checkpoint();
+    }
+
+    pub fn infer_checkpoint_ancestors(&mut self) {
+        self.0.convert_checkpoints();
+    }
+
+    pub fn convert_skipped_batches(&mut self) {
+        self.0.checkpoints.convert_last_skip(self.0.genesis.config.checkpoints.periodic_count);
+    }
+
+    pub fn record_checkpoint_exposure(&mut self) {
+        for member_id in Vec::from_iter(self.0.members.keys().copied()) {
+            self.0.record_checkpoint_exposure(member_id);
+        }
+    }
+
+    pub fn reset_witness_sets(&mut self) {
+        self.0.witness_sets = Default::default();
+        self.0.update_witness_sets();
+    }
+
+    /// Executes an account proposal that only the format of its name has caused `refusal` for. Returns any other refusal.
+    pub fn execute_account_proposal(&mut self, proposal: &Proposal, refusal: Refusal) -> Result<(), Refusal> {
+        let (FounderAction::Metering(command), Refusal::Metering(error)) = (&proposal.terms.action, &refusal) else {
+            return Err(refusal);
+        };
+        match (command, error) {
+            (MeteringCommand::UpdateAccount(update), MeteringError::PlaintextName) => {
+                self.0.metering.update_plaintext_account(update)?
+            }
+            (
+                MeteringCommand::UpdateSealedAccount { update, .. },
+                MeteringError::OutdatedFounderSet | MeteringError::UnconfirmedName,
+            ) => self.0.metering.insert_sealed_account(update)?,
+            _ => return Err(refusal),
+        }
+        self.0.record_execution(proposal);
+        Ok(())
+    }
+}

@@ -1,0 +1,27 @@
+//! Converts the data that earlier releases stored, so that the protocol sees only the present formats.
+//!
+//! The conversion writes no file. A node that starts from its result replaces `ledger.log` atomically, as at every start.
+//! `docs/formats.md` describes the upgrade.
+
+mod ledger;
+mod logs;
+mod state_machine;
+mod version1;
+
+use shapeshift_protocol::encoding::DecodeError;
+
+pub use self::ledger::migrate_ledger;
+pub use self::logs::migrate_contents;
+pub use self::state_machine::MigratingLedger;
+
+/// Why stored data cannot be converted.
+#[derive(Debug, thiserror::Error)]
+pub enum MigrationError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(
+        "ledger entry {index} of an earlier release cannot be replayed: {reason}. No file was changed. With the earlier \
+         release, pause the run and restart this node once, which stores a snapshot; then stop it and upgrade again"
+    )]
+    UnreplayableEntry { index: u64, reason: String },
+}

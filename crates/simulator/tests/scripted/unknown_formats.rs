@@ -1,0 +1,52 @@
+//! Data that a node cannot read.
+
+use serde_json::json;
+use shapeshift_protocol::encoding::{DecodeError, encode_versioned};
+use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
+use shapeshift_protocol::ledger::Entry;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::protocol_version::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, UnsupportedProtocolVersion};
+use shapeshift_protocol::{Input, Ledger, StartError, read_stored_ledger};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+#[test]
+fn committed_entry_with_anything_unknown_stops_the_node_and_is_not_applied() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    for (bytes, expected_text) in [
+        (encode_versioned(&json!([{"Split": {"stage_index": 1}}])), "unknown variant `Split`"),
+        (encode_versioned(&json!([{"Abort": {"attempt": 0, "cause": 1}}])), "field \"cause\" is unknown"),
+        (vec![9, 0], "format version 9 is unknown"),
+    ] {
+        let previous_index = cluster.get_status(1).ledger_index;
+        let entry = Entry { previous_index, index: previous_index + 1, bytes: bytes.into() };
+        cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
+        let reason = cluster.nodes[1].exit_reason.as_ref().unwrap().to_string();
+        assert!(reason.contains(expected_text), "{reason}");
+        assert_eq!(read_stored_ledger(&cluster.read_disk(1)).unwrap().unwrap().index, previous_index);
+        cluster.restart_node(1);
+    }
+}
+
+#[test]
+fn record_of_an_unknown_format_in_any_log_prevents_the_start() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let stage_log_name = format!("stage-0-0-{}.log", "0".repeat(64));
+    let names = ["ledger.log", "invitation.log", "certificate.log", "assignments.log", &stage_log_name];
+    for name in names {
+        cluster.edit_disk(4, |disk| {
+            disk.logs.entry(name.to_owned()).or_default().push(vec![9, 0].into());
+        });
+        let error = cluster.try_restart_node(4).unwrap_err().to_string();
+        assert!(error.contains("format version 9 is unknown"), "{name}: {error}");
+        cluster.edit_disk(4, |disk| {
+            disk.logs.get_mut(name).unwrap().pop();
+        });
+    }
+}
+
+#[test]
+fn snapshot_of_a_newer_version_is_refused_for_its_version_and_not_for_its_fields() {
+    let bytes = encode_versioned(&json!({ "future_field": [1, 2], "protocol_version": PROTOCOL_VERSION + 1 }));
+    let error = Ledger::from_bytes(&bytes).unwrap_err();
+    assert!(matches!(error, DecodeError::UnsupportedProtocolVersion(_)), "{error}");
+}
