@@ -2,7 +2,6 @@
 
 pub mod compression;
 pub mod encoding;
-pub mod feature;
 pub mod identity;
 pub mod merkle;
 pub mod protocol_version;

@@ -89,7 +89,10 @@ impl Ledger {
             }
             Command::Checkpoint(command) => self.apply_checkpoint_command(command),
             Command::PenalizeLead(member_id) => self.penalize_lead(*member_id),
-            Command::RetireWitnessSets { confirmed_index } => self.retire_witness_sets(*confirmed_index),
+            Command::RetireWitnessSets { confirmed_index } => {
+                self.witness_sets.retire_sets(*confirmed_index);
+                Ok(())
+            }
             Command::ReportDatasets { member_id, digests, partial_digests } => {
                 self.record_dataset_source(*member_id, digests, partial_digests)
             }

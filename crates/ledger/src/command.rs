@@ -215,8 +215,6 @@ pub enum Refusal {
     Checkpoint(#[from] CheckpointRefusal),
     #[error(transparent)]
     Amendment(#[from] AmendmentRefusal),
-    #[error("the run's protocol_version must be at least {0}; upgrade its nodes first")]
-    InactiveProtocolVersion(u32),
     #[error("lease command {received_number} is not the expected command {expected_number}")]
     WrongLeaseNumber { expected_number: u64, received_number: u64 },
     #[error("the state chunk at offset {offset} of ledger index {ledger_index} does not continue a migration")]

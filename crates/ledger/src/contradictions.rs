@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MemberId, Refusal};
-use crate::feature::Feature;
 
 /// The operators that a verified answer needs in each stage.
 const MIN_SERVING_OPERATOR_COUNT: usize = 2;
@@ -33,8 +32,7 @@ impl Ledger {
         let remaining_replicas = replicas.clone().filter(|id| *id != report.member_id && !self.is_contradicted(*id));
         let operator_count = BTreeSet::from_iter(replicas.map(|id| self.get_operator(id))).len();
         let remaining_count = BTreeSet::from_iter(remaining_replicas.map(|id| self.get_operator(id))).len();
-        self.is_active(Feature::Contradictions)
-            && self.is_replica(report.member_id)
+        self.is_replica(report.member_id)
             && member.incarnation == report.incarnation
             && !member.is_contradicted
             && remaining_count >= MIN_SERVING_OPERATOR_COUNT.max(operator_count.div_ceil(2))

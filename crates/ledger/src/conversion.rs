@@ -5,6 +5,13 @@ use crate::metering::{MeteringCommand, MeteringError};
 use crate::protocol_version::PROTOCOL_VERSION;
 use crate::{Ledger, Refusal};
 
+impl Ledger {
+    /// Whether this is the unconverted snapshot of a release that recorded no witness sets.
+    pub(crate) fn lacks_witness_sets(&self) -> bool {
+        self.protocol_version < PROTOCOL_VERSION && self.witness_sets == Default::default()
+    }
+}
+
 /// Changes a ledger that an earlier release has stored.
 pub struct LedgerConverter<'a>(pub &'a mut Ledger);
 
@@ -12,6 +19,7 @@ impl LedgerConverter<'_> {
     /// Sets the present protocol version, and makes the ledger await [`crate::Command::AdoptState`].
     pub fn require_adoption(&mut self) {
         (self.0.protocol_version, self.0.adopted_bytes) = (PROTOCOL_VERSION, Some(Default::default()));
+        self.0.update_witness_sets();
     }
 
     pub fn seal_account_names(&mut self) {

@@ -39,9 +39,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shapeshift_formats::{
-    compression, encoding, feature, identity, merkle, protocol_version, released_genesis, version,
-};
+use shapeshift_formats::{compression, encoding, identity, merkle, protocol_version, released_genesis, version};
 
 pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
@@ -309,10 +307,6 @@ impl Ledger {
         self.protocol_version
     }
 
-    pub fn is_active(&self, _: feature::Feature) -> bool {
-        true
-    }
-
     /// Whether every per-stage list and every reference to a member is valid and every counter is in range, so that
     /// neither indexing nor counting can panic.
     fn is_well_formed(&self) -> bool {
@@ -327,7 +321,7 @@ impl Ledger {
             && self.next_member_id < u32::MAX / 2
             && self.get_config().training.batch_tokens.checked_mul(2 * step as usize).is_some()
             && self.replicas.len() == stage_count
-            && self.get_recorded_witness_sets().is_none_or(|sets| sets.is_well_formed(stage_count))
+            && (self.witness_sets.is_well_formed(stage_count) || self.lacks_witness_sets())
             && self.checkpoints.is_well_formed(stage_count)
             && self.members.values().all(|member| member.stage_index < stage_count)
             && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))

@@ -7,10 +7,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, MemberId, Refusal};
+use super::{Ledger, MemberId};
 use crate::admission::get_majority_size;
 use crate::encoding::is_default;
-use crate::feature::Feature;
 use crate::version::Position;
 
 /// A stage with more unretired sets than this merges its oldest two.
@@ -25,7 +24,7 @@ struct WitnessSet {
     /// The union of several sets. Its only quorum is all of `members`.
     #[serde(default, skip_serializing_if = "is_default")]
     is_merged: bool,
-    /// The saved position at `first_index`, with [`Feature::LongRunRules`].
+    /// The saved position at `first_index`.
     #[serde(default, skip_serializing_if = "is_default")]
     first_position: Option<Position>,
 }
@@ -56,8 +55,6 @@ pub struct ConfirmationQuorum<'a> {
     selection: SetSelection,
     /// The number of members of each set that count although they are no holders.
     old_disk_count: usize,
-    /// Nodes without [`Feature::SafetyRules`] accept a strict quorum of the voters, or a sole voter.
-    requires_all_voters: bool,
 }
 
 impl ConfirmationQuorum<'_> {
@@ -72,8 +69,7 @@ impl ConfirmationQuorum<'_> {
     /// Whether the members of `stage_index` that satisfy `is_holder` confirm an entry without any other stage.
     pub fn is_reached_by_stage(&self, stage_index: usize, is_holder: impl Fn(MemberId) -> bool) -> bool {
         let get_size = |count: usize| match stage_index {
-            0 if self.requires_all_voters => count.max(2),
-            0 => count.min(count.div_ceil(2) + 1),
+            0 => count.max(2),
             _ => count.div_ceil(2) + 1,
         };
         self.has_holders(stage_index, is_holder, get_size) == Some(true)
@@ -114,7 +110,7 @@ impl ConfirmationQuorum<'_> {
 
 impl WitnessSets {
     pub fn get_quorum(&self, selection: SetSelection) -> ConfirmationQuorum<'_> {
-        ConfirmationQuorum { sets: self, selection, old_disk_count: 0, requires_all_voters: true }
+        ConfirmationQuorum { sets: self, selection, old_disk_count: 0 }
     }
 
     /// Whether the members that satisfy `is_holder` include one that would have stopped, had a voter and a majority of
@@ -149,7 +145,7 @@ impl WitnessSets {
         for (stage_index, sets) in self.0.iter_mut().enumerate() {
             let members = ledger.get_witnesses(stage_index);
             if sets.last().is_none_or(|present| !members.clone().eq(present.members.iter().copied())) {
-                let first_position = ledger.get_saved_position().filter(|_| ledger.is_active(Feature::LongRunRules));
+                let first_position = ledger.get_saved_position();
                 let (members, first_index) = (members.collect(), ledger.index);
                 sets.push(WitnessSet { members, first_index, is_merged: false, first_position });
             }
@@ -201,9 +197,8 @@ impl Ledger {
         self.get_quorum_replicas(stage_index).filter(move |id| stage_index == 0 || self.admission.is_active(*id))
     }
 
-    /// Returns `None` without [`Feature::SafetyRules`].
-    pub fn get_recorded_witness_sets(&self) -> Option<&WitnessSets> {
-        self.is_active(Feature::SafetyRules).then_some(&self.witness_sets)
+    pub fn get_witness_sets(&self) -> &WitnessSets {
+        &self.witness_sets
     }
 
     /// Whether any node of this run may have confirmed an entry with the members that satisfy `is_holder` and
@@ -214,18 +209,16 @@ impl Ledger {
         is_holder: impl Fn(MemberId) -> bool,
         old_disk_count: usize,
     ) -> bool {
-        let (mut sets, requires_all_voters) = (self.witness_sets.clone(), self.is_active(Feature::SafetyRules));
+        let mut sets = self.witness_sets.clone();
         sets.update_sets(self);
-        ConfirmationQuorum { sets: &sets, selection, old_disk_count, requires_all_voters }.is_reached(is_holder)
+        ConfirmationQuorum { sets: &sets, selection, old_disk_count }.is_reached(is_holder)
     }
 
     /// Runs after every entry.
     pub(super) fn update_witness_sets(&mut self) {
-        if self.is_active(Feature::SafetyRules) {
-            let mut sets = std::mem::take(&mut self.witness_sets);
-            sets.update_sets(self);
-            self.witness_sets = sets;
-        }
+        let mut sets = std::mem::take(&mut self.witness_sets);
+        sets.update_sets(self);
+        self.witness_sets = sets;
     }
 
     /// Starts a generation's sets. The previous voters stay unretired, so that the new voters confirm nothing alone
@@ -234,7 +227,7 @@ impl Ledger {
         self.witness_sets.0.iter_mut().skip(1).for_each(Vec::clear);
         self.update_witness_sets();
         // `has_unconfirmed_recovery` needs a replaced set even if the voters are the same.
-        if self.is_active(Feature::LongRunRules) && !self.has_unconfirmed_recovery() {
+        if !self.has_unconfirmed_recovery() {
             let (members, first_position) = (self.get_witnesses(0).collect(), self.get_saved_position());
             let set = WitnessSet { members, first_index: self.index, is_merged: false, first_position };
             self.witness_sets.0[0].push(set);
@@ -246,14 +239,13 @@ impl Ledger {
     /// user.
     pub fn has_unconfirmed_recovery(&self) -> bool {
         let mut successor_sets = self.witness_sets.0.first().into_iter().flatten().skip(1);
-        self.is_active(Feature::LongRunRules)
-            && self.get_generation_number() > 0
+        self.get_generation_number() > 0
             && successor_sets.any(|set| set.first_index == self.get_generation().first_index)
     }
 
     /// Returns each stage's oldest unretired set.
     fn list_oldest_sets(&self) -> impl Iterator<Item = &WitnessSet> {
-        self.get_recorded_witness_sets().into_iter().flat_map(|sets| &sets.0).filter_map(|sets| sets.first())
+        self.witness_sets.0.iter().filter_map(|sets| sets.first())
     }
 
     /// Returns an index up to which the retirement of sets shows that this ledger is confirmed.
@@ -268,13 +260,5 @@ impl Ledger {
         self.list_oldest_sets().zip(previous.list_oldest_sets()).skip(1).any(|(set, WitnessSet { members, .. })| {
             !members.is_empty() && members.intersection(&set.members).count() < get_majority_size(members.len())
         })
-    }
-
-    pub(super) fn retire_witness_sets(&mut self, confirmed_index: u64) -> Result<(), Refusal> {
-        if !self.is_active(Feature::SafetyRules) {
-            return Err(Refusal::InactiveProtocolVersion(Feature::SafetyRules.get_protocol_version()));
-        }
-        self.witness_sets.retire_sets(confirmed_index);
-        Ok(())
     }
 }

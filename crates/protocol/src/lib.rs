@@ -38,7 +38,6 @@ mod stored_records;
 
 pub use config::RunConfig;
 pub use event::Event;
-pub use feature::Feature;
 pub use feed::read_stored_ledger;
 pub use genesis::{Genesis, GenesisContents};
 pub use identity::{PublicKey, SecretKey};
@@ -49,6 +48,6 @@ pub use node::{Node, StartError};
 pub use planning::{MachineSpeed, UploadSizes, project_step_seconds};
 pub use replica::restore_stored_version;
 use shapeshift_formats::merkle;
-pub use shapeshift_formats::{compression, encoding, feature, identity, protocol_version, version};
+pub use shapeshift_formats::{compression, encoding, identity, protocol_version, version};
 pub use shapeshift_ledger::{self as ledger, Ledger, config, genesis, metering, size_limits};
 pub use status::Status;

@@ -365,7 +365,7 @@ impl Participant {
                 if promised_index.is_some() {
                     self.confirmer.record_promise();
                 }
-                let is_restarted = !self.is_registered || self.confirmer.needs_verification(context.ledger);
+                let is_restarted = !self.is_registered || self.confirmer.needs_verification();
                 let reply =
                     AdmissionMessage::RetentionReply { retained_version, lineage, promised_index, is_restarted };
                 context.send(requester, reply.into());

@@ -6,7 +6,6 @@ use super::command::AdmissionRefusal;
 use super::draw::{Candidate, MAX_CANDIDATE_COUNT};
 use super::invitation::{InvitationError, InvitationTerms};
 use super::state::{AdmissionStatus, MemberRecord};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::{Ledger, MemberId};
 
@@ -14,8 +13,7 @@ impl Ledger {
     /// Checks that `identity` may spend the invitation with `terms`. All vetted invitations for one key have the same
     /// ID, so a member's own record does not spend its next one.
     pub fn check_spendable(&self, identity: PublicKey, terms: &InvitationTerms) -> Result<(), InvitationError> {
-        let is_renewal = self.is_active(Feature::SafetyRules)
-            && terms.key == identity
+        let is_renewal = terms.key == identity
             && self.find_member_id(&identity).is_some_and(|id| self.admission.find_invitee(identity) == Some(id));
         match self.admission.check_unspent(terms.key) {
             Err(InvitationError::Spent(_)) if is_renewal => Ok(()),
@@ -68,9 +66,7 @@ impl Ledger {
         let (config, is_restricted) = (&self.genesis.config, self.restricts_open_members());
         for (joiner, stage_index) in inputs.assign_stages(config, &self.admission, is_restricted, joiners, randomness) {
             // An earlier joiner of this draw may have bound one of the two keys to another operator.
-            if !self.is_active(Feature::SafetyRules)
-                || self.check_operator(joiner.contact.public_key, &joiner.terms, unix_time).is_ok()
-            {
+            if self.check_operator(joiner.contact.public_key, &joiner.terms, unix_time).is_ok() {
                 self.admit_candidate(joiner, stage_index);
             }
         }

@@ -10,7 +10,6 @@ use super::proposal::{FounderAction, Proposal};
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
 use super::state::AdmissionStatus;
 use super::voter_chain::VOTER_SET_DOMAIN;
-use crate::feature::Feature;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::metering::{MeteringCommand, is_future_label};
 use crate::{Command, Ledger, MemberId, Refusal};
@@ -37,7 +36,7 @@ pub enum AdmissionCommand {
         reporter: MemberId,
         sender: MemberId,
         ledger_index: u64,
-        /// The tensor's step. Needs `Feature::SafetyRules`.
+        /// The tensor's step.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         step: Option<u64>,
     },
@@ -116,9 +115,7 @@ impl AdmissionCommand {
                 {
                     return false;
                 }
-                proposal.terms.action.get_required_feature().is_none_or(|feature| ledger.is_active(feature))
-                    && unix_time <= proposal.terms.expires_at
-                    && proposal.verify_signatures(&ledger.genesis).is_ok()
+                unix_time <= proposal.terms.expires_at && proposal.verify_signatures(&ledger.genesis).is_ok()
             }
             _ => ledger.get_member_stage(proposer) == Some(0),
         }
@@ -301,7 +298,7 @@ impl Ledger {
         // A refusal can abort the attempt, and the next one computes overlapped steps on other weights. A tensor that
         // exceeds a limit on every replica may then be gone before enough of them have sent it to pause the run.
         let mut reported_replicas = BTreeSet::new();
-        if self.overlaps_steps() && self.is_active(Feature::ReturnRules) {
+        if self.overlaps_steps() {
             let is_reported = |id: &MemberId| self.admission.containment.has_recent_report(*id, saved.step);
             reported_replicas.extend(self.replicas[stage_index].iter().copied().filter(is_reported));
         }

@@ -2,7 +2,6 @@
 
 use super::command::AdmissionRefusal;
 use super::proposal::{FounderAction, Proposal};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::metering::MeteringCommand;
 use crate::view::borrow_run_view;
@@ -23,10 +22,6 @@ impl Ledger {
             return Err(AdmissionRefusal::ExpiredProposal { expires_at, unix_time }.into());
         }
         proposal.verify_signatures(&self.genesis).map_err(AdmissionRefusal::UnsignedProposal)?;
-        if let Some(feature) = proposal.terms.action.get_required_feature().filter(|feature| !self.is_active(*feature))
-        {
-            return Err(Refusal::InactiveProtocolVersion(feature.get_protocol_version()));
-        }
         let invalid_value =
             |name, value: String, requirement| AdmissionRefusal::InvalidValue { name, value, requirement };
         match &proposal.terms.action {
@@ -77,9 +72,7 @@ impl Ledger {
             FounderAction::AppointVetter(appointment) => self.appoint_vetter(appointment, proposal)?,
             FounderAction::RevokeMachine { operator, machine } => self.revoke_machine(*operator, *machine, proposal)?,
             FounderAction::RevokeFirstMachine { vetting, machine } => self.revoke_first_machine(vetting, *machine)?,
-            FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label })
-                if self.is_active(Feature::SafetyRules) =>
-            {
+            FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label }) => {
                 self.metering.close_period(*label, Some(unix_time))?
             }
             FounderAction::Metering(command) => self.metering.apply_command(borrow_run_view!(self), command)?,

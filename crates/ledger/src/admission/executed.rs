@@ -7,7 +7,6 @@ use serde_bytes::ByteArray;
 
 use super::proposal::{FounderAction, Proposal};
 use crate::Ledger;
-use crate::feature::Feature;
 use crate::identity::{PublicKey, compute_digest};
 
 type ShortDigest = ByteArray<8>;
@@ -45,12 +44,12 @@ impl Ledger {
     }
 
     /// Whether the ID of `proposal` was executed with an action that is not equivalent. It is false for an ID that was
-    /// executed before [`Feature::SafetyRules`], whose action is not recorded.
+    /// executed by release 0.2.0 or earlier, which recorded no action.
     pub fn has_executed_other_action(&self, proposal: &Proposal) -> bool {
         self.admission.executed_actions.get(&proposal.terms.id).is_some_and(|(effect, account)| {
             let action = &proposal.terms.action;
             let (own_effect, own_account) = self.compute_action_digests(&erase_billing_key(action));
-            // Before `Feature::LongRunRules`, the recorded digest covers the billing key.
+            // The digests that release 0.3.0 recorded cover the billing key.
             let has_same_effect = own_effect == *effect || self.compute_action_digests(action).0 == *effect;
             let has_other_account = match (own_account, action.get_sealed_name()) {
                 // A name that a replaced founder has sealed matches no account once the names are resealed.
@@ -85,15 +84,8 @@ impl Ledger {
 
     /// Records `proposal` after its action, which may have created its account.
     pub fn record_execution(&mut self, proposal: &Proposal) {
-        if self.is_active(Feature::SafetyRules) {
-            let action = &proposal.terms.action;
-            let action =
-                if self.is_active(Feature::LongRunRules) { erase_billing_key(action) } else { Cow::Borrowed(action) };
-            let digests = self.compute_action_digests(&action);
-            self.admission.executed_actions.insert(proposal.terms.id.into(), digests);
-        } else {
-            self.admission.executed_proposals.insert(proposal.terms.id);
-        }
+        let digests = self.compute_action_digests(&erase_billing_key(&proposal.terms.action));
+        self.admission.executed_actions.insert(proposal.terms.id.into(), digests);
     }
 
     /// Each founder seals a name differently, so the second digest covers the account's ID instead.

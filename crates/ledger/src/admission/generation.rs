@@ -8,16 +8,15 @@ use super::draw::Draw;
 use super::proposal::{FounderAction, Proposal};
 use super::state::AdmissionStatus;
 use super::voter_chain::{ChangeAuthority, VoterSetChange};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::{Ledger, MemberId, extend_history};
 
 /// A generation's first ledger index and consensus term are its number times this.
 const GENERATION_SPAN: u64 = 1 << 40;
-/// The lost voters may have committed entries that no witness saw. Skipping this many epochs and attempts ensures
+/// The lost voters may have committed entries that no witness saw. Skipping this many attempts and rounds ensures
 /// that no number has two meanings.
 const SKIPPED_NUMBER_COUNT: u64 = 100;
-/// Replaces that for epochs under [`Feature::SafetyRules`], because a partitioned majority may keep rotating.
+/// The same for epochs. It is larger, because a partitioned majority may keep rotating.
 const SKIPPED_EPOCH_COUNT: u64 = 1_000_000;
 
 /// The consensus group that orders a ledger's entries.
@@ -99,12 +98,8 @@ impl Ledger {
         };
 
         self.index = generation.saturating_mul(GENERATION_SPAN);
-        if self.is_active(Feature::SafetyRules) {
-            self.next_epoch += SKIPPED_EPOCH_COUNT;
-            self.generation_epoch = self.next_epoch;
-        } else {
-            self.next_epoch += SKIPPED_NUMBER_COUNT;
-        }
+        self.next_epoch += SKIPPED_EPOCH_COUNT;
+        self.generation_epoch = self.next_epoch;
         self.attempt += SKIPPED_NUMBER_COUNT;
         self.abort_attempt();
         if let Some(saved) = &mut self.saved {
@@ -129,11 +124,9 @@ impl Ledger {
     /// Completes a generation's first ledger. Its digest covers the whole state, so that two recoveries from one ledger
     /// conflict.
     pub fn seal_generation(&mut self) {
-        if self.is_active(Feature::SafetyRules) {
-            self.reset_witness_sets();
-            self.history_digest = extend_history(self.history_digest, self.index, &self.to_bytes());
-            self.extend_lineage();
-        }
+        self.reset_witness_sets();
+        self.history_digest = extend_history(self.history_digest, self.index, &self.to_bytes());
+        self.extend_lineage();
     }
 
     /// Follows every abort, and thereby every change of the schedule, so that a fold into an epoch of this generation

@@ -104,8 +104,6 @@ pub enum InvitationError {
     /// It is open, and the run has no unguarded stage or the identity was admitted as a vetted one.
     #[error("this identity needs a vetted invitation: every stage is guarded, or it was first admitted with one")]
     VettingRequired,
-    #[error("the run's protocol version has no operators or vetters yet; its nodes must upgrade first")]
-    OperatorsInactive,
     #[error("key {identity} belongs to operator {operator} for life; join with a new key")]
     OperatorMismatch { identity: PublicKey, operator: PublicKey },
     #[error("the founders have removed operator {0} or revoked its vetting")]

@@ -9,7 +9,6 @@ use super::invitation::{InvitationError, InvitationTerms};
 use super::proposal::{FounderAction, Proposal};
 use super::state::{AdmissionState, AdmissionStatus};
 use super::vetting::{Delegation, Vetting};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::view::borrow_run_view;
 use crate::{Ledger, MemberId};
@@ -66,7 +65,7 @@ impl Ledger {
     /// Whether the stage of `operator` admits none of its further machines.
     pub(super) fn has_reached_stage_limit(&self, operator: PublicKey) -> bool {
         let machine_count = self.list_machines(operator).filter(|member_id| self.is_present(*member_id)).count();
-        if !self.is_active(Feature::LongRunRules) || machine_count < GUARANTEED_MACHINE_COUNT {
+        if machine_count < GUARANTEED_MACHINE_COUNT {
             return false;
         }
         let stage_index = self.find_operator_stage(operator);
@@ -89,9 +88,6 @@ impl Ledger {
         unix_time: u64,
     ) -> Result<(), InvitationError> {
         let (admission, operator) = (&self.admission, terms.get_operator(identity));
-        if !self.is_active(Feature::Operators) {
-            return terms.delegation.map_or(Ok(()), |_| Err(InvitationError::OperatorsInactive));
-        }
         let get_recorded_operator = |key| {
             let member_id = self.find_member_id(&key).or_else(|| self.list_machines(key).next());
             member_id.and_then(|member_id| self.get_operator(member_id))
@@ -101,7 +97,7 @@ impl Ledger {
                 return Err(InvitationError::OperatorMismatch { identity, operator });
             }
         }
-        if self.is_active(Feature::SafetyRules) && self.requires_vetted_terms(identity) && !terms.is_vetted {
+        if self.requires_vetted_terms(identity) && !terms.is_vetted {
             return Err(InvitationError::VettingRequired);
         }
         if admission.revoked_invitations.contains(&operator)

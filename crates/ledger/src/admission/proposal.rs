@@ -13,8 +13,7 @@ use super::signatures::{QuorumError, SignatureSet};
 use super::text::{TextError, decode_text, encode_text};
 use super::vetters::Appointment;
 use super::vetting::Vetting;
-use crate::amendments::{self, LearningRateChange, ScheduledChange};
-use crate::feature::Feature;
+use crate::amendments::{LearningRateChange, ScheduledChange};
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::metering::{MeteringCommand, SealedName};
@@ -97,32 +96,6 @@ pub enum FounderAction {
 }
 
 impl FounderAction {
-    /// Returns the feature without which some nodes of the run cannot decode the action.
-    pub fn get_required_feature(&self) -> Option<Feature> {
-        match self {
-            Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
-            Self::Metering(MeteringCommand::CreateSealedAccount(_)) | Self::RevokeFirstMachine { .. } => {
-                Some(Feature::LongRunRules)
-            }
-            Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
-            Self::Metering(MeteringCommand::ReverseDeposit { .. } | MeteringCommand::ReversePayouts(_)) => {
-                Some(Feature::Reversals)
-            }
-            Self::PinCheckpoint | Self::ReleaseCheckpoint { .. } | Self::RollBack { .. } => Some(Feature::Checkpoints),
-            Self::SetDataset(_)
-            | Self::SetBillingKey { .. }
-            | Self::TopUp { .. }
-            | Self::SetLearningRate(_)
-            | Self::ReplaceFounder { .. }
-            | Self::ResealNames(_) => Some(Feature::Amendments),
-            Self::Configure(settings) => Some(amendments::get_required_feature(settings)),
-            Self::ScheduleChange(_) | Self::RollBackTo { .. } | Self::ReleaseCheckpointAt(_) => {
-                Some(Feature::ScheduledChanges)
-            }
-            _ => None,
-        }
-    }
-
     /// Returns a recovery, which may discard confirmed entries only with `accepts_loss`.
     pub fn create_recovery(generation: u64, voters: Vec<PublicKey>, accepts_loss: bool) -> Self {
         if accepts_loss {

@@ -5,11 +5,10 @@
 
 use super::draw::Candidate;
 use crate::Ledger;
-use crate::feature::Feature;
 
 impl Ledger {
     pub(super) fn retains_spares(&self) -> bool {
-        self.saved.is_none() && self.is_active(Feature::Reachability)
+        self.saved.is_none()
     }
 
     /// The number of vetted candidates that a draw may assign, or `None` if it assigns all.

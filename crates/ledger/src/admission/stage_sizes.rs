@@ -7,7 +7,6 @@ use super::invitation::InvitationError;
 use super::operators::MAX_FURTHER_MACHINE_COUNT;
 use super::stage_capacities::StageCapacities;
 use super::state::MemberRecord;
-use crate::feature::Feature;
 use crate::{Ledger, MemberId};
 
 /// The reason why an open identity waits while the stages that it could receive have `open_limit` open members.
@@ -127,7 +126,7 @@ impl Ledger {
         stage_sizes.iter_mut().zip(&open_sizes).for_each(|(size, open_size)| *size += open_size);
         let candidate_count = self.admission.candidates.len();
         let vacancy_count = self.count_formation_vacancies();
-        let capacities = self.is_active(Feature::MachineClaims).then(|| self.get_stage_capacities());
+        let capacities = Some(self.get_stage_capacities());
         DrawInputs {
             candidate_count,
             stage_sizes,

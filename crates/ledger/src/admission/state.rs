@@ -13,7 +13,6 @@ use super::member_records::MemberRecords;
 use super::proposal::Proposal;
 use super::signatures::SignatureSet;
 use super::voter_chain::{VoterSet, VoterSetChange};
-use crate::feature::Feature;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
 use crate::segments::Segmented;
@@ -294,8 +293,7 @@ impl Ledger {
 
     /// Records that an active vetted member may copy the retained checkpoints, which can predate its admission.
     pub(crate) fn record_checkpoint_exposure(&mut self, member_id: MemberId) {
-        if self.is_active(Feature::SafetyRules)
-            && self.admission.is_active(member_id)
+        if self.admission.is_active(member_id)
             && self.is_quorum_member(member_id)
             && let Some(record) = self.admission.records.get_mut(&member_id)
         {

@@ -17,7 +17,6 @@ use self::learning_rate::LearningRatePeriod;
 pub(crate) use self::mixture::{DataPosition, MAX_SKIPPED_POSITION};
 pub use self::mixture::{DatasetSequences, Mixture};
 pub use self::schedule::ScheduledChange;
-pub(crate) use self::settings::get_required_feature;
 pub use self::settings::{SettingChanges, list_changeable_settings};
 use crate::admission::{FounderAction, Proposal, QuorumError};
 use crate::identity::PublicKey;

@@ -7,15 +7,14 @@ use serde_json::Value;
 use shapeshift_model::compute::UpdateSettings;
 
 use super::AmendmentRefusal;
-use crate::feature::Feature;
 use crate::size_limits::check_size_limits;
 use crate::{Genesis, RunConfig};
 
 /// The text of each setting that differs from the genesis, by its name.
 pub type SettingChanges = BTreeMap<String, String>;
 
-/// The settings of [`Feature::Amendments`]. None affects the result of an update.
-const FIRST_SETTINGS: [&str; 10] = [
+/// None of these affects the result of an update. Stored changes of them were accepted without the size limits.
+const POLICY_SETTINGS: [&str; 10] = [
     "checkpoints.divergence_loss_ratio",
     "checkpoints.divergence_step_count",
     "checkpoints.interval_steps",
@@ -60,14 +59,9 @@ const OTHER_SETTINGS: [&str; 11] = [
 
 /// Returns the names of the settings that a proposal can change, in alphabetical order.
 pub fn list_changeable_settings() -> Vec<&'static str> {
-    let mut names = [&FIRST_SETTINGS[..], &UPDATE_SETTINGS, &OTHER_SETTINGS].concat();
+    let mut names = [&POLICY_SETTINGS[..], &UPDATE_SETTINGS, &OTHER_SETTINGS].concat();
     names.sort_unstable();
     names
-}
-
-pub(crate) fn get_required_feature(changes: &SettingChanges) -> Feature {
-    let has_later_setting = changes.keys().any(|name| !FIRST_SETTINGS.contains(&name.as_str()));
-    if has_later_setting { Feature::ScheduledChanges } else { Feature::Amendments }
 }
 
 pub(super) fn select_update_changes(mut changes: SettingChanges) -> SettingChanges {
@@ -98,8 +92,8 @@ impl Genesis {
         let config = self.parse_changes(changes)?;
         config.validate().map_err(AmendmentRefusal::from_error)?;
         // The limits are upper estimates, which a run from before they existed may exceed.
-        if get_required_feature(changes) != Feature::Amendments && check_size_limits(self.get_original_config()).is_ok()
-        {
+        let is_limited = changes.keys().any(|name| !POLICY_SETTINGS.contains(&name.as_str()));
+        if is_limited && check_size_limits(self.get_original_config()).is_ok() {
             check_size_limits(&config).map_err(AmendmentRefusal::from_error)?;
         }
         Ok(config)

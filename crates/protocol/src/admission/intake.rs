@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::ledger::admission::{
@@ -94,7 +93,6 @@ impl Intake {
         }
         let is_proposed = self.proposal_times.contains_key(&identity);
         if !is_proposed && self.candidates.len() < MAX_CANDIDATE_COUNT && contact.has_bounded_addresses() {
-            let claim = if ledger.is_active(Feature::MachineClaims) { claim } else { MachineClaim::default() };
             self.candidates.insert(identity, Candidate { contact, terms, claim });
         }
         Ok(self.queue_applicant(identity, None))

@@ -17,7 +17,6 @@ use rand::seq::IteratorRandom;
 use super::role::take_timeout;
 use super::suspension::{describe_possible_loss, get_recovery_rank};
 use crate::context::Context;
-use crate::feature::Feature;
 use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
@@ -46,8 +45,6 @@ const PROMISE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 const NOTIFIED_MEMBER_COUNT: usize = 3;
 /// The number of restarted witnesses of each stage that may have an old disk.
 const TOLERATED_OLD_DISK_COUNT: usize = 1;
-/// The protocol version of release 0.2.0, which reports its ledger index but cannot decode a `RetentionRequest`.
-const LAST_VERSION_WITHOUT_RETENTION: u32 = 11;
 
 /// Whether `proposal` is a valid recovery that `member_id` has to carry out.
 pub(crate) fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {
@@ -261,9 +258,7 @@ impl Survey {
     fn may_follow_other_recovery(&self, ledger: &Ledger) -> bool {
         let has_answered = |id| self.has_answered(ledger, id);
         let is_verified = |id| has_answered(id) && !self.restarted_members.contains(&id);
-        ledger
-            .get_recorded_witness_sets()
-            .is_some_and(|sets| !sets.rules_out_recovery(ledger, has_answered, is_verified))
+        !ledger.get_witness_sets().rules_out_recovery(ledger, has_answered, is_verified)
     }
 
     /// Whether this node's history may be confirmed after its split from that of `member_id`. A fork survey then permits
@@ -297,7 +292,7 @@ impl Survey {
         }
         let mut recovered = ledger.clone();
         recovered.execute_proposal(&self.proposal, context.environment.get_unix_time().as_secs()).ok()?;
-        if self.promise_round.is_none() && ledger.is_active(Feature::SafetyRules) {
+        if self.promise_round.is_none() {
             let expected_members = self.list_answered_members(ledger).copied().collect();
             let round = PromiseRound { start_time: now, expected_members, promised_members: BTreeSet::new() };
             (self.promise_round, self.request_time) = (Some(round), None);
@@ -470,18 +465,6 @@ impl Survey {
         let held_stages = BTreeSet::from_iter(held_stages);
         let stage_index = (0..ledger.get_stage_count()).find(|stage_index| !held_stages.contains(stage_index))?;
         let holder = if stage_index == 0 { "named voter" } else { "running replica" };
-        let lacks_reply = |member_id: &MemberId| {
-            get_source_stage(member_id) == Some(stage_index) && !self.retained_versions.contains_key(member_id)
-        };
-        if ledger.get_protocol_version() <= LAST_VERSION_WITHOUT_RETENTION
-            && self.list_answered_members(ledger).any(lacks_reply)
-        {
-            return Some(format!(
-                "the recovery is refused while {holder}s of stage {stage_index} report their ledger index but not \
-                 whether they hold step {} of epoch {}; if they run release 0.2.0, upgrade one that holds it",
-                position.step, position.epoch
-            ));
-        }
         let remedy = if has_fork {
             ", or name first a voter of the fork's other history".to_owned()
         } else {

@@ -17,10 +17,9 @@ use std::time::{Duration, Instant};
 
 use crate::context::{Confirmation, Context, Environment};
 use crate::encoding::decode_versioned;
-use crate::feature::Feature;
 use crate::feed::{LedgerFeed, MAX_UNSYNCED_ENTRY_COUNT};
 use crate::io::StoredContents;
-use crate::ledger::{Command, ConfirmationQuorum, Ledger, MemberId, SetSelection, WitnessSets};
+use crate::ledger::{Command, ConfirmationQuorum, Ledger, MemberId, SetSelection};
 use crate::message::{FeedMessage, LedgerStateId, Message};
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::Position;
@@ -65,10 +64,6 @@ pub(crate) struct LedgerConfirmer {
     stored_quorum_index: u64,
     /// Since when quorums have answered that cannot rule out a recovery.
     unverified_quorum_time: Option<Instant>,
-    /// Without `Feature::SafetyRules`, the sets that this process has seen since its registration.
-    observed_sets: WitnessSets,
-    /// Whether this process was registered at the previous ledger change.
-    was_registered: bool,
     /// The lowest index whose confirmation retires a set, and when this process first saw it.
     retirement: Option<(u64, Instant)>,
     /// A ledger index, and the last step and epoch that a replica can acknowledge without a later entry.
@@ -104,23 +99,11 @@ impl LedgerConfirmer {
         }
         // A member's first process has no predecessor.
         self.is_verified |= context.is_registered() && ledger.members[&context.member_id].registration_count == 1;
-        if !ledger.is_active(Feature::SafetyRules) {
-            // An earlier ledger may be arbitrarily old, and the members of its sets may have left permanently.
-            if !std::mem::replace(&mut self.was_registered, context.is_registered()) {
-                self.observed_sets = WitnessSets::default();
-            }
-            self.observed_sets.update_sets(ledger);
-            // Only a confirmation retires a set, and it needs that set's quorum. Stage 0 reports to users, so it confirms
-            // a change at once, before that quorum can leave.
-            context.environment.confirmation.is_requested |=
-                self.observed_sets.find_retirement_index().is_some() && context.stage_index == 0;
-        }
-        let retirement_index = self.get_sets(ledger).find_retirement_index();
+        let retirement_index = ledger.get_witness_sets().find_retirement_index();
         if retirement_index != self.retirement.map(|(index, _)| index) {
             self.retirement = retirement_index.map(|index| (index, context.now));
-            context.environment.confirmation.replaced_set_position = ledger
-                .get_saved_position()
-                .filter(|_| retirement_index.is_some() && ledger.is_active(Feature::SafetyRules));
+            context.environment.confirmation.replaced_set_position =
+                ledger.get_saved_position().filter(|_| retirement_index.is_some());
         }
         self.update_witnessed_index(context);
     }
@@ -136,10 +119,6 @@ impl LedgerConfirmer {
         self.acknowledgement_limit.get_or_insert((ledger.index, limit));
     }
 
-    fn get_sets<'a>(&'a self, ledger: &'a Ledger) -> &'a WitnessSets {
-        ledger.get_recorded_witness_sets().unwrap_or(&self.observed_sets)
-    }
-
     /// Says why the live replicas cannot confirm.
     pub fn describe_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
         self.describe_retirement_wait(ledger, now).or_else(|| self.describe_verification_wait(ledger, now))
@@ -149,7 +128,7 @@ impl LedgerConfirmer {
     fn describe_verification_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
         self.unverified_quorum_time.filter(|time| now - *time >= WAIT_REASON_DELAY)?;
         let describe_stage = |stage_index| {
-            let absent = self.list_absent_keys(ledger, stage_index..stage_index + 1);
+            let absent = Self::list_absent_keys(ledger, stage_index..stage_index + 1);
             (!absent.is_empty()).then(|| format!(" (stage {stage_index}: {})", absent.join(", ")))
         };
         let absent_keys = String::from_iter((1..ledger.get_stage_count()).filter_map(describe_stage));
@@ -172,8 +151,8 @@ impl LedgerConfirmer {
     }
 
     /// Returns the public keys of the members of the unretired sets of `stage_indices` that are not live.
-    fn list_absent_keys(&self, ledger: &Ledger, stage_indices: Range<usize>) -> Vec<String> {
-        let members = stage_indices.flat_map(|stage_index| self.get_sets(ledger).list_members(stage_index));
+    fn list_absent_keys(ledger: &Ledger, stage_indices: Range<usize>) -> Vec<String> {
+        let members = stage_indices.flat_map(|stage_index| ledger.get_witness_sets().list_members(stage_index));
         let absent = members.filter(|id| !ledger.is_live(*id)).filter_map(|id| ledger.members.get(&id));
         absent.map(|member| member.public_key.to_string()).collect()
     }
@@ -181,13 +160,13 @@ impl LedgerConfirmer {
     /// Names the former replicas without which the live ones cannot confirm.
     fn describe_retirement_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
         self.retirement.filter(|(_, time)| now - *time >= WAIT_REASON_DELAY)?;
-        let sets = self.get_sets(ledger);
+        let sets = ledger.get_witness_sets();
         let has_live_quorum = |selection| sets.get_quorum(selection).is_reached(|id| ledger.is_live(id));
         (has_live_quorum(SetSelection::Present) && !has_live_quorum(SetSelection::All)).then(|| {
             format!(
                 "answers and proposals are not confirmed, because the absent replicas {} could restart the run without \
                  them; start some, or use `shapeshift propose remove` on those that will never run again",
-                self.list_absent_keys(ledger, 0..ledger.get_stage_count()).join(", ")
+                Self::list_absent_keys(ledger, 0..ledger.get_stage_count()).join(", ")
             )
         })
     }
@@ -204,7 +183,7 @@ impl LedgerConfirmer {
         let Some(mut round) = self.round.take_if(|round| round.state == state) else { return };
         round.holders.insert(sender);
         round.verified_holders.extend(is_verified.then_some(sender));
-        let (sets, is_holder) = (self.get_sets(context.ledger), |id| round.holders.contains(&id));
+        let (sets, is_holder) = (context.ledger.get_witness_sets(), |id| round.holders.contains(&id));
         if !sets.get_quorum(SetSelection::All).is_reached(is_holder) {
             self.round = Some(round);
         } else if sets.rules_out_recovery(context.ledger, is_holder, |id| round.verified_holders.contains(&id)) {
@@ -222,26 +201,22 @@ impl LedgerConfirmer {
             } else {
                 (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);
             }
-            self.observed_sets.retire_sets(state.index);
         } else {
             self.unverified_quorum_time.get_or_insert(context.now);
             self.round = Some(round);
         }
     }
 
-    /// Whether this process has yet to rule out that an earlier one has promised to end the generation of `ledger`.
-    pub fn needs_verification(&self, ledger: &Ledger) -> bool {
-        !self.is_verified && ledger.is_active(Feature::LongRunRules)
+    /// Whether this process has yet to rule out that an earlier one has promised to end the present generation.
+    pub fn needs_verification(&self) -> bool {
+        !self.is_verified
     }
 
     /// Answers the requests for durable states up to `max_index`. Returns whether another one waits only for a sync.
     pub fn answer_requests(&mut self, context: &mut Context, feed: &LedgerFeed, max_index: u64) -> bool {
         let durable_index = context.environment.ledger_log.durable_index.min(max_index);
-        let create_reply = if self.needs_verification(context.ledger) {
-            FeedMessage::DurableAfterRestart
-        } else {
-            FeedMessage::Durable
-        };
+        let create_reply =
+            if self.needs_verification() { FeedMessage::DurableAfterRestart } else { FeedMessage::Durable };
         for (requester, state) in self.requests.extract_if(.., |_, state| state.index <= durable_index) {
             if feed.has_recent_state(state) {
                 let log = &mut context.environment.ledger_log;
@@ -258,7 +233,7 @@ impl LedgerConfirmer {
         let Context { ledger, now, .. } = *context;
         // Only a successful round clears the wait reason, so a verified process repeats its round too.
         let needs_verification = self.unverified_quorum_time.is_some()
-            || (self.needs_verification(ledger) && ledger.is_quorum_replica(context.member_id));
+            || (self.needs_verification() && ledger.is_quorum_replica(context.member_id));
         let has_promised = context.environment.promised_generation >= Some(self.generation_number);
         let (is_registered, confirmation) = (context.is_registered(), &mut context.environment.confirmation);
         self.round.take_if(|round| {
@@ -284,7 +259,7 @@ impl LedgerConfirmer {
             });
         }
         let Some(mut round) = self.round.take_if(|round| now >= round.next_attempt_time) else { return };
-        let sets = self.get_sets(ledger);
+        let sets = ledger.get_witness_sets();
         let quorum = sets.get_quorum(SetSelection::All);
         for stage_index in select_stages(&quorum, ledger, context.stage_index, 1 << round.attempt_count) {
             for member_id in sets.list_members(stage_index).difference(&round.verified_holders) {
@@ -300,7 +275,7 @@ impl LedgerConfirmer {
 
 /// Makes the coordinator confirm each change of a witness set, and returns the command that retires the replaced sets.
 pub(super) fn decide_retirement(context: &mut Context) -> Option<Command> {
-    let retirement_index = context.ledger.get_recorded_witness_sets()?.find_retirement_index()?;
+    let retirement_index = context.ledger.get_witness_sets().find_retirement_index()?;
     let confirmation = &mut context.environment.confirmation;
     let confirmed_index = confirmation.ledger_index.max(confirmation.recovery_index);
     confirmation.is_requested |= confirmed_index < retirement_index;

@@ -196,7 +196,7 @@ impl PendingRemovals {
 
 /// Whether one of `targets` belongs to a replaced set of stage 0 that has yet to confirm its replacement.
 fn has_evicted_witness(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> bool {
-    let Some(sets) = ledger.get_recorded_witness_sets() else { return false };
+    let sets = ledger.get_witness_sets();
     targets.iter().any(|id| !ledger.is_replica(*id) && sets.list_members(0).contains(id))
 }
 

@@ -118,8 +118,7 @@ impl Message {
         }
     }
 
-    /// Ignores unknown fields, which a newer sender may add without a [`crate::feature::Feature`] if they are only
-    /// advisory.
+    /// Ignores unknown fields, which a newer build of one protocol version may add if they are only advisory.
     ///
     /// Refuses an oversized message before it allocates. Decoded lists can be far larger than their encoding, so the
     /// variants that carry no tensor or ledger have a lower limit than the transport's.

@@ -15,7 +15,6 @@ use rand::seq::IteratorRandom;
 use super::Participant;
 use crate::admission::is_responsible_for_recovery;
 use crate::context::{Context, Environment};
-use crate::feature::Feature;
 use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
@@ -35,7 +34,7 @@ pub(super) struct DeferredRecovery {
     sender: PublicKey,
     receipt_time: Instant,
     /// When each member of `endorsed` has last answered from its generation, and the version that it has attested.
-    answers: BTreeMap<PublicKey, (Instant, Option<Version>)>,
+    answers: BTreeMap<PublicKey, (Instant, Version)>,
 }
 
 impl DeferredRecovery {
@@ -96,8 +95,7 @@ impl Participant {
                     && previous.endorsed.ledger.get_saved_position() < recovered.get_saved_position()
             });
             // A restarted process does not know which entries are confirmed, and a set need not have changed.
-            let has_later_entry =
-                lacks_entry(recovered, ledger, ledger.index) && recovered.is_active(Feature::LongRunRules);
+            let has_later_entry = lacks_entry(recovered, ledger, ledger.index);
             // The generation may be waiting for this copy.
             let saved_version = recovered.get_saved_version(self.process.stage_index);
             let is_holder = saved_version.is_some_and(|version| self.replica.has_archived_version(version));
@@ -122,9 +120,8 @@ impl Participant {
         let (ledger, recovered) = (self.process.feed.get_ledger(), &endorsed.ledger);
         self.admission.exclude_from_survey(ledger, &sender);
         for stage_index in list_replaced_stages(recovered, ledger).filter(|_| !recovered.has_unconfirmed_recovery()) {
-            let version =
-                recovered.get_saved_version(stage_index).filter(|_| recovered.is_active(Feature::HolderRules));
-            let request = version.map_or(AdmissionMessage::LedgerIndexRequest, AdmissionMessage::HolderRequest);
+            let Some(version) = recovered.get_saved_version(stage_index) else { continue };
+            let request = AdmissionMessage::HolderRequest(version);
             let holders = recovered.replicas[stage_index].iter().filter(|id| recovered.is_live(**id));
             for member_id in holders.choose_multiple(&mut environment.rng, HOLDER_REQUEST_COUNT) {
                 let member = &recovered.members[member_id];
@@ -158,20 +155,17 @@ impl Participant {
     }
 
     /// Installs a deferred ledger whose recovery is confirmed, once a holder of each stage has attested its saved
-    /// version or a later one. Before `Feature::HolderRules`, holders report only `index`.
-    pub(super) fn record_holder_index(
+    /// version or a later one.
+    pub(super) fn record_holder_reply(
         &mut self,
         environment: &mut Environment,
         peer: PublicKey,
         index: u64,
-        version: Option<Version>,
+        version: Version,
     ) {
         let Some(DeferredRecovery { endorsed, answers, .. }) = &mut self.deferred_recovery else { return };
         let recovered = &endorsed.ledger;
-        if recovered.find_member_id(&peer).is_none()
-            || recovered.compare_generation(index).is_ne()
-            || (version.is_none() && recovered.is_active(Feature::HolderRules))
-        {
+        if recovered.find_member_id(&peer).is_none() || recovered.compare_generation(index).is_ne() {
             return;
         }
         answers.insert(peer, (environment.now, version));
@@ -180,11 +174,10 @@ impl Participant {
         answers.retain(|peer, (time, _)| environment.now - *time < ANSWER_LIFETIME && !is_removed(*peer));
         let has_holder = |stage_index: usize| {
             let holders = recovered.replicas[stage_index].iter().filter(|id| recovered.is_live(**id));
-            holders.filter_map(|id| answers.get(&recovered.members[id].public_key)).any(|(_, version)| {
-                match version.zip(recovered.get_saved_version(stage_index)) {
-                    Some((held, saved)) => held == saved || held.position > saved.position,
-                    None => !recovered.is_active(Feature::HolderRules),
-                }
+            holders.filter_map(|id| answers.get(&recovered.members[id].public_key)).any(|(_, held)| {
+                recovered
+                    .get_saved_version(stage_index)
+                    .is_some_and(|saved| *held == saved || held.position > saved.position)
             })
         };
         if !recovered.has_unconfirmed_recovery()

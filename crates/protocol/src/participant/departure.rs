@@ -60,8 +60,7 @@ impl Participant {
             self.departure.voter_survey.get_result(now).is_some_and(|it| it.contains_member(ledger, member_id));
         let is_promotable = self.replica.follows_saved_version() && ledger.admission.is_active(member_id);
         // The entry that has replaced a set is confirmed only with that set's members.
-        let witness_sets = ledger.get_recorded_witness_sets();
-        let is_witness = witness_sets.is_some_and(|sets| sets.list_members(context.stage_index).contains(&member_id));
+        let is_witness = ledger.get_witness_sets().list_members(context.stage_index).contains(&member_id);
         let has_waited = match (ledger.is_replica(member_id) || is_voter || is_witness, is_promotable) {
             (true, _) => now >= deadline,
             (false, true) => now + LEAVE_TIMEOUT >= deadline + PROMOTION_TIMEOUT,
@@ -119,8 +118,8 @@ impl Participant {
     /// Says why the confirmation that retires a replaced set may still need this node.
     fn describe_retirement_wait(&self) -> Option<String> {
         let ledger = self.get_ledger();
-        let sets = ledger.get_recorded_witness_sets().filter(|_| ledger.saved.is_some())?;
-        let retirement_index = sets.find_retirement_index()?;
+        let sets = ledger.get_witness_sets();
+        let retirement_index = sets.find_retirement_index().filter(|_| ledger.saved.is_some())?;
         sets.list_members(self.process.stage_index).contains(&self.process.member_id).then(|| {
             format!("too few replicas have confirmed the change of a replica set at ledger index {retirement_index}")
         })

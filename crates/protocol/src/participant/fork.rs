@@ -17,7 +17,6 @@ use super::Participant;
 use super::fork_survey::{ForkSurvey, Verdict};
 use crate::context::{Context, Environment};
 use crate::event::Event;
-use crate::feature::Feature;
 use crate::feed::{EndorsedLedger, create_offer};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, ExitReason, StorageRequest, StoredContents};
@@ -79,7 +78,7 @@ impl Fork {
         self.notice_time = Some(context.now);
         let own_id = context.member_id;
         let voters = context.ledger.get_voter_ids().filter(move |voter| *voter != own_id);
-        if self.record.is_none() || !context.ledger.is_active(Feature::SafetyRules) {
+        if self.record.is_none() {
             // The survey needs the other history's present ledger.
             let voter = voters.clone().choose(&mut context.environment.rng);
             voter.into_iter().for_each(|id| context.send(id, Message::Feed(FeedMessage::SnapshotRequest)));
@@ -172,9 +171,7 @@ impl Participant {
     ) {
         // Ledgers without overlapping lineages do not show where they have split.
         let has_known_split = other.ledger.get_lineage().conflicts_with(self.get_ledger().get_lineage());
-        // Release 0.2.0 records and announces every conflict without a survey.
-        let is_surveyed = (self.has_recorded_fork() || self.has_fork_notice)
-            && [self.get_ledger(), &other.ledger].iter().all(|ledger| ledger.is_active(Feature::SafetyRules));
+        let is_surveyed = self.has_recorded_fork() || self.has_fork_notice;
         if is_surveyed || !has_known_split {
             self.record_fork(environment, other);
             self.admission.accept_fork();

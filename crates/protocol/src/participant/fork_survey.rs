@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use crate::context::Context;
 use crate::control::TOLERATED_OLD_DISK_COUNT;
-use crate::feature::Feature;
 use crate::feed::EndorsedLedger;
 use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
 use crate::message::FeedMessage;
@@ -123,14 +122,7 @@ impl ForkSurvey {
         let has_confirmed_own = confirmed_prefix.conflicts_with(other.get_lineage());
         let is_own_holder = |id| (own_old_disk_count > 0 && own_holders.contains(&id)) || is_silent(id);
         let may_confirm_own = has_confirmed_own || may_be_confirmed(own, &own_holders);
-        // A node of release 0.2.0 never answers.
-        let has_silent_quorum = !own.is_active(Feature::SafetyRules)
-            && other.has_confirmation_quorum(
-                SetSelection::Oldest,
-                |id| other_holders.contains(&id) || is_silent(id),
-                0,
-            );
-        self.verdict = if !may_be_confirmed(other, &other_holders) && (may_confirm_own || !has_silent_quorum) {
+        self.verdict = if !may_be_confirmed(other, &other_holders) {
             Verdict::Undecided
         } else if may_confirm_own {
             Verdict::BothConfirmed
@@ -196,7 +188,7 @@ impl ForkSurvey {
 
 /// Returns the replicas of `ledger`, and the former ones that its confirmations still need.
 fn list_possible_holders(ledger: &Ledger) -> Vec<MemberId> {
-    let sets = ledger.get_recorded_witness_sets().into_iter();
-    let witnesses = sets.flat_map(|sets| (0..ledger.get_stage_count()).flat_map(|index| sets.list_members(index)));
+    let sets = ledger.get_witness_sets();
+    let witnesses = (0..ledger.get_stage_count()).flat_map(|index| sets.list_members(index));
     witnesses.chain(ledger.replicas.iter().flatten().copied()).collect()
 }

@@ -11,7 +11,6 @@ use rand::seq::IteratorRandom;
 
 use super::Participant;
 use crate::context::{Context, Environment};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::io::ExitReason;
 use crate::ledger::admission::{RecoveryProof, get_majority_size};
@@ -54,8 +53,7 @@ pub(super) fn send_recovery_proof(context: &mut Context, peer: PublicKey) {
         let has_holders = ledger.replicas.iter().all(|replicas| replicas.iter().any(|id| ledger.is_live(*id)));
         !ledger.has_unconfirmed_recovery() && context.is_registered() && (has_holders || ledger.saved.is_none())
     };
-    if ledger.is_active(Feature::LongRunRules)
-        && (is_member || can_continue())
+    if (is_member || can_continue())
         && let Some(proof) = RecoveryProof::new(ledger, &context.environment.public_key)
     {
         let proof = Box::new(proof);

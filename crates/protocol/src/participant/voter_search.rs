@@ -121,12 +121,6 @@ impl Participant {
         peer: PublicKey,
         message: Message,
     ) -> Option<Message> {
-        if let Message::Admission(AdmissionMessage::LedgerIndex(index)) = message {
-            self.record_holder_index(environment, peer, index, None);
-            if self.has_exited {
-                return None;
-            }
-        }
         let (search, context) = (&mut self.voter_search, &mut self.process.get_context(environment));
         let ledger = context.ledger;
         if search.round_time.is_some() && peer != context.environment.public_key {
@@ -167,7 +161,7 @@ impl Participant {
                 self.answer_holder_request(environment, peer, version)
             }
             Message::Admission(AdmissionMessage::HolderReply { ledger_index, version }) => {
-                self.record_holder_index(environment, peer, ledger_index, Some(version))
+                self.record_holder_reply(environment, peer, ledger_index, version)
             }
             Message::Admission(AdmissionMessage::RecoveryProof { proof, is_member }) => {
                 self.handle_recovery_proof(environment, peer, &proof, is_member)

@@ -6,7 +6,6 @@
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
-use crate::ledger::WitnessSets;
 use crate::version::Position;
 
 /// After this long, the nodes with working disks have synced a confirmed entry and deleted the versions that it supersedes.
@@ -34,8 +33,7 @@ impl PendingDeletion {
     fn needs_confirmation(self, context: &Context) -> bool {
         let confirmation = &context.environment.confirmation;
         // A restarted process first sees a replaced set long after the position that the ledger has recorded.
-        let recorded_position =
-            context.ledger.get_recorded_witness_sets().and_then(WitnessSets::find_replacement_position);
+        let recorded_position = context.ledger.get_witness_sets().find_replacement_position();
         let replacement_position = confirmation.replaced_set_position.into_iter().chain(recorded_position).min();
         let is_witnessed = self.ledger_index <= confirmation.witnessed_index
             && replacement_position.is_none_or(|position| self.position > Some(position));

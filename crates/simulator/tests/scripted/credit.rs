@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shapeshift_protocol::Message;
-use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::message::ControlMessage;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 

@@ -11,8 +11,6 @@ use shapeshift_protocol::identity::{SecretKey, compute_digest};
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
 use shapeshift_protocol::ledger::admission::{AdmissionStatus, FounderAction, InvitationError, InvitationTerms};
 use shapeshift_protocol::message::{AdmissionMessage, SnapshotTransfer};
-use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
-use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, StoredContents};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
 

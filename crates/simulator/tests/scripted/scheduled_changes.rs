@@ -8,7 +8,7 @@ use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Ledger, restore_stored_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::checkpoints::{get_refusal, roll_back};
+use super::checkpoints::roll_back;
 use super::ledger_driver::LedgerDriver;
 
 pub fn create_change(first_step: Option<u64>, text: &str) -> FounderAction {

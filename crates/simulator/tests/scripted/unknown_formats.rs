@@ -2,11 +2,10 @@
 
 use serde_json::json;
 use shapeshift_protocol::encoding::{DecodeError, encode_versioned};
-use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
+use shapeshift_protocol::io::ConsensusEvent;
 use shapeshift_protocol::ledger::Entry;
-use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::protocol_version::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, UnsupportedProtocolVersion};
-use shapeshift_protocol::{Input, Ledger, StartError, read_stored_ledger};
+use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
+use shapeshift_protocol::{Input, Ledger, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 #[test]
