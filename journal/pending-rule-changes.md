@@ -18,6 +18,5 @@ once it is merged. None has passed the whole test suite.
 
 | Patch | Design |
 | --- | --- |
-| [migration](patches/migration.patch) | A `migration` crate replays a released tail under the present rules, and an `AdoptState` entry gives all nodes one state. The gates of admission, witnesses and forks remain, as does `Feature::Contradictions`. It must also set `Checkpoint.is_unchecked` for checkpoints within one depth of the saved step |
 | [checked-versions](patches/checked-versions.patch) | A version answers only after `CheckpointCommand::ReportCheck` or later losses vouch for it, and the best checkpoint never expires |
 | [slow-coordinator](patches/slow-coordinator.patch) | Histories and logs are written on their own threads, and a stalling coordinator transfers the leadership. It does not need the others |
