@@ -49,15 +49,7 @@ impl CorpusOptions {
         let Self { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines, drop_blank_lines } =
             self.clone();
         let keep_blank_lines = (keep_blank_lines || drop_blank_lines).then_some(keep_blank_lines);
-        PrepareOptions {
-            corpus,
-            validation_corpus,
-            tokenizer,
-            text_field,
-            format,
-            keep_blank_lines,
-            uses_released_format: false,
-        }
+        PrepareOptions { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines }
     }
 
     fn describe_paths(&self) -> String {

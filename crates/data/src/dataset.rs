@@ -44,7 +44,6 @@ pub struct Dataset {
     manifest: Option<Arc<DatasetManifest>>,
     digest: Option<[u8; 32]>,
     prefetcher: Option<Arc<Prefetcher>>,
-    uses_released_targets: bool,
 }
 
 impl Dataset {
@@ -76,14 +75,7 @@ impl Dataset {
             digest: Some(manifest.get_digest()),
             manifest: Some(manifest),
             prefetcher: None,
-            uses_released_targets: false,
         })
-    }
-
-    /// Returns the dataset with the targets that release 0.3.0 reads: in conversations, they can repeat within a pass
-    /// and follow another conversation's prompt.
-    pub fn with_released_targets(&self) -> Self {
-        Self { uses_released_targets: self.has_released_conversations(), ..self.clone() }
     }
 
     fn has_released_conversations(&self) -> bool {
@@ -109,7 +101,6 @@ impl Dataset {
             manifest: None,
             digest: None,
             prefetcher: None,
-            uses_released_targets: false,
         }
     }
 
@@ -185,8 +176,7 @@ impl Dataset {
 
     /// `previous_distance` is the distance from the start of the adjacent sequence's window, or 0 if there is none.
     fn create_window(&self, split: &Arc<Split>, start: u64, previous_distance: u64, sequence_length: usize) -> Window {
-        let has_disjoint_targets = self.has_conversations() && !self.uses_released_targets;
-        let distance = if has_disjoint_targets { previous_distance } else { 0 };
+        let distance = if self.has_conversations() { previous_distance } else { 0 };
         let start = start.checked_sub(distance).unwrap_or_else(|| start + split.get_token_count() - distance);
         let token_count = if self.has_conversations() { 2 * sequence_length } else { sequence_length + 1 };
         Window { split: split.clone(), start, token_count: distance as usize + token_count }
@@ -238,7 +228,7 @@ impl Dataset {
     fn find_splice_period(&self, split: &Arc<Split>) -> Option<u64> {
         let [training, validation] =
             find_splice_periods(self.training.get_token_count(), self.validation.get_token_count())
-                .filter(|_| self.has_released_conversations() && !self.uses_released_targets)?;
+                .filter(|_| self.has_released_conversations())?;
         Some(if Arc::ptr_eq(split, &self.training) { training } else { validation })
     }
 

@@ -36,8 +36,6 @@ pub struct PrepareOptions {
     pub format: Option<Format>,
     /// Whether the blank lines of text files, such as paragraph breaks, are kept. `None` keeps them.
     pub keep_blank_lines: Option<bool>,
-    /// Whether conversations get the format version that release 0.3.0 reads, in which targets can repeat within a pass.
-    pub uses_released_format: bool,
 }
 
 impl Default for PrepareOptions {
@@ -49,7 +47,6 @@ impl Default for PrepareOptions {
             text_field: "text".to_owned(),
             format: None,
             keep_blank_lines: None,
-            uses_released_format: false,
         }
     }
 }
@@ -191,9 +188,8 @@ impl<'a> Preparation<'a> {
             tokenizer,
             tokenizer_definition,
             template_time,
-            uses_released_format: stored_manifest.map_or(options.uses_released_format, |manifest| {
-                manifest.format_version == CONVERSATION_FORMAT_VERSION
-            }),
+            uses_released_format: stored_manifest
+                .is_some_and(|manifest| manifest.format_version == CONVERSATION_FORMAT_VERSION),
             report_progress,
         })
     }

@@ -185,10 +185,11 @@ fn spliced_holdout_gives_no_target_after_another_prompt() {
         let fixture = Fixture::new();
         let letters = ('A'..='Z').cycle().take(record_count).map(String::from);
         let records = letters.map(|letter| create_record(&[("user", &letter), ("assistant", &letter.repeat(1000))]));
-        let options = PrepareOptions { uses_released_format: true, ..write_tokenizer(&fixture, SIMPLE_TEMPLATE) };
+        let options = write_tokenizer(&fixture, SIMPLE_TEMPLATE);
         let mut manifest = prepare_records(&fixture, &Vec::from_iter(records), options).get_manifest().unwrap().clone();
 
         // Divides the tokens as release 0.3.0 does.
+        manifest.format_version = 2;
         let (directory, shard) = (fixture.get_path("dataset"), manifest.training[0].clone());
         let contents = std::fs::read(directory.join(manifest.get_shard_file(&shard).name)).unwrap();
         let (header, tokens) = contents.split_at(12);
@@ -221,7 +222,6 @@ fn spliced_holdout_gives_no_target_after_another_prompt() {
             };
         let dataset = Dataset::open(&directory).unwrap();
         assert_eq!(count_spliced_targets(&dataset), [0, 0]);
-        assert_eq!(count_spliced_targets(&dataset.with_released_targets()).contains(&0), record_count == 25);
         // The validation split starts within a reply.
         assert_eq!(dataset.read_validation_sequences(usize::MAX >> 32, 16).unwrap().targets[0], IGNORED_TARGET);
     }
@@ -229,10 +229,10 @@ fn spliced_holdout_gives_no_target_after_another_prompt() {
 
 #[test]
 fn no_target_repeats_within_a_pass() {
-    [false, true].into_iter().for_each(check_unique_targets);
+    [2, 3].into_iter().for_each(check_unique_targets);
 }
 
-fn check_unique_targets(uses_released_format: bool) {
+fn check_unique_targets(format_version: u32) {
     const SEQUENCE_LENGTH: usize = 16;
     let fixture = Fixture::new();
     // Each character of a reply is a token of its own, which occurs once in the corpus.
@@ -244,7 +244,10 @@ fn check_unique_targets(uses_released_format: bool) {
     let tokenizer = json!({"version": "1.0", "model": {"type": "BPE", "vocab": vocabulary, "merges": []}});
     fixture.write_file("model/tokenizer.json", tokenizer.to_string());
     let records = replies.each_ref().map(|reply| create_record(&[("user", "q"), ("assistant", reply)]));
-    let dataset = prepare_records(&fixture, &records, PrepareOptions { uses_released_format, ..options });
+    let mut manifest = prepare_records(&fixture, &records, options).get_manifest().unwrap().clone();
+    manifest.format_version = format_version;
+    manifest.write(&fixture.get_path("dataset")).unwrap();
+    let dataset = Dataset::open(&fixture.get_path("dataset")).unwrap();
     let pass_length = (dataset.get_manifest().unwrap().get_training_token_count() - 1) / SEQUENCE_LENGTH as u64;
     let read_pass = |index| {
         dataset.read_training_sequences(&[1; 32], index * pass_length..(index + 1) * pass_length, SEQUENCE_LENGTH)

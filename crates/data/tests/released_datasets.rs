@@ -1,4 +1,4 @@
-//! A dataset that release 0.3.0 has prepared is recognized, repaired and sampled as before.
+//! A dataset that release 0.3.0 has prepared is recognized, repaired and read.
 
 use std::fs;
 use std::path::Path;
@@ -9,7 +9,7 @@ use shapeshift_kernels::IGNORED_TARGET;
 /// The fixture's `manifest.json` is the output of `prepare --corpus chat.jsonl chat.jsonl --tokenizer model`. Its inputs
 /// have unknown fields, unsorted arguments, an ASCII separator, and a tokenizer whose class follows from `model_type`.
 #[test]
-fn dataset_of_conversations_keeps_its_tokens_and_batches() {
+fn dataset_of_conversations_keeps_its_tokens() {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/v33/conversations");
     let (directory, new_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let directory = directory.path();
@@ -24,20 +24,8 @@ fn dataset_of_conversations_keeps_its_tokens_and_batches() {
     let stored_options = PrepareOptions { tokenizer: Some(directory.join("tokenizer.json")), ..options.clone() };
     assert!(is_prepared_from(directory, &stored_options, &|_| {}).unwrap());
 
-    // A sequence that starts with a conversation has all of its targets, also those of the preceding sequence.
-    let sequences = Dataset::open(directory)
-        .unwrap()
-        .with_released_targets()
-        .read_training_sequences(&[1; 32], 0..200, 40)
-        .unwrap();
-    let mut reply_count = 0;
-    for (inputs, targets) in sequences.inputs.chunks(40).zip(sequences.targets.chunks(40)) {
-        if inputs.starts_with(&b"u:1;a:".map(u32::from)) {
-            assert_ne!(targets[5], IGNORED_TARGET);
-            reply_count += 1;
-        }
-    }
-    assert!(reply_count > 20, "reply_count={reply_count}");
+    let sequences = Dataset::open(directory).unwrap().read_training_sequences(&[1; 32], 0..200, 40).unwrap();
+    assert!(sequences.targets.iter().filter(|target| **target != IGNORED_TARGET).count() > 200);
 
     // The dataset gives its tokenizer to another one, although its original files now give other settings.
     let stored_tokenizer = stored.tokenizer.unwrap();

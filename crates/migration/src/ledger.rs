@@ -1,9 +1,11 @@
 //! Converts a released ledger snapshot, and replays the entries after it under the present rules.
 
+use std::collections::BTreeSet;
+
 use shapeshift_protocol::compression::decompress_record;
 use shapeshift_protocol::encoding::{DecodeError, POSITIONAL_FORMAT, decode_versioned};
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, AdmissionRefusal};
-use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, Refusal};
+use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, MemberId, Refusal};
 
 use crate::logs::{transcode_record, transcode_snapshot};
 use crate::{MigrationError, version1};
@@ -54,6 +56,17 @@ pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, Migr
         converter.reset_witness_sets();
     }
     Ok(ledger)
+}
+
+/// Refuses to run a migrated `ledger` in which a saved stage has only open members. Only release 0.1.0 admitted those first.
+pub fn check_vetted_replicas(ledger: &Ledger) -> Result<(), MigrationError> {
+    let is_open = |id: &MemberId| ledger.restricts_open_members() && !ledger.admission.is_vetted(*id);
+    let has_only_open_members = |replicas: &BTreeSet<MemberId>| {
+        replicas.iter().all(is_open) && replicas.iter().any(|id| ledger.is_quorum_member(*id))
+    };
+    let stage_index = ledger.replicas.iter().position(has_only_open_members);
+    let stage_index = stage_index.filter(|_| ledger.awaits_adoption() && ledger.saved.is_some());
+    stage_index.map_or(Ok(()), |stage_index| Err(MigrationError::StageWithoutVettedReplica { stage_index }))
 }
 
 pub(crate) fn decode_commands(bytes: &[u8]) -> Result<Vec<Command>, DecodeError> {

@@ -4,11 +4,11 @@
 
 use serde_json::{Value, json};
 use shapeshift_formats::released_genesis::insert_later_settings;
-use shapeshift_migration::{migrate_contents, migrate_ledger};
+use shapeshift_migration::{check_vetted_replicas, migrate_contents, migrate_ledger};
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
-use shapeshift_protocol::ledger::{Command, Ledger, MemberId, Registration};
+use shapeshift_protocol::ledger::{Command, Ledger, LedgerConverter, MemberId, Registration};
 use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
 use shapeshift_protocol::metering::MeteringCommand;
 use shapeshift_protocol::version::{Digest, VersionRecord};
@@ -194,4 +194,32 @@ fn replay_that_would_drop_a_save_is_refused_with_the_remedy() {
     entry.unwrap().bytes = ledger.encode_entry(&[]).into();
     let error = migrate_ledger(&stored.snapshot, &stored.entries).unwrap_err().to_string();
     assert!(error.contains("restart this node once"), "{error}");
+}
+
+#[test]
+fn stage_of_only_open_members_is_refused_with_the_remedy() {
+    let mut ledger = read_fixture_ledger("v1/finished", 0);
+    for member_id in ledger.replicas[1].clone() {
+        check_vetted_replicas(&ledger).unwrap();
+        ledger.admission.records.get_mut(&member_id).unwrap().invitation.as_mut().unwrap().is_vetted = false;
+        LedgerConverter(&mut ledger).record_provisional_members();
+    }
+    let error = check_vetted_replicas(&ledger).unwrap_err().to_string();
+    assert!(error.contains("stage 1 has only open members") && error.contains("release 0.4.0"), "{error}");
+}
+
+#[test]
+fn update_record_of_format_version_1_keeps_its_meaning() {
+    let record = [&[1, 7, 2][..], &[b'p'; 32], &[8, 2], &[b'v'; 32], &0.5_f32.to_le_bytes(), b"\x03abc"].concat();
+    let expected_record = [
+        &b"\x02\x84\xa6parent\x82\xa8position\x82\xa4step\x07\xa5epoch\x02\xa6digest\xc4\x20"[..],
+        &[b'p'; 32],
+        b"\xa7version\x82\xa8position\x82\xa4step\x08\xa5epoch\x02\xa6digest\xc4\x20",
+        &[b'v'; 32],
+        b"\xb3learning_rate_scale\xca\x3f\0\0\0\xa8gradient\xc4\x03abc",
+    ]
+    .concat();
+    let logs = [("stage-7-2.log".to_owned(), vec![record.into()])].into();
+    let contents = migrate_contents(StoredContents { logs, ..StoredContents::default() }).unwrap();
+    assert_eq!(contents.logs["stage-7-2.log"], [expected_record]);
 }

@@ -1,7 +1,6 @@
 //! Network configuration.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::RangeInclusive;
 
 use crate::{LinkConditions, NetworkError};
 
@@ -38,8 +37,8 @@ pub struct NetworkConfig {
     pub is_relay_only: bool,
     /// Peers with another run identifier are refused.
     pub run_id: [u8; 32],
-    /// Peers that support none of these versions are refused.
-    pub protocol_versions: RangeInclusive<u32>,
+    /// Peers of another protocol version are refused.
+    pub protocol_version: u32,
     /// Sends all datagrams through the link emulator. An emulated node reaches only other emulated nodes.
     pub emulated_link: Option<LinkConditions>,
     /// The volunteer's upload limit. It covers messages and their packet headers, but not acknowledgements.
@@ -60,7 +59,7 @@ impl NetworkConfig {
             relay: None,
             is_relay_only: false,
             run_id,
-            protocol_versions: protocol_version..=protocol_version,
+            protocol_version,
             emulated_link: None,
             upload_limit_bits_per_second: None,
             declared_uplink_bits_per_second: None,

@@ -11,7 +11,8 @@ const MAX_HELLO_BYTES: usize = 256;
 /// Later protocol versions may only append fields, so that every version can report a mismatch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    pub min_version: u32,
+    /// Releases up to 0.4.0 support a range of versions. Later ones send one version as both bounds.
+    min_version: u32,
     run_id: [u8; 32],
     /// The Unix time of the process's start in microseconds. It orders processes that use the same key.
     pub start_time: u64,
@@ -23,7 +24,7 @@ pub(crate) struct Hello {
 impl Hello {
     pub fn new(config: &NetworkConfig) -> Self {
         let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let (min_version, max_version) = config.protocol_versions.clone().into_inner();
+        let (min_version, max_version) = (config.protocol_version, config.protocol_version);
         Self { min_version, run_id: config.run_id, start_time, max_version, max_stripe_count: MAX_STRIPE_COUNT }
     }
 

@@ -43,7 +43,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Shared {
     pub endpoint: Endpoint,
     pub emulator: Option<Arc<Emulator>>,
-    pub hello: tokio::sync::watch::Sender<Hello>,
+    pub hello: Hello,
     pub peers: PeerTable,
     pub dial_policy: DialPolicy,
     pub dialed_addresses: DialedAddresses,
@@ -106,7 +106,7 @@ impl Network {
             dialed_addresses: DialedAddresses::default(),
             endpoint,
             emulator,
-            hello: tokio::sync::watch::Sender::new(Hello::new(&config)),
+            hello: Hello::new(&config),
             scheduler: Scheduler::new(estimator, config.upload_limit_bits_per_second),
             incoming,
             receive_budgets: Default::default(),
@@ -148,13 +148,6 @@ impl Network {
         addresses.truncate(MAX_ADDRESS_COUNT - 1);
         addresses.extend(shared.relay_url.clone());
         addresses
-    }
-
-    /// Refuses peers that do not support `min_version` from now on, including those that are connected.
-    pub fn require_protocol_version(&self, min_version: u32) {
-        self.shared
-            .hello
-            .send_if_modified(|hello| std::mem::replace(&mut hello.min_version, min_version) != min_version);
     }
 
     /// Allows dials to the relays among `addresses`, and to private, loopback or link-local addresses if one of them is such.

@@ -263,7 +263,7 @@ impl Session {
         if let Some(ConnectionError::ApplicationClosed(close)) = self.connection.close_reason()
             && close.error_code == INCOMPATIBLE_CLOSE_CODE
             && let Some(incompatibility) =
-                Hello::decode(&close.reason).and_then(|hello| shared.hello.borrow().find_incompatibility(&hello))
+                Hello::decode(&close.reason).and_then(|hello| shared.hello.find_incompatibility(&hello))
         {
             shared.peers.record_incompatibility(self.peer, incompatibility);
         }
@@ -282,9 +282,7 @@ impl Session {
         readers: &mut JoinSet<Result<(), StreamError>>,
     ) -> Result<(), StreamError> {
         let mut hello_stream = self.connection.open_uni().await?;
-        let mut local_hello = shared.hello.subscribe();
-        let hello_bytes = local_hello.borrow().encode();
-        hello_stream.write_all(&hello_bytes).await?;
+        hello_stream.write_all(&shared.hello.encode()).await?;
         // Dropping a stream finishes it.
         drop(hello_stream);
         // Messages follow without waiting for the reply; the peer reads them only after it has checked the hello.
@@ -309,11 +307,6 @@ impl Session {
                     let (shared, session, stream) = (shared.clone(), self.clone(), stream?);
                     readers.spawn(async move { stream::read_messages(&shared, &session, stream).await });
                 }
-                Ok(()) = local_hello.changed() => {
-                    if self.refuse_if_incompatible(shared, &hello) {
-                        return Ok(());
-                    }
-                }
                 Some(Ok(result)) = readers.join_next() => result?,
                 Some(Ok(result)) = writers.join_next() => result?,
             }
@@ -322,9 +315,8 @@ impl Session {
 
     /// Returns whether it closed the connection.
     fn refuse_if_incompatible(&self, shared: &Shared, remote_hello: &Hello) -> bool {
-        let local_hello = *shared.hello.borrow();
-        let Some(incompatibility) = local_hello.find_incompatibility(remote_hello) else { return false };
-        self.connection.close(INCOMPATIBLE_CLOSE_CODE, &local_hello.encode());
+        let Some(incompatibility) = shared.hello.find_incompatibility(remote_hello) else { return false };
+        self.connection.close(INCOMPATIBLE_CLOSE_CODE, &shared.hello.encode());
         shared.peers.record_incompatibility(self.peer, incompatibility);
         true
     }

@@ -29,7 +29,7 @@ pub(crate) async fn detect_successor(shared: Arc<Shared>) {
             interval = MIN_PROBE_INTERVAL;
             continue;
         }
-        if fetch_own_hello(&shared).await.is_some_and(|hello| shared.hello.borrow().is_superseded_by(&hello)) {
+        if fetch_own_hello(&shared).await.is_some_and(|hello| shared.hello.is_superseded_by(&hello)) {
             shared.peers.record_supersession(shared.endpoint.get_local_id());
         }
         interval = MAX_PROBE_INTERVAL.min(2 * interval);

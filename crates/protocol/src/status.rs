@@ -46,7 +46,7 @@ pub struct Status {
     /// if this is equal. Nodes of 0.3.0 omit it.
     #[serde(default)]
     pub history_id: u32,
-    /// The protocol version that the run has activated.
+    /// The protocol version of the ledger.
     #[serde(default)]
     pub protocol_version: u32,
     /// Whether the initial weights are saved.

@@ -1,9 +1,9 @@
-//! Appends to the golden file each simulated sample that has a field or variant which no earlier sample has.
+//! Appends to the golden file each simulated entry or snapshot that has a field or variant which no earlier sample has.
 
 use std::collections::BTreeSet;
 
 use rmpv::Value;
-use shapeshift_simulator::{GOLDEN_FILE_PATH, Sample, collect_samples};
+use shapeshift_simulator::{GOLDEN_FILE_PATH, Sample, SampleKind, collect_samples};
 
 /// Returns each field or variant name in `value`, with the name that contains it.
 fn list_names(parent_name: &str, value: &Value) -> Vec<String> {
@@ -33,7 +33,8 @@ fn main() -> std::io::Result<()> {
     for line in text.lines() {
         insert_names(&mut known_names, &serde_json::from_str(line)?);
     }
-    let mut samples: Vec<_> = (0..24).flat_map(collect_samples).collect();
+    let mut samples: Vec<_> =
+        (0..24).flat_map(collect_samples).filter(|sample| sample.kind != SampleKind::Message).collect();
     samples.sort_by_key(|sample| sample.bytes.len());
     for sample in samples.iter().filter(|sample| insert_names(&mut known_names, sample)) {
         text += &(serde_json::to_string(sample)? + "\n");

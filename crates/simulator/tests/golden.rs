@@ -1,13 +1,13 @@
-//! Messages, entries and snapshots that earlier builds encoded keep their meaning and their bytes.
+//! Entries and snapshots that earlier builds encoded keep their meaning and their bytes.
 
+use shapeshift_protocol::Ledger;
 use shapeshift_protocol::encoding::{DecodeError, decode_versioned, encode_versioned};
 use shapeshift_protocol::ledger::Command;
-use shapeshift_protocol::{Ledger, Message};
 use shapeshift_simulator::{GOLDEN_FILE_PATH, Sample, SampleKind};
 
 fn transcode_sample(sample: &Sample) -> Result<Sample, DecodeError> {
     let bytes = match sample.kind {
-        SampleKind::Message => Message::decode(&sample.bytes)?.encode().into(),
+        SampleKind::Message => unreachable!("no release stores a message, or receives that of another"),
         SampleKind::Entry => encode_versioned(&decode_versioned::<Vec<Command>>(&sample.get_record())?),
         SampleKind::Snapshot => decode_versioned::<Ledger>(&sample.bytes)?.to_bytes(),
     };

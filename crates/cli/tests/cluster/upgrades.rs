@@ -50,6 +50,7 @@ fn training_cluster_of_the_previous_release_continues_on_one_ledger() {
         let ledgers = Vec::from_iter(nodes.iter().map(|node| read_ledger(&node.data_dir)));
         ledgers.iter().all(|ledger| ledger.index == ledgers[0].index).then_some(ledgers)
     });
-    assert!(ledgers.iter().all(|ledger| ledger.to_bytes() == ledgers[0].to_bytes()));
+    let texts = Vec::from_iter(ledgers.iter().map(|ledger| ledger.to_bytes().escape_ascii().to_string()));
+    texts.iter().for_each(|text| assert_eq!(*text, texts[0]));
     workspace.check_history();
 }

@@ -31,7 +31,7 @@ use crate::{
 pub(crate) const MAX_STANDARD_DATAGRAM_BYTES: u16 = 1472;
 /// Shorter datagrams are mostly acknowledgements and control messages.
 pub(crate) const MIN_FULL_DATAGRAM_BYTES: usize = 1200;
-/// The same in every protocol version; the version is negotiated in the hello message.
+/// The same in every protocol version; the version is in the hello message.
 const ALPN: &[u8] = b"shapeshift";
 /// Offered beside [`ALPN`] by a handshake that may be answered only through a relay. Omitting the UDP addresses would not
 /// suffice, because iroh sends every handshake to all addresses that it has known for the peer.

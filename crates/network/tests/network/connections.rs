@@ -182,7 +182,7 @@ async fn partition_blocks_messages_until_it_heals() {
 async fn both_sides_learn_why_they_are_incompatible() {
     let cases = [
         (
-            NetworkConfig { protocol_versions: 2..=3, ..build_config(2) },
+            NetworkConfig { protocol_version: 2, ..build_config(2) },
             Incompatibility::OutdatedNode { required: 2, local: 1 },
             Incompatibility::OutdatedPeer { required: 2, remote: 1 },
         ),
@@ -199,17 +199,6 @@ async fn both_sides_learn_why_they_are_incompatible() {
         wait_until(|| server.get_link(client.id).incompatibility.as_ref() == Some(&expected_at_server)).await;
         assert!(server.receiver.try_recv().is_err());
     }
-}
-
-#[tokio::test]
-async fn peers_with_a_common_version_connect_until_one_requires_a_newer_version() {
-    let newer_config = NetworkConfig { protocol_versions: 1..=2, ..build_config(2) };
-    let (client, mut server) = Node::start_pair(build_config(1), newer_config).await;
-    client.send_text(server.id, "accepted");
-    assert_eq!(server.receive_message().await.bytes, "accepted");
-    server.network.require_protocol_version(2);
-    let expected = Some(Incompatibility::OutdatedNode { required: 2, local: 1 });
-    wait_until(|| client.get_link(server.id).incompatibility == expected).await;
 }
 
 #[tokio::test]

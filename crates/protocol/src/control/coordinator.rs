@@ -158,6 +158,13 @@ impl Coordinator {
             }
             (self.proposal_time, self.is_commit_overdue) = (None, true);
         }
+        if let Some(command) = ledger.create_adoption_command() {
+            self.proposal_time = Some(now);
+            return context
+                .environment
+                .outbox
+                .request_consensus(ConsensusRequest::Propose(ledger.encode_entry(&[command]).into()));
+        }
         let mut commands = Vec::new();
         // Consensus drops an oversized entry. Its first save always fits, and proposers repeat whatever else does not.
         let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
@@ -230,9 +237,6 @@ impl Coordinator {
         // An overdue entry may still commit, and may hold a removal too.
         if !self.is_commit_overdue {
             entry.extend(self.removals.take_safe_removal(context, &mut self.membership, &entry));
-        }
-        if let Some(command) = ledger.create_adoption_command() {
-            entry = vec![command];
         }
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);

@@ -1,5 +1,5 @@
 //! Messages between nodes. The transport authenticates the sender and binds each connection to one run and
-//! a range of protocol versions.
+//! the protocol version.
 
 mod admission;
 mod control;

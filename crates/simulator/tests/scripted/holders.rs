@@ -247,23 +247,6 @@ fn first_vetted_replica_of_an_upgraded_stage_holds_every_save() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: open members have the only copies of a stage of an upgraded run")]
-fn known_issue_upgraded_run_survives_the_loss_of_its_open_members() {
-    let (mut cluster, open_members) = form_upgraded_cluster();
-    cluster.wait_for_steps(3);
-    assert!(cluster.list_replicas(1).iter().all(|index| open_members.contains(index)));
-    stop_nodes(&mut cluster, &open_members);
-    cluster.run_for(Duration::from_secs(5));
-    let saved_step = cluster.ledger.get_saved_step();
-    invite_upgraded_nodes(&mut cluster);
-    let has_advanced = (0..120).any(|_| {
-        cluster.run_for(Duration::from_secs(1));
-        cluster.ledger.get_saved_step() > saved_step
-    });
-    assert!(has_advanced, "known issue: open members have the only copies of a stage of an upgraded run");
-}
-
-#[test]
 fn former_provisional_members_pass_on_their_checkpoints() {
     let (mut cluster, open_members) = form_upgraded_cluster();
     cluster.execute_action(0, FounderAction::PinCheckpoint);
