@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::size_limits::MAX_ENTRY_BYTES;
 use crate::version::Digest;
-use crate::{Command, Ledger, Refusal};
+use crate::{Command, Ledger, Lineage, Refusal};
 
 const MAX_CHUNK_BYTES: usize = MAX_ENTRY_BYTES / 2;
 
@@ -18,7 +18,8 @@ pub struct StateChunk {
     /// The index of that ledger. The chunk is refused after any other entry, whose effect it would lack.
     ledger_index: u64,
     offset: usize,
-    is_last: bool,
+    /// The lineage of that ledger, in the last chunk only. Each chunk extends it, so it is not part of `bytes`.
+    lineage: Option<Lineage>,
     bytes: Bytes,
 }
 
@@ -37,20 +38,21 @@ impl Ledger {
         let bytes = Bytes::from(state.to_bytes());
         let offset = if bytes.starts_with(adopted_bytes) { adopted_bytes.len() } else { 0 };
         let end = bytes.len().min(offset + MAX_CHUNK_BYTES);
-        let (is_last, bytes) = (end == bytes.len(), bytes.slice(offset..end));
-        Some(Command::AdoptState(StateChunk { ledger_index: self.index, offset, is_last, bytes }))
+        let (lineage, bytes) = ((end == bytes.len()).then(|| self.lineage.clone()), bytes.slice(offset..end));
+        Some(Command::AdoptState(StateChunk { ledger_index: self.index, offset, lineage, bytes }))
     }
 
     pub(crate) fn adopt_state(&mut self, chunk: &StateChunk, previous_index: u64) -> Result<(), Refusal> {
-        let &StateChunk { ledger_index, offset, is_last, ref bytes } = chunk;
+        let &StateChunk { ledger_index, offset, ref lineage, ref bytes } = chunk;
         let refusal = Refusal::UnexpectedStateChunk { ledger_index, offset };
         let adopted_bytes = self.adopted_bytes.as_ref().filter(|_| ledger_index == previous_index);
         let Some(prefix) = adopted_bytes.and_then(|bytes| bytes.get(..offset)) else { return Err(refusal) };
         let bytes = [prefix, bytes].concat();
-        if is_last {
+        if let Some(lineage) = lineage.clone() {
             let state = Self::from_bytes(&bytes).ok().filter(|state| state.genesis == self.genesis).ok_or(refusal)?;
-            let lineage = std::mem::take(&mut self.lineage);
+
             *self = Self { index: self.index, history_digest: self.history_digest, lineage, ..state };
+            self.extend_lineage();
             // Unsaved work followed the rules of the earlier release.
             self.abort_attempt();
         } else {

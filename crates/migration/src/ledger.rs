@@ -1,14 +1,13 @@
 //! Converts a released ledger snapshot, and replays the entries after it under the present rules.
 
-use std::collections::BTreeSet;
-
-use shapeshift_protocol::compression::decompress_record;
-use shapeshift_protocol::encoding::{DecodeError, POSITIONAL_FORMAT, decode_versioned};
+use shapeshift_protocol::encoding::decode_versioned;
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, AdmissionRefusal};
-use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, MemberId, Refusal};
+use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, Refusal};
+use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 
-use crate::logs::{transcode_record, transcode_snapshot};
-use crate::{MigrationError, version1};
+use crate::MigrationError;
+use crate::entry::ReleasedEntry;
+use crate::logs::transcode_snapshot;
 
 // The first protocol version whose ledger has each kind of state.
 const SEALED_NAMES_VERSION: u32 = 4;
@@ -22,8 +21,8 @@ const SKIPPED_BATCHES_VERSION: u32 = 35;
 /// Returns the ledger after a `snapshot` of an earlier protocol version and the `entries` that follow it.
 pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, MigrationError> {
     let mut ledger = decode_versioned::<Ledger>(&transcode_snapshot(snapshot)?)?.validate_snapshot()?;
-    let version = ledger.get_protocol_version();
-    let mut converter = LedgerConverter(&mut ledger);
+    let mut version = ledger.get_protocol_version();
+    let converter = &mut LedgerConverter(&mut ledger);
     converter.require_adoption();
     if version < CHECKPOINT_ANCESTORS_VERSION {
         converter.infer_checkpoint_ancestors();
@@ -31,48 +30,42 @@ pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, Migr
     if version < SKIPPED_BATCHES_VERSION {
         converter.convert_skipped_batches();
     }
-    let emulate_release = |converter: &mut LedgerConverter| {
-        if version < VETTED_QUORUMS_VERSION {
-            converter.record_provisional_members();
-        }
-        // No node has written a checkpoint, and no loss has paused the run.
-        if version < CHECKPOINTS_VERSION {
-            converter.reset_checkpoints();
-        }
-    };
-    emulate_release(&mut converter);
+    emulate_release(converter, version);
     for entry in entries {
-        replay_entry(converter.0, entry.index, &entry.bytes, decode_commands(&entry.bytes)?)?;
-        emulate_release(&mut converter);
+        let ReleasedEntry { commands, activated_version } = ReleasedEntry::decode(&entry.bytes)?;
+        replay_entry(converter.0, entry.index, &entry.bytes, commands)?;
+        emulate_release(converter, version);
+        if let Some(newer_version) = activated_version.filter(|newer_version| *newer_version > version) {
+            convert_state(converter, std::mem::replace(&mut version, newer_version), newer_version);
+        }
     }
-    if version < SEALED_NAMES_VERSION {
-        converter.seal_account_names();
-    }
-    if version < OPERATION_CREDIT_VERSION {
-        converter.weight_credit_by_operations();
-    }
-    if version < WITNESS_SETS_VERSION {
-        converter.record_checkpoint_exposure();
-        converter.reset_witness_sets();
-    }
+    convert_state(converter, version, PROTOCOL_VERSION);
     Ok(ledger)
 }
 
-/// Refuses to run a migrated `ledger` in which a saved stage has only open members. Only release 0.1.0 admitted those first.
-pub fn check_vetted_replicas(ledger: &Ledger) -> Result<(), MigrationError> {
-    let is_open = |id: &MemberId| ledger.restricts_open_members() && !ledger.admission.is_vetted(*id);
-    let has_only_open_members = |replicas: &BTreeSet<MemberId>| {
-        replicas.iter().all(is_open) && replicas.iter().any(|id| ledger.is_quorum_member(*id))
-    };
-    let stage_index = ledger.replicas.iter().position(has_only_open_members);
-    let stage_index = stage_index.filter(|_| ledger.awaits_adoption() && ledger.saved.is_some());
-    stage_index.map_or(Ok(()), |stage_index| Err(MigrationError::StageWithoutVettedReplica { stage_index }))
+/// Reverts the effects of the present rules on state that protocol `version` lacks.
+fn emulate_release(converter: &mut LedgerConverter, version: u32) {
+    if version < VETTED_QUORUMS_VERSION {
+        converter.record_provisional_members();
+    }
+    // No node has written a checkpoint, and no loss has paused the run.
+    if version < CHECKPOINTS_VERSION {
+        converter.reset_checkpoints();
+    }
 }
 
-pub(crate) fn decode_commands(bytes: &[u8]) -> Result<Vec<Command>, DecodeError> {
-    match bytes {
-        [POSITIONAL_FORMAT, ..] => decode_versioned(&transcode_record::<Vec<version1::Command>>(bytes)?),
-        _ => decode_versioned(&decompress_record(bytes, usize::MAX)?),
+/// Adds the state that `newer_version` has and `older_version` lacks.
+fn convert_state(converter: &mut LedgerConverter, older_version: u32, newer_version: u32) {
+    let is_added = |version| (older_version + 1..=newer_version).contains(&version);
+    if is_added(SEALED_NAMES_VERSION) {
+        converter.seal_account_names();
+    }
+    if is_added(OPERATION_CREDIT_VERSION) {
+        converter.weight_credit_by_operations();
+    }
+    if is_added(WITNESS_SETS_VERSION) {
+        converter.record_checkpoint_exposure();
+        converter.reset_witness_sets();
     }
 }
 

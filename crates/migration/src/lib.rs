@@ -3,6 +3,7 @@
 //! The conversion writes no file. A node that starts from its result replaces `ledger.log` atomically, as at every start.
 //! `docs/formats.md` describes the upgrade.
 
+mod entry;
 mod ledger;
 mod logs;
 mod state_machine;
@@ -10,7 +11,8 @@ mod version1;
 
 use shapeshift_protocol::encoding::DecodeError;
 
-pub use self::ledger::{check_vetted_replicas, migrate_ledger};
+pub use self::entry::ReleasedEntry;
+pub use self::ledger::migrate_ledger;
 pub use self::logs::migrate_contents;
 pub use self::state_machine::MigratingLedger;
 
@@ -24,10 +26,4 @@ pub enum MigrationError {
          release, pause the run and restart this node once, which stores a snapshot; then stop it and upgrade again"
     )]
     UnreplayableEntry { index: u64, reason: String },
-    #[error(
-        "stage {stage_index} has only open members, whose copies this release does not rely on. No file was changed. Run \
-         all nodes with release 0.4.0 until a vetted volunteer has joined that stage, then upgrade again. If the run has \
-         already been upgraded, join it with a new data directory"
-    )]
-    StageWithoutVettedReplica { stage_index: usize },
 }

@@ -2,7 +2,8 @@
 
 use shapeshift_protocol::ledger::{Command, Ledger};
 
-use crate::ledger::{decode_commands, replay_entry};
+use crate::entry::ReleasedEntry;
+use crate::ledger::replay_entry;
 use crate::logs::is_released_snapshot;
 use crate::{MigrationError, migrate_ledger};
 
@@ -45,7 +46,7 @@ impl MigratingLedger {
             return Ok(false);
         }
         if self.ledger.awaits_adoption() {
-            let commands = decode_commands(bytes)?;
+            let commands = ReleasedEntry::decode(bytes)?.commands;
             if !matches!(commands[..], [Command::AdoptState(_)]) {
                 let mut ledger = self.ledger.clone();
                 replay_entry(&mut ledger, index, bytes, commands)?;

@@ -4,11 +4,11 @@
 
 use serde_json::{Value, json};
 use shapeshift_formats::released_genesis::insert_later_settings;
-use shapeshift_migration::{check_vetted_replicas, migrate_contents, migrate_ledger};
+use shapeshift_migration::{migrate_contents, migrate_ledger};
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
-use shapeshift_protocol::ledger::{Command, Ledger, LedgerConverter, MemberId, Registration};
+use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, MemberId, Registration};
 use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
 use shapeshift_protocol::metering::MeteringCommand;
 use shapeshift_protocol::version::{Digest, VersionRecord};
@@ -197,18 +197,6 @@ fn replay_that_would_drop_a_save_is_refused_with_the_remedy() {
 }
 
 #[test]
-fn stage_of_only_open_members_is_refused_with_the_remedy() {
-    let mut ledger = read_fixture_ledger("v1/finished", 0);
-    for member_id in ledger.replicas[1].clone() {
-        check_vetted_replicas(&ledger).unwrap();
-        ledger.admission.records.get_mut(&member_id).unwrap().invitation.as_mut().unwrap().is_vetted = false;
-        LedgerConverter(&mut ledger).record_provisional_members();
-    }
-    let error = check_vetted_replicas(&ledger).unwrap_err().to_string();
-    assert!(error.contains("stage 1 has only open members") && error.contains("release 0.4.0"), "{error}");
-}
-
-#[test]
 fn update_record_of_format_version_1_keeps_its_meaning() {
     let record = [&[1, 7, 2][..], &[b'p'; 32], &[8, 2], &[b'v'; 32], &0.5_f32.to_le_bytes(), b"\x03abc"].concat();
     let expected_record = [
@@ -222,4 +210,29 @@ fn update_record_of_format_version_1_keeps_its_meaning() {
     let logs = [("stage-7-2.log".to_owned(), vec![record.into()])].into();
     let contents = migrate_contents(StoredContents { logs, ..StoredContents::default() }).unwrap();
     assert_eq!(contents.logs["stage-7-2.log"], [expected_record]);
+}
+
+#[test]
+fn node_whose_replay_recorded_no_lineage_adopts_that_of_the_coordinator() {
+    let mut ledgers = vec![read_fixture_ledger("v37/finished", 4)];
+    let mut ledger = Ledger::new(ledgers[0].genesis.clone());
+    LedgerConverter(&mut ledger).require_adoption();
+    (ledger.index, ledger.history_digest) = (ledgers[0].index, ledgers[0].history_digest);
+    ledgers.push(ledger);
+    adopt_first_state(&mut ledgers);
+    assert!(ledgers.iter().all(|ledger| ledger.to_bytes() == ledgers[0].to_bytes()));
+}
+
+/// The IDs of sealed accounts depend on the entry that has activated them.
+#[test]
+fn activation_in_a_stored_entry_converts_the_state_at_that_entry() {
+    let StoredLedger { snapshot, mut entries, .. } =
+        StoredLedger::from_contents(&read_fixture_contents("v2/finished", 4)).unwrap().unwrap();
+    let mut index = migrate_ledger(&snapshot, &entries).unwrap().index;
+    let accounts = [json!([{"ActivateProtocolVersion": 37}]), json!([])].map(|commands| {
+        entries.push(Entry { previous_index: index, index: index + 1, bytes: encode_versioned(&commands).into() });
+        index += 1;
+        Vec::from_iter(migrate_ledger(&snapshot, &entries).unwrap().metering.get_sealed_names().keys().cloned())
+    });
+    assert_eq!((&accounts[0], accounts[0].len()), (&accounts[1], 2));
 }

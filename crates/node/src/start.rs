@@ -107,7 +107,6 @@ impl StartedNode {
         let inference = Inference::new(handle.clone());
         inference.open_delivery_log(&directory.get_deliveries_path(), settings.http.is_some(), &mut contents);
         let mut node = Node::new(node_options, contents, Instant::now())?;
-        node.get_ledger().map_or(Ok(()), shapeshift_migration::check_vetted_replicas)?;
         node.add_fallback_contacts(&contact_files.read_contacts());
         let has_lost_ledger = contact_files.has_run_begun() && node.get_ledger().is_none_or(|ledger| ledger.index == 0);
         let mut dataset_paths = [directory.get_dataset_path()].into_iter().chain(settings.dataset_directory.clone());

@@ -302,6 +302,7 @@ fn resume_a_download_that_the_first_release_began() {
         disk.files.clear();
         disk.logs.retain(|name, _| !name.starts_with("stage-"));
         disk.logs.insert("download.log".into(), vec![header.into(), chunk.into()]);
+        *disk = shapeshift_migration::migrate_contents(std::mem::take(disk)).unwrap();
     });
     let (request_sender, requested_indices) = mpsc::channel();
     cluster.interceptor = Box::new(move |_, _, message| {

@@ -8,7 +8,6 @@ use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
 use shapeshift_protocol::message::TransferMessage;
-
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -244,6 +243,23 @@ fn first_vetted_replica_of_an_upgraded_stage_holds_every_save() {
         let saved = cluster.ledger.saved.as_ref().unwrap();
         assert!(saved.stages[1].holders.contains(&member_id), "only open members hold {:?}", saved.position);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: open members have the only copies of a stage of an upgraded run")]
+fn known_issue_upgraded_run_survives_the_loss_of_its_open_members() {
+    let (mut cluster, open_members) = form_upgraded_cluster();
+    cluster.wait_for_steps(3);
+    assert!(cluster.list_replicas(1).iter().all(|index| open_members.contains(index)));
+    stop_nodes(&mut cluster, &open_members);
+    cluster.run_for(Duration::from_secs(5));
+    let saved_step = cluster.ledger.get_saved_step();
+    invite_upgraded_nodes(&mut cluster);
+    let has_advanced = (0..120).any(|_| {
+        cluster.run_for(Duration::from_secs(1));
+        cluster.ledger.get_saved_step() > saved_step
+    });
+    assert!(has_advanced, "known issue: open members have the only copies of a stage of an upgraded run");
 }
 
 #[test]
