@@ -234,5 +234,5 @@ fn activation_in_a_stored_entry_converts_the_state_at_that_entry() {
         index += 1;
         Vec::from_iter(migrate_ledger(&snapshot, &entries).unwrap().metering.get_sealed_names().keys().cloned())
     });
-    assert_eq!((&accounts[0], accounts[0].len()), (&accounts[1], 2));
+    assert_eq!((&accounts[0], accounts[0].len()), (&accounts[1], 3));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shapeshift_data::{Dataset, PrepareOptions, prepare_dataset};
 use shapeshift_protocol::io::ExitReason;
+use shapeshift_protocol::ledger::LedgerConverter;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
 use shapeshift_protocol::message::TransferMessage;
@@ -215,14 +216,18 @@ fn leavers_wait_for_copies_of_pinned_checkpoint() {
 /// Returns an upgraded run of the first protocol version, and the open members that alone hold its stage 1.
 fn form_upgraded_cluster() -> (TestCluster, [usize; 3]) {
     let mut cluster = TestCluster::form(create_config(3, 3));
-    let open_members: [usize; 3] = cluster.list_replicas(1).try_into().unwrap();
-    let member_ids = open_members.map(|index| cluster.get_member_id(index).unwrap());
+    let vetted_members = cluster.list_replicas(1);
+    let open_members = [(); 3].map(|()| cluster.invite_node(false));
+    cluster.wait_until(|cluster| open_members.iter().all(|index| cluster.is_serving(*index)));
+    cluster.wait_for_steps(1);
+    let vetted_ids = Vec::from_iter(vetted_members.iter().map(|index| cluster.get_member_id(*index).unwrap()));
+    stop_nodes(&mut cluster, &vetted_members);
     cluster.forge_ledger(|ledger| {
-        for member_id in member_ids {
-            ledger.admission.records.get_mut(&member_id).unwrap().invitation.as_mut().unwrap().is_vetted = false;
-        }
-        shapeshift_protocol::ledger::LedgerConverter(ledger).record_provisional_members();
+        vetted_ids.iter().for_each(|member_id| ledger.set_availability(*member_id, false));
+        LedgerConverter(ledger).record_provisional_members();
     });
+    cluster.wait_until(|cluster| cluster.list_replicas(1).len() == 3);
+    cluster.wait_for_steps(1);
     (cluster, open_members)
 }
 
