@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from imported_models import save_byte_level_tokenizer
 from local_cluster import SMALL_MODEL_SHAPE, run_cluster
-from running_cluster import run_command, try_command
+from running_cluster import run_command
 
 
 def write_conversations(path: Path, prompt: str, reply: str, record_count: int) -> Path:

@@ -1,6 +1,5 @@
 """An import applies or refuses each option, and its run keeps the model's tokenizer, weights and context limit."""
 
-import json
 import shutil
 import tomllib
 from pathlib import Path
