@@ -18,5 +18,4 @@ once it is merged. None has passed the whole test suite.
 
 | Patch | Design |
 | --- | --- |
-| [checked-versions](patches/checked-versions.patch) | A version answers only after `CheckpointCommand::ReportCheck` or later losses vouch for it, and the best checkpoint never expires |
 | [slow-coordinator](patches/slow-coordinator.patch) | Histories and logs are written on their own threads, and a stalling coordinator transfers the leadership. It does not need the others |

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::admission::AdmissionState;
 use crate::checkpoints::CheckpointState;
 use crate::identity::PublicKey;
+use crate::serving::Purpose;
 use crate::{Genesis, Member, MemberId, SavedVersion};
 
 #[derive(Clone, Copy)]
@@ -12,7 +13,6 @@ pub(crate) struct RunView<'a> {
     pub genesis: &'a Genesis,
     pub members: &'a BTreeMap<MemberId, Member>,
     pub admission: &'a AdmissionState,
-    /// The version that answers requests: the saved one, unless it has diverged.
     pub saved: Option<&'a SavedVersion>,
     pub checkpoints: &'a CheckpointState,
 
@@ -20,6 +20,11 @@ pub(crate) struct RunView<'a> {
 }
 
 impl RunView<'_> {
+    /// The version that a new request pins.
+    pub fn select_version(&self, purpose: Purpose) -> Option<&SavedVersion> {
+        self.checkpoints.select_version(purpose, self.saved)
+    }
+
     pub fn get_operator(&self, member_id: MemberId) -> Option<PublicKey> {
         let identity = self.members.get(&member_id)?.public_key;
         Some(self.admission.get_invitation(member_id).map_or(identity, |terms| terms.get_operator(identity)))
@@ -33,7 +38,7 @@ macro_rules! borrow_run_view {
             genesis: &$ledger.genesis,
             members: &$ledger.members,
             admission: &$ledger.admission,
-            saved: $ledger.checkpoints.get_served_checkpoint().map(|served| &served.saved).or($ledger.saved.as_ref()),
+            saved: $ledger.saved.as_ref(),
             checkpoints: &$ledger.checkpoints,
             ledger_index: $ledger.index,
         }

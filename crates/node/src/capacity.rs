@@ -59,7 +59,8 @@ fn check_fixed_memory_limits(memory_bytes: u64, limits: &Limits) -> Result<(), N
 pub fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
     // The periodic checkpoints, their successors, and the version that a rollback or a recovery retains. After a rollback to
     // the middle one, half as many successors are complete before any checkpoint expires.
-    let periodic_count = config.checkpoints.periodic_count as u64;
+    // The best checkpoint stays beside the newest one.
+    let periodic_count = config.checkpoints.periodic_count.max(2) as u64;
     let archive_bytes = (periodic_count + (periodic_count / 2).max(1) + 1) * SNAPSHOT_BYTES_PER_PARAMETER;
     estimate_working_bytes(config, stage_index) + config.count_stage_parameters(stage_index) * archive_bytes
 }

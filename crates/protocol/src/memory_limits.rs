@@ -15,7 +15,7 @@ pub struct MemoryLimits {
     pub microbatch_token_count: usize,
     /// The updates that are computed ahead of the saved step. At least 1.
     pub unsaved_update_count: usize,
-    /// The superseded versions that are kept for the requests that have pinned them.
+    /// The superseded versions that are kept for requests: pinned ones, the served one and its candidate.
     pub pinned_version_count: usize,
     /// The closed steps whose weights and tensors are kept for verification.
     pub closed_step_count: usize,

@@ -268,10 +268,7 @@ impl Participant {
                 Some(Ok::<Box<ReplicaJobResult>, _>(output)) => {
                     self.replica.handle_job_result(context, *output, result.duration)
                 }
-                Some(Err(output)) => {
-                    let output = output.downcast().expect("every other `RoleOutput` belongs to serving");
-                    self.serving.handle_job_result(context, *output);
-                }
+                Some(Err(output)) => self.serving.handle_job_result(context, output),
             },
             Input::StorageFinished { request_id, result } => {
                 self.admission.handle_storage_result(context, request_id, result.is_ok());
@@ -281,7 +278,10 @@ impl Participant {
             Input::ContentsRead(result) => self.replica.handle_directory_contents(context, result),
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::SendCredit(_) => self.replica.handle_send_credit(context),
-            Input::Datasets(datasets) => self.replica.set_datasets(context, datasets),
+            Input::Datasets(datasets) => {
+                self.serving.set_datasets(datasets.clone());
+                self.replica.set_datasets(context, datasets);
+            }
             Input::PartialDatasets(digests) => self.replica.set_partial_datasets(digests),
             Input::Spool(spool) => self.replica.set_spool(spool),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::checkpoints::CheckpointStatus;
 use self::checkpoints::{
     describe_dropped_checkpoints, describe_failed_rollback, describe_fallback, describe_pending_pins,
-    describe_rollback_wait, list_checkpoints,
+    describe_rollback_wait, describe_served_step, list_checkpoints,
 };
 pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::{QuarantineCause, omit_zero_loss};
@@ -52,6 +52,12 @@ pub struct Status {
     /// Whether the initial weights are saved.
     pub is_initialized: bool,
     pub saved_step: u64,
+    /// The step of the version that new answers use.
+    #[serde(default)]
+    pub served_step: Option<u64>,
+    /// Why that is not the saved step.
+    #[serde(default)]
+    pub served_step_reason: Option<String>,
     pub saved_tokens: u64,
     /// The tokens of the next step.
     #[serde(default)]
@@ -180,6 +186,8 @@ impl Status {
             protocol_version: ledger.get_protocol_version(),
             is_initialized: ledger.saved.is_some(),
             saved_step,
+            served_step: ledger.get_served_position().map(|position| position.step),
+            served_step_reason: describe_served_step(ledger),
             saved_tokens: ledger.count_saved_tokens(),
             batch_tokens: ledger.get_config().training.batch_tokens,
             total_steps: ledger.total_steps,

@@ -135,6 +135,7 @@ fn print_status(status: &Status, is_node: bool) {
     let pause = if status.is_paused { ", paused" } else { "" };
     let Status { saved_step, total_steps, saved_tokens, epoch, rotation_count, .. } = status;
     print_line(&format!("Saved:  step {saved_step} of {total_steps}, {saved_tokens} tokens{loss}{pause}"));
+    status.served_step_reason.iter().for_each(|reason| print_line(&format!("Served: {reason}")));
     let rotation = status.pending_epoch.map(|epoch| format!(", rotating to epoch {epoch}")).unwrap_or_default();
     print_line(&format!("Epoch:  {epoch} (rotations: {rotation_count}){rotation}"));
     if !status.checkpoints.is_empty() {

@@ -5,9 +5,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::Checkpoint;
-use super::loss_trend::{LossSample, LossTrend, MAX_LOSS, MIN_SAMPLE_TARGET_COUNT};
+use super::loss_trend::{LossSample, LossTrend, MAX_LOSS, MIN_SAMPLE_TARGET_COUNT, bound_loss};
 use crate::Ledger;
 use crate::version::Position;
+
+/// A checkpoint is healthy while its loss is below that of the best one times this factor.
+const HEALTHY_LOSS_RATIO: f32 = 1.25;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Symptom {
@@ -21,7 +24,7 @@ pub struct Divergence {
     /// The first step that showed the symptom.
     step: u64,
     symptom: Symptom,
-    /// Of the checkpoints on which a step has run without it, the one with the lowest smoothed loss.
+    /// The best checkpoint at the time of the pause.
     pub(super) served_position: Option<Position>,
 }
 
@@ -56,12 +59,14 @@ impl Ledger {
     /// Records the mean `loss` of the saved step's `target_count` targets. Returns whether the last sample is a spike.
     pub(super) fn record_training_loss(&mut self, loss: f32, target_count: u64) -> bool {
         let config = self.get_config().checkpoints.clone();
-        let (step, mut loss) = (self.get_saved_step(), if loss.abs() < MAX_LOSS { loss } else { MAX_LOSS });
+        let (step, mut loss) = (self.get_saved_step(), bound_loss(loss));
         if let Some(sample) = self.complete_sample(loss, target_count) {
             loss = sample.compute_mean();
             let sequence_count = sample.target_count.div_ceil(self.get_config().model.sequence_length as u64);
             let trend = self.checkpoints.loss_trend.get_or_insert(LossTrend::new(loss));
             trend.add_sample(loss, sequence_count, (step + 1).saturating_sub(sample.first_step), &config);
+            let is_spike = trend.consecutive_spike_count > 0 || loss >= MAX_LOSS;
+            self.check_versions_by_loss(sample.first_step, is_spike);
         } else if step != self.total_steps {
             return self.checkpoints.loss_trend.is_some_and(|trend| trend.consecutive_spike_count > 0);
         }
@@ -76,7 +81,7 @@ impl Ledger {
         if consecutive_spike_count >= config.divergence_step_count || (step == self.total_steps && is_trend_high) {
             self.pause_diverged_run(first_step, Symptom::Loss { loss, min_smoothed_loss });
         } else if is_trend_high || is_repeated {
-            self.checkpoints.fallback_position = fallback_position.or_else(|| self.find_best_checkpoint(first_step));
+            self.checkpoints.fallback_position = fallback_position.or_else(|| self.find_best_checkpoint());
         }
         true
     }
@@ -99,13 +104,12 @@ impl Ledger {
         None
     }
 
-    /// Of the checkpoints on which a step before `first_bad_step` has run, returns the one with the lowest smoothed loss.
+    /// Of the checkpoints that have passed a check, returns the one with the lowest smoothed loss.
     /// One that some stage has lost comes last, because it can neither answer nor be restored.
-    fn find_best_checkpoint(&self, first_bad_step: u64) -> Option<Position> {
-        let last_good_step = first_bad_step.saturating_sub(1).min(self.get_saved_step());
-        let candidates = (self.checkpoints.list_ancestors())
-            .filter(|checkpoint| checkpoint.is_complete && checkpoint.saved.position.step < last_good_step);
-        let get_loss = |checkpoint: &Checkpoint| checkpoint.loss_trend.map_or(MAX_LOSS, |trend| trend.smoothed_loss);
+    pub(super) fn find_best_checkpoint(&self) -> Option<Position> {
+        let candidates =
+            self.checkpoints.list_ancestors().filter(|checkpoint| checkpoint.is_complete && !checkpoint.is_unchecked);
+        let get_loss = |checkpoint: &Checkpoint| checkpoint.get_smoothed_loss().unwrap_or(MAX_LOSS);
         let is_lost = |checkpoint: &Checkpoint| {
             let lacks_holder = |stage_index| self.get_checkpoint_holders(checkpoint, stage_index).next().is_none();
             (0..self.get_stage_count()).any(lacks_holder)
@@ -116,8 +120,22 @@ impl Ledger {
         best.map(|checkpoint| checkpoint.saved.position)
     }
 
+    /// Returns the last checked checkpoint whose loss is near that of the best one. After a slow divergence, it has more
+    /// training than the best one.
+    pub(super) fn find_last_healthy_checkpoint(&self) -> Option<Position> {
+        let best = self.checkpoints.find_checkpoint(self.find_best_checkpoint()?)?;
+        let max_loss = HEALTHY_LOSS_RATIO * best.saved.training_loss?;
+        let is_healthy = |checkpoint: &&Checkpoint| {
+            checkpoint.is_complete
+                && !checkpoint.is_unchecked
+                && checkpoint.saved.training_loss.is_some_and(|loss| loss < max_loss)
+        };
+        self.checkpoints.list_ancestors().rev().find(is_healthy).map(|checkpoint| checkpoint.saved.position)
+    }
+
     pub(super) fn pause_diverged_run(&mut self, step: u64, symptom: Symptom) {
-        let served_position = self.checkpoints.fallback_position.take().or_else(|| self.find_best_checkpoint(step));
+        let served_position = self.checkpoints.fallback_position.take().or_else(|| self.find_best_checkpoint());
+        self.reject_unchecked_versions();
         self.checkpoints.divergence = Some(Divergence { step, symptom, served_position });
         self.set_schedule(self.total_steps, true);
     }
@@ -126,11 +144,17 @@ impl Ledger {
     pub(crate) fn forget_losses(&mut self) {
         (self.checkpoints.loss_trend, self.serving.validation) = (None, None);
         self.checkpoints.pending_sample = None;
-        self.checkpoints.retained.iter_mut().for_each(|checkpoint| checkpoint.loss_trend = None);
+        for checkpoint in &mut self.checkpoints.retained {
+            (checkpoint.loss_trend, checkpoint.checked_loss) = (None, None);
+        }
+        self.request_baseline();
     }
 
     /// The founders accept the saved version, and its loss as the new baseline.
     pub(crate) fn dismiss_divergence(&mut self) {
+        if self.checkpoints.fallback_position.is_some() || self.checkpoints.divergence.is_some() {
+            self.accept_saved_version();
+        }
         let state = &mut self.checkpoints;
         if state.fallback_position.take().is_some() {
             (state.loss_trend, state.pending_sample) = (None, None);

@@ -1,5 +1,7 @@
 //! When a checkpoint is complete, and when it is dropped.
 
+use std::collections::BTreeSet;
+
 use super::{Checkpoint, CheckpointKind, CheckpointState};
 use crate::Ledger;
 use crate::version::Position;
@@ -31,7 +33,7 @@ impl Ledger {
                 && state.is_successor(successor, checkpoint)
                 && !self.is_checkpoint_in_use(index)
                 && self.list_successor_indices(index).count() + usize::from(!successor.is_complete)
-                    >= self.get_config().checkpoints.periodic_count
+                    >= self.count_required_successors(index)
         };
         !state.retained.iter().filter(is_incomplete).any(&has_file)
             && state.retained.iter().enumerate().any(is_replaced)
@@ -63,18 +65,37 @@ impl Ledger {
         later.filter(|(_, other)| other.is_complete && state.counts_as_periodic(other)).map(|(index, _)| index)
     }
 
-    fn is_checkpoint_in_use(&self, index: usize) -> bool {
+    /// The checkpoints that remain whatever follows them: the best one, and the last healthy one if `periodic_count`
+    /// leaves room for it and the newest.
+    fn list_protected_positions(&self) -> BTreeSet<Position> {
+        let has_room = self.get_config().checkpoints.periodic_count >= 3;
+        self.find_best_checkpoint()
+            .into_iter()
+            .chain(self.find_last_healthy_checkpoint().filter(|_| has_room))
+            .collect()
+    }
+
+    /// The successors with which the checkpoint at `index` expires. Earlier protected checkpoints count toward
+    /// `periodic_count`, so that they need no further disk space.
+    fn count_required_successors(&self, index: usize) -> usize {
         let state = &self.checkpoints;
-        let positions_in_use = [
-            state.rollback.as_ref().map(|rollback| rollback.position),
-            state.get_served_checkpoint().map(|served| served.saved.position),
-        ];
-        positions_in_use.contains(&Some(state.retained[index].saved.position))
+        let protected = self.list_protected_positions().into_iter().filter_map(|other| state.find_checkpoint(other));
+        let earlier = protected.filter(|other| {
+            other.kind == CheckpointKind::Periodic && state.is_successor(&state.retained[index], other)
+        });
+        self.get_config().checkpoints.periodic_count.saturating_sub(earlier.count()).max(1)
+    }
+
+    fn is_checkpoint_in_use(&self, index: usize) -> bool {
+        let (state, position) = (&self.checkpoints, self.checkpoints.retained[index].saved.position);
+        state.rollback.as_ref().is_some_and(|rollback| rollback.position == position)
+            || state.get_served_checkpoint().is_some_and(|served| served.saved.position == position)
+            || self.list_protected_positions().contains(&position)
     }
 
     fn is_checkpoint_expired(&self, index: usize) -> bool {
         self.checkpoints.retained[index].kind != CheckpointKind::Pinned
-            && self.list_successor_indices(index).count() >= self.get_config().checkpoints.periodic_count
+            && self.list_successor_indices(index).count() >= self.count_required_successors(index)
             && !self.is_checkpoint_in_use(index)
     }
 
@@ -88,8 +109,7 @@ impl Ledger {
         };
         (0..retained.len()).filter(|index| self.is_checkpoint_expired(*index) && has_holders(index)).find_map(|index| {
             let mut successors = self.list_successor_indices(index);
-            let is_replaced =
-                successors.clone().filter(has_holders).count() >= self.get_config().checkpoints.periodic_count;
+            let is_replaced = successors.clone().filter(has_holders).count() >= self.count_required_successors(index);
             successors
                 .find(|successor| !is_replaced && !has_holders(successor) && !self.is_checkpoint_in_use(*successor))
         })

@@ -16,6 +16,10 @@ pub(super) const MIN_SAMPLE_TARGET_COUNT: u64 = 1024;
 const BASELINE_SEQUENCE_COUNT: u64 = 32;
 const MAX_BASELINE_SAMPLE_COUNT: u64 = 10;
 
+pub(super) fn bound_loss(loss: f32) -> f32 {
+    if loss.abs() < MAX_LOSS { loss } else { MAX_LOSS }
+}
+
 /// The losses of consecutive steps, which are compared with the trend as one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct LossSample {
@@ -69,6 +73,15 @@ impl LossTrend {
         })
     }
 
+    pub fn is_spike(&self, loss: f32, config: &CheckpointConfig) -> bool {
+        loss > self.compute_limit(config) && config.divergence_step_count > 0
+    }
+
+    /// Returns the smoothed loss after a further sample with `loss`.
+    pub fn smooth_loss(&self, loss: f32) -> f32 {
+        self.smoothed_loss + SMOOTHING_WEIGHT * (loss - self.smoothed_loss)
+    }
+
     /// Adds the mean `loss` of `sequence_count` sequences from `step_count` steps.
     pub fn add_sample(&mut self, loss: f32, sequence_count: u64, step_count: u64, config: &CheckpointConfig) {
         if let Some(mut baseline) = self.partial_baseline.filter(|_| loss <= self.compute_limit(config)) {
@@ -82,9 +95,9 @@ impl LossTrend {
             (self.consecutive_spike_count, self.pooled_step_count) = (0, 0);
             return;
         }
-        self.smoothed_loss += SMOOTHING_WEIGHT * (loss - self.smoothed_loss);
+        self.smoothed_loss = self.smooth_loss(loss);
         self.min_smoothed_loss = self.min_smoothed_loss.min(self.smoothed_loss);
-        if loss > self.compute_limit(config) && config.divergence_step_count > 0 {
+        if self.is_spike(loss, config) {
             self.consecutive_spike_count = self.consecutive_spike_count.saturating_add(1);
             self.pooled_step_count = self.pooled_step_count.saturating_add(step_count.saturating_sub(1));
         } else {

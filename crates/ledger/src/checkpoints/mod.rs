@@ -8,6 +8,7 @@ mod pins;
 mod refusals;
 mod replaced_version;
 mod rollback;
+mod served_version;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use self::loss_trend::{LossSample, LossTrend};
 use self::pins::PendingPin;
 use self::refusals::{RefusalPairs, StepRefusals};
 pub use self::rollback::{Cancellation, Rollback};
+use self::served_version::VersionChecks;
 use crate::admission::{FounderAction, Proposal};
 use crate::amendments::{DataPosition, MAX_SKIPPED_POSITION};
 use crate::version::{Position, Version};
@@ -68,6 +70,12 @@ pub struct Checkpoint {
     pub is_complete: bool,
     /// Whether a rollback has left this checkpoint's timeline.
     pub is_abandoned: bool,
+    /// Whether the version has passed no check, so that it neither answers nor is recommended.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub is_unchecked: bool,
+    /// The smoothed loss when the version passed its check. That of `loss_trend` describes only earlier versions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    checked_loss: Option<f32>,
     pub(crate) skipped_step_count: u64,
     loss_trend: Option<LossTrend>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -82,6 +90,10 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub fn get_version(&self, stage_index: usize) -> Version {
         Version { position: self.saved.position, digest: self.saved.stages[stage_index].digest }
+    }
+
+    fn get_smoothed_loss(&self) -> Option<f32> {
+        self.checked_loss.or(self.loss_trend.map(|trend| trend.smoothed_loss))
     }
 }
 
@@ -125,6 +137,8 @@ pub struct CheckpointState {
     last_checkpoint_index: u64,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pending_pins: BTreeMap<Position, PendingPin>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    checks: VersionChecks,
 }
 
 impl CheckpointState {
@@ -157,6 +171,7 @@ impl CheckpointState {
         };
         self.data_position.iter().all(DataPosition::is_well_formed)
             && self.retained.iter().all(is_well_formed)
+            && self.checks.list_versions().all(|version| version.stages.len() == stage_count)
             && self.skipped_step_count <= rollback::MAX_SKIPPED_STEP_COUNT
     }
 }
@@ -180,6 +195,12 @@ pub enum CheckpointCommand {
         member_id: MemberId,
         position: Position,
     },
+    /// A gateway has scored random training sequences with the version at `position`. `loss` is `f32::MAX` if it is not
+    /// finite, or if a stage has lost the version that should give a baseline.
+    ReportCheck {
+        position: Position,
+        loss: f32,
+    },
 }
 
 impl CheckpointCommand {
@@ -188,6 +209,7 @@ impl CheckpointCommand {
             && match *self {
                 Self::ReportFiles { member_id, .. } => member_id == proposer,
                 Self::CompleteRollback { .. } => true,
+                Self::ReportCheck { .. } => ledger.get_member_stage(proposer) == Some(0),
                 Self::ReportLostPin { member_id, position } => {
                     member_id == proposer && ledger.awaits_loss_report(position, member_id)
                 }
@@ -257,6 +279,7 @@ impl Ledger {
     pub(crate) fn apply_checkpoint_command(&mut self, command: &CheckpointCommand) -> Result<(), Refusal> {
         match *command {
             CheckpointCommand::CompleteRollback { attempt } => self.complete_rollback(attempt)?,
+            CheckpointCommand::ReportCheck { position, loss } => self.record_version_check(position, loss),
             CheckpointCommand::ReportLostPin { member_id, position } => {
                 self.record_lost_pin(position, member_id);
                 self.record_lost_replaced_checkpoint(position, member_id);
@@ -308,8 +331,16 @@ impl Ledger {
         }
     }
 
-    /// Runs after the initial weights or an update were saved.
-    pub(crate) fn record_saved_step(&mut self, save: &Save) {
+    /// Runs after each save. `is_new_step` is false for a rotation's fold.
+    pub(crate) fn record_save(&mut self, save: &Save, is_new_step: bool) {
+        if is_new_step {
+            self.record_saved_step(save);
+        }
+        self.follow_saved_version();
+    }
+
+    fn record_saved_step(&mut self, save: &Save) {
+        self.reset_failed_checks();
         self.checkpoints.step_refusals.retain(|step, _| *step > save.position.step);
         let ignored_count = save.ignored_target_count.unwrap_or(0);
         let target_count = (self.get_config().training.batch_tokens as u64).saturating_sub(ignored_count);
@@ -332,8 +363,7 @@ impl Ledger {
     }
 
     fn add_checkpoint(&mut self, kind: CheckpointKind) {
-        let Some(mut saved) = self.saved.clone() else { return };
-        saved.stages.iter_mut().for_each(|stage| stage.holders.clear());
+        let Some(saved) = self.copy_saved_version() else { return };
         let CheckpointState { skipped_step_count, loss_trend, .. } = self.checkpoints;
         self.checkpoints.last_checkpoint_index = self.index;
         self.checkpoints.retained.push(Checkpoint {
@@ -343,6 +373,8 @@ impl Ledger {
             kind,
             is_complete: false,
             is_abandoned: false,
+            is_unchecked: self.get_served_position() != self.get_saved_position(),
+            checked_loss: None,
             skipped_step_count,
             loss_trend,
             data_position: self.checkpoints.data_position.clone(),

@@ -239,7 +239,7 @@ impl Ledger {
         self.checkpoints.select_timeline(&target);
         self.metering.record_rollback();
         self.restore_warmup(&target);
-        let Checkpoint { mut saved, loss_trend, data_position, .. } = target;
+        let Checkpoint { mut saved, loss_trend, data_position, is_unchecked, .. } = target;
         for (stage_index, stage) in saved.stages.iter_mut().enumerate() {
             stage.holders = self.list_prepared_members(&rollback, stage_index);
         }
@@ -263,6 +263,9 @@ impl Ledger {
         self.next_epoch += 1;
         (self.saved, self.total_steps) = (Some(saved), self.total_steps.max(step));
         (self.plans, self.depth_change, self.serving.validation) = Default::default();
+        if !is_unchecked {
+            self.accept_saved_version();
+        }
         self.apply_due_changes(&previous_mixture);
         self.skip_scheduled_batches(newly_skipped_count);
         self.checkpoints.record_skipped_batches(step);

@@ -149,12 +149,13 @@ impl ServingLedger {
 
 /// Whether a new request may get the pinned version at `position`. An abandoned or diverged one only finishes its answers.
 fn is_selectable(run: RunView, position: Position) -> bool {
-    run.saved.is_some_and(|saved| saved.position == position) || run.checkpoints.is_shareable(position)
+    run.select_version(Purpose::Scoring).is_some_and(|saved| saved.position == position)
+        || run.checkpoints.is_shareable(position)
 }
 
 /// Returns the served version if there is room to pin it, and otherwise the newer of `pinned_positions` if it is selectable.
-fn select_position(run: RunView, pinned_positions: &BTreeSet<Position>) -> Option<Position> {
-    let saved_position = run.saved?.position;
+fn select_position(run: RunView, purpose: Purpose, pinned_positions: &BTreeSet<Position>) -> Option<Position> {
+    let saved_position = run.select_version(purpose)?.position;
     if pinned_positions.contains(&saved_position) || pinned_positions.len() < MAX_PINNED_VERSION_COUNT {
         return Some(saved_position);
     }
@@ -167,9 +168,9 @@ impl ServingLedger {
         run: RunView,
         other_pins: &BTreeSet<(Purpose, Position)>,
     ) -> Option<AvailableVersions> {
-        let saved_position = run.saved?.position;
+        let saved_position = run.select_version(Purpose::Generation)?.position;
         let mut pinned = self.get_positions(Purpose::Generation, other_pins);
-        let newest = select_position(run, &pinned).unwrap_or(saved_position);
+        let newest = select_position(run, Purpose::Generation, &pinned).unwrap_or(saved_position);
         pinned.retain(|position| is_selectable(run, *position));
         Some(AvailableVersions { newest, pinned, shares_charges: true, checks_shared_hold: true })
     }
@@ -242,9 +243,11 @@ impl ServingLedger {
     /// Pins the saved version if there is room. Otherwise generation takes the newer pinned version, and scoring waits.
     fn update_pins(&mut self, run: RunView, lease: &mut Lease, update: &LeaseUpdate) {
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
-        let Some(saved) = run.saved else { return };
         for &purpose in &update.acquired_purposes {
-            let Some(position) = select_position(run, &self.get_positions(purpose, &lease.pins)) else { continue };
+            let Some(saved) = run.select_version(purpose) else { continue };
+            let Some(position) = select_position(run, purpose, &self.get_positions(purpose, &lease.pins)) else {
+                continue;
+            };
             if position == saved.position {
                 self.versions.insert(position, saved.stages.iter().map(|stage| stage.digest).collect());
             } else if purpose == Purpose::Scoring {
@@ -263,7 +266,9 @@ impl ServingLedger {
         }
         payments
             .update_reservations(self.leases.values_mut().chain([&mut *lease]).flat_map(Lease::iterate_reservations));
-        if run.saved.is_some() && select_position(run, &self.get_positions(Purpose::Generation, &lease.pins)).is_none()
+        if run.saved.is_some()
+            && select_position(run, Purpose::Generation, &self.get_positions(Purpose::Generation, &lease.pins))
+                .is_none()
         {
             return;
         }

@@ -16,8 +16,8 @@ const MAX_SCRATCH_BYTES: usize = 128 << 20;
 /// More tapes in a step, or more weight tapes, need an explicit `--max-memory`.
 const DEFAULT_TAPE_BYTES: usize = 1 << 30;
 const MAX_DEFERRED_BYTES: usize = 512 << 20;
-/// Answers and scoring each pin up to two versions.
-const MAX_PINNED_VERSION_COUNT: usize = 4;
+/// Answers and scoring each pin up to two versions, besides the served one and its candidate.
+const MAX_PINNED_VERSION_COUNT: usize = 6;
 /// Verification keeps at least one closed step, and further ones up to these limits.
 const MAX_CLOSED_STEP_COUNT: usize = 16;
 const MAX_CLOSED_STEP_BYTES: usize = 24 << 20;
@@ -186,6 +186,8 @@ impl<'a> MemoryModel<'a> {
         let cache_bytes = config.serving.cache_bytes;
         let required_cache_bytes = 2 * get_cache_bytes(&config.model, config.model.sequence_length);
         let required_update_count = config.get_max_depth().saturating_sub(config.get_max_lag(stage_index)).max(1);
+        // The served version, and its candidate unless that is always the saved one.
+        let required_version_count = 1 + usize::from(config.get_max_depth() > 1);
         MemoryLimits {
             tape_byte_count: interpolate(0, tape_bytes),
             microbatch_token_count: config.get_microbatch_tokens(),
@@ -199,7 +201,7 @@ impl<'a> MemoryModel<'a> {
                 required_update_count as usize,
                 config.training.max_unsaved_steps as usize,
             ),
-            pinned_version_count: interpolate(1, MAX_PINNED_VERSION_COUNT),
+            pinned_version_count: interpolate(required_version_count, MAX_PINNED_VERSION_COUNT),
             closed_step_count: (MAX_CLOSED_STEP_BYTES / self.count_closed_step_bytes()).clamp(1, MAX_CLOSED_STEP_COUNT),
             cache_byte_count: interpolate(required_cache_bytes.max(MIN_CACHE_BYTES).min(cache_bytes), cache_bytes),
             pool_byte_count: interpolate(

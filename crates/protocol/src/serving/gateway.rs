@@ -67,9 +67,15 @@ pub(super) struct Gateway {
     /// Routes the lanes that this node does not compute itself.
     pub token_router: Option<Router>,
     pub failover_count: u64,
+    /// The last version that a request has given up. The replicas of a stage may have lost it in restarts.
+    pub failed_position: Option<Position>,
 }
 
 impl Gateway {
+    pub fn has_request(&self, request_id: u64) -> bool {
+        self.requests.contains_key(&request_id)
+    }
+
     pub fn get_request_count(&self) -> usize {
         self.requests.len() + self.replay_slots.len()
     }

@@ -45,6 +45,8 @@ pub(super) struct LeaseHolder {
     /// The `Synchronize` requests that await an update.
     pub barrier_requests: BTreeSet<u64>,
     pub stored_charges: StoredCharges,
+    /// Whether new answers await a check of the saved version.
+    pub defers_answers: bool,
     pending: Option<PendingUpdate>,
     update_time: Option<Instant>,
     acquisition_retry_time: Option<Instant>,
@@ -241,6 +243,7 @@ impl LeaseHolder {
             && self.acquisition_retry_time.is_none_or(|time| context.now >= time);
         for (request_id, request) in requests.iter() {
             match request.phase {
+                Phase::AwaitingPin if self.defers_answers && request.task.get_purpose() == Purpose::Generation => {}
                 Phase::AwaitingPin if can_acquire => {
                     waiting_groups.entry(request.group_id).or_default().push(*request_id)
                 }

@@ -25,12 +25,14 @@ mod suspects;
 mod task;
 mod unpaid_work;
 mod verification;
+mod version_check;
 mod worker;
 
-use std::time::Instant;
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use std::time::Duration;
-
+use shapeshift_data::Dataset;
 use shapeshift_model::compute::StateId;
 
 pub use self::authority::AUTHORITY_DURATION;
@@ -43,6 +45,7 @@ pub(crate) use self::gateway::handle_final_charges;
 use self::probe::RemoteProbes;
 pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
+use self::version_check::{CHECK_REQUEST_ID, VersionChecker, report_check};
 use self::worker::Worker;
 use crate::context::{Context, Environment};
 use crate::inference::{ServingRequest, ServingResponse};
@@ -60,6 +63,7 @@ pub(crate) struct Serving {
     gateway: Gateway,
     probes: RemoteProbes,
     peer_charges: PeerCharges,
+    checker: VersionChecker,
 }
 
 impl Serving {
@@ -143,8 +147,20 @@ impl Serving {
         self.gateway.discard_history(context);
     }
 
-    pub fn handle_job_result(&mut self, context: &mut Context, output: BatchOutput) {
-        self.worker.handle_job_result(context, output);
+    pub fn set_datasets(&mut self, datasets: Vec<Arc<Dataset>>) {
+        self.checker.datasets = datasets;
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, output: Box<dyn Any>) {
+        match output.downcast::<BatchOutput>() {
+            Ok(output) => self.worker.handle_job_result(context, *output),
+            Err(output) => {
+                let result = output.downcast().expect("every other job of serving reads a sample");
+                if let Some(request) = self.checker.finish_read(*result) {
+                    self.handle_request(context, CHECK_REQUEST_ID, request);
+                }
+            }
+        }
     }
 
     /// Must run before the replica sees the change, while `find_state` still returns the previous saved version.
@@ -161,6 +177,7 @@ impl Serving {
         self.peer_charges.handle_tick(context);
         if context.stage_index == 0 {
             self.gateway.handle_tick(context);
+            self.checker.start_check(context, self.gateway.has_request(CHECK_REQUEST_ID));
         }
         self.advance_gateway(context);
     }
@@ -210,6 +227,11 @@ impl Serving {
 
     fn advance_gateway(&mut self, context: &mut Context) {
         if context.stage_index == 0 {
+            let needs_check = self.checker.update_due_time(context, self.gateway.failed_position);
+            if !needs_check && self.gateway.has_request(CHECK_REQUEST_ID) {
+                self.gateway.handle_request(context, CHECK_REQUEST_ID, ServingRequest::Abort);
+            }
+            self.gateway.lease.defers_answers = self.checker.defers_answers(context.now);
             self.gateway.advance_requests(context, &mut self.worker);
         }
     }
@@ -220,5 +242,8 @@ fn send_message(context: &mut Context, recipient: MemberId, message: ServingMess
 }
 
 fn send_response(context: &mut Context, request_id: u64, response: ServingResponse) {
+    if request_id == CHECK_REQUEST_ID {
+        return report_check(context, response);
+    }
     context.environment.outbox.answer_request(request_id, response);
 }

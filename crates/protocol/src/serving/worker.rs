@@ -35,7 +35,7 @@ const STREAM_OVERHEAD_BYTES: usize = 1 << 10;
 #[derive(Default)]
 pub(super) struct Worker {
     pub router: Router,
-    /// The pinned versions that this node holds, and the saved one.
+    /// The versions that requests use or may pin.
     states: BTreeMap<Position, (Digest, StateId)>,
     streams: BTreeMap<StreamId, StreamState>,
     cache_bytes: usize,
@@ -73,23 +73,20 @@ struct StreamState {
 }
 
 impl Worker {
-    /// Keeps exactly the pinned versions and the saved one. `find_state` returns what the replica holds.
+    /// Keeps the saved, pinned and served versions, and the candidate. `find_state` returns what the replica holds.
     pub fn update_states(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
-        let pinned_versions = context.ledger.serving.get_pinned_versions(context.stage_index);
-        let served =
-            context.ledger.checkpoints.get_served_checkpoint().map(|served| served.get_version(context.stage_index));
-        let versions = pinned_versions.chain(served).chain(context.ledger.get_saved_version(context.stage_index));
+        let Context { ledger, stage_index, .. } = *context;
+        let saved = ledger.get_saved_version(stage_index);
+        // Within the memory limits the oldest pinned versions come first, so that their requests finish.
+        let versions = ledger.serving.get_pinned_versions(stage_index).chain(ledger.list_serving_versions(stage_index));
+        let mut positions = BTreeSet::from_iter(ledger.get_saved_position());
+        let superseded = versions.filter(|version| positions.insert(version.position));
         let find_held = |version: Version| {
             let held = self.states.get(&version.position).filter(|(digest, _)| *digest == version.digest);
             Some((version.position, held.cloned().or_else(|| Some((version.digest, find_state(version)?)))?))
         };
-        self.states = versions.filter_map(find_held).collect();
-        // Within the memory limits the oldest versions stay, so that their requests finish.
-        let superseded = self.states.keys().filter(|position| Some(**position) < context.ledger.get_saved_position());
-        for position in Vec::from_iter(superseded.skip(context.environment.memory_limits.pinned_version_count).copied())
-        {
-            self.states.remove(&position);
-        }
+        let superseded = superseded.filter_map(find_held).take(context.environment.memory_limits.pinned_version_count);
+        self.states = superseded.chain(saved.and_then(find_held)).collect();
         self.router.open_connections(context);
         for (sender, batch, arrival_time) in std::mem::take(&mut self.early_batches) {
             self.admit_batch(context, sender, batch, arrival_time);

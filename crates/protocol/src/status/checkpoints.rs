@@ -96,6 +96,27 @@ pub(super) fn describe_pending_pins(ledger: &Ledger) -> impl Iterator<Item = Str
     })
 }
 
+pub(super) fn describe_served_step(ledger: &Ledger) -> Option<String> {
+    let (saved_step, state) = (ledger.get_saved_position()?.step, &ledger.checkpoints);
+    let subject = match ledger.get_served_position() {
+        Some(position) if position.step == saved_step => return None,
+        Some(position) => format!("step {}", position.step),
+        None => "no version".to_owned(),
+    };
+    let reason = if state.divergence.is_some() {
+        "training has diverged".to_owned()
+    } else if state.fallback_position.is_some() {
+        "the loss has spiked".to_owned()
+    } else if state.awaits_baseline() {
+        "the datasets have changed, and a gateway has yet to score it on the new ones".to_owned()
+    } else if ledger.is_training() {
+        "newer versions await the losses of later steps".to_owned()
+    } else {
+        format!("step {saved_step} awaits a check, which needs every stage and the training data")
+    };
+    Some(format!("{subject} answers requests, because {reason}"))
+}
+
 pub(super) fn describe_fallback(ledger: &Ledger) -> Option<String> {
     let step = ledger.checkpoints.fallback_position?.step;
     Some(format!(

@@ -10,7 +10,7 @@ impl World {
         match command {
             CheckpointCommand::ReportFiles { .. } => self.check_complete_checkpoints(),
             CheckpointCommand::CompleteRollback { .. } => self.check_rollback(),
-            CheckpointCommand::ReportLostPin { .. } => {}
+            CheckpointCommand::ReportLostPin { .. } | CheckpointCommand::ReportCheck { .. } => {}
         }
     }
 

@@ -67,7 +67,8 @@ fn count_archives(cluster: &TestCluster) -> Vec<usize> {
     (0..cluster.nodes.len()).map(|index| cluster.read_disk(index).archives.len()).collect()
 }
 
-/// Returns a paused cluster with two checkpoints, and the action that makes the first one expire.
+/// Returns a paused cluster with three checkpoints, and the action that makes the second one expire. That of step 0
+/// is the best one, because the random data has nothing to learn.
 fn form_cluster_with_checkpoints() -> (TestCluster, FounderAction) {
     let mut cluster = form_paused_cluster();
     let [first_step, second_step] = [(); 2].map(|()| {
@@ -90,10 +91,10 @@ fn checkpoint_is_deleted_after_the_confirmation() {
     block_confirmations(&mut cluster);
     cluster.execute_action(0, release);
     cluster.run_for(Duration::from_secs(5));
-    assert_eq!(count_archives(&cluster), [2; 6]);
+    assert_eq!(count_archives(&cluster), [3; 6]);
 
     cluster.interceptor = Box::new(|_, _, _| true);
-    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
 }
 
 #[test]
@@ -101,7 +102,7 @@ fn released_checkpoint_is_deleted_from_a_disk_that_is_too_full_for_the_ledger() 
     let (mut cluster, release) = form_cluster_with_checkpoints();
     cluster.get_file_system(cluster.list_replicas(1)[2]).set_capacity(Some(0));
     cluster.execute_action(0, release);
-    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
 }
 
 /// Fills a replica's disk while it has two segments, and returns whether it stores a later ledger all the same.
@@ -281,10 +282,11 @@ fn rollback_and_replacement_checkpoints_may_use_the_working_space() {
         assert!(!cluster.ledger.is_rollback_checkpoint(position));
     }
     cluster.wait_for_steps(1);
-    cluster.execute_action(0, FounderAction::RollBack { step: 4, skipped_step_count: 0 });
+    let step = cluster.ledger.checkpoints.retained[0].saved.position.step;
+    cluster.execute_action(0, FounderAction::RollBack { step, skipped_step_count: 0 });
     let positions = cluster.ledger.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position);
     let exempt = positions.filter(|position| cluster.ledger.is_rollback_checkpoint(*position));
-    assert_eq!(Vec::from_iter(exempt.map(|position| position.step)), [4, cluster.ledger.get_saved_step()]);
+    assert_eq!(Vec::from_iter(exempt.map(|position| position.step)), [step, cluster.ledger.get_saved_step()]);
 }
 
 #[test]
@@ -329,13 +331,13 @@ fn incomplete_checkpoint_yields_its_space_to_the_segments() {
     config.checkpoints.interval_steps = Some(20);
     let mut cluster = TestCluster::form(config);
     let replicas = cluster.list_replicas(1);
-    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
     for index in cluster.list_replicas(0) {
         cluster.get_file_system(index).set_unwritable_prefix(Some("checkpoint"));
     }
     cluster.wait_until(|cluster| replicas.iter().all(|index| count_archives(cluster)[*index] == 2));
     replicas.iter().for_each(|index| cluster.get_file_system(*index).set_unwritable_prefix(Some("stage")));
-    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
     assert_eq!(cluster.ledger.find_min_holder_count(&cluster.ledger.checkpoints.retained[0]).0, 3);
 }
 

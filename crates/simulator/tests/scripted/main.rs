@@ -37,6 +37,7 @@ mod replaced_versions;
 mod resources;
 mod restarts;
 mod scheduled_changes;
+mod served_versions;
 mod serving;
 mod slow_steps;
 mod stalled_voters;

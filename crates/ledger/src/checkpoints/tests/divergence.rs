@@ -108,7 +108,7 @@ fn divergence_at_the_second_step_pauses_the_run() {
 fn checkpoint_answers_while_spikes_keep_the_smoothed_loss_high() {
     let mut run = TestRun::new(3);
     run.train_until(10);
-    for (loss, expected_step) in [(3.5, 11), (2.0, 12), (2.0, 13), (9.0, 8), (9.0, 8), (2.0, 16)] {
+    for (loss, expected_step) in [(3.5, 9), (2.0, 11), (2.0, 12), (9.0, 8), (9.0, 8), (2.0, 15)] {
         run.save_step(loss);
         assert_eq!(run.start_answer(MemberId(0)).map(|position| position.step), Some(expected_step));
     }
@@ -123,11 +123,13 @@ fn checkpoint_answers_from_the_second_consecutive_spike() {
         run.save_step(loss);
         run.start_answer(MemberId(0)).unwrap().step
     });
-    assert_eq!(answering_steps, [11, 8, 8, 8, 15]);
+    assert_eq!(answering_steps, [9, 8, 8, 8, 14]);
 
     run.ledger.total_steps = 32;
     run.train_until(30);
     (0..2).for_each(|_| run.save_step(3.5));
+    assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (29, false));
+    run.report_check(2.0);
     assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 32);
 }
 
@@ -142,7 +144,7 @@ fn resume_before_a_pause_accepts_the_loss_as_the_new_baseline() {
         run.save_step(loss);
         run.start_answer(MemberId(0)).unwrap().step
     });
-    assert_eq!((answering_steps, run.ledger.is_paused), ([13, 14, 15, 16, 17], false));
+    assert_eq!((answering_steps, run.ledger.is_paused), ([12, 13, 14, 15, 16], false));
     (0..5).for_each(|_| run.save_step(20.0));
     assert!(run.describe_divergence().contains("diverged at step 18"), "{}", run.describe_divergence());
 }
@@ -177,15 +179,14 @@ fn divergence_prefers_a_checkpoint_that_every_stage_holds() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a version answers before its loss is known")]
-fn known_issue_diverged_version_never_answers() {
+fn diverged_version_never_answers() {
     let mut run = TestRun::new(3);
     run.train_until(11);
     let answering_step = run.start_answer(MemberId(0)).unwrap().step;
     // The loss of step 12 is that of version 11.
     (0..5).for_each(|_| run.save_step(9.0));
     assert!(run.describe_divergence().contains("diverged at step 12"), "{}", run.describe_divergence());
-    assert!(answering_step < 11, "known issue: a version answers before its loss is known");
+    assert!(answering_step < 11, "answering_step={answering_step}");
 }
 
 #[test]

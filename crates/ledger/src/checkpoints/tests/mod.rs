@@ -6,6 +6,7 @@ mod late_charges;
 mod model;
 mod replaced_version;
 mod rollbacks;
+mod served_version;
 
 use std::sync::Arc;
 
@@ -37,10 +38,15 @@ struct TestRun {
 
 impl TestRun {
     fn new(periodic_count: usize) -> Self {
+        Self::with_config(|config| config.checkpoints.periodic_count = periodic_count)
+    }
+
+    fn with_config(change_config: impl FnOnce(&mut RunConfig)) -> Self {
         let mut config =
             RunConfig { model: ModelConfig { stage_count: 2, ..ModelConfig::default() }, ..RunConfig::default() };
         config.training.steps = 10_000;
-        (config.checkpoints.interval_steps, config.checkpoints.periodic_count) = (Some(INTERVAL_STEPS), periodic_count);
+        config.checkpoints.interval_steps = Some(INTERVAL_STEPS);
+        change_config(&mut config);
         let voters = (0..3).map(|id| Contact { public_key: create_key(id).get_public_key(), addresses: Vec::new() });
         let founders = vec![create_key(100).get_public_key()];
         let contents =

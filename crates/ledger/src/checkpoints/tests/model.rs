@@ -1,6 +1,7 @@
 //! Random rollbacks, undos, cancellations and pins, checked against a model that remembers every timeline in full.
 
 use proptest::prelude::*;
+use proptest::strategy::ValueTree;
 use proptest::test_runner::{TestRng, TestRunner};
 
 use super::*;
@@ -52,6 +53,8 @@ enum Violation {
 /// For each step, the version's digest and the index of the batch that follows it.
 type Timeline = Vec<(Digest, u64)>;
 
+type PlantedBug = fn(&mut CheckpointState);
+
 struct Model {
     run: TestRun,
     timeline: Timeline,
@@ -71,7 +74,8 @@ fn get_digest(checkpoint: &Checkpoint) -> Digest {
 }
 
 impl Model {
-    fn check_operations(operations: &[Operation]) -> BTreeSet<Violation> {
+    /// Returns the violations of the first operation that has any. `planted_bug` changes the state after each operation.
+    fn check_operations(operations: &[Operation], planted_bug: PlantedBug) -> BTreeSet<Violation> {
         let run = TestRun::new(3);
         let timeline = vec![(run.ledger.get_saved_version(0).unwrap().digest, 0)];
         let (timelines, outcomes, violations) = Default::default();
@@ -81,7 +85,11 @@ impl Model {
             for _ in 0..repeat_count {
                 let previous = model.run.ledger.checkpoints.retained.clone();
                 model.apply_operation(operation);
+                planted_bug(&mut model.run.ledger.checkpoints);
                 model.check_state(operation, &previous);
+                if !model.violations.is_empty() {
+                    return model.violations;
+                }
             }
         }
         model.violations
@@ -184,8 +192,9 @@ impl Model {
         let [ancestor_count, abandoned_count] =
             [false, true].map(|flag| periodic.clone().filter(|other| other.is_abandoned == flag).count());
         let pending_count = usize::from(self.pending.is_some());
-        let is_bounded = ancestor_count <= periodic_count + 1 + pending_count
-            && abandoned_count <= periodic_count + 1 + pending_count
+        // The best checkpoint stays beside the newest one.
+        let max_count = periodic_count.max(2) + 1 + pending_count;
+        let is_bounded = ancestor_count.max(abandoned_count) <= max_count
             && retained.iter().filter(|other| other.kind == CheckpointKind::Superseded).count() <= 1 + pending_count;
         self.require(is_bounded, Violation::LateExpiry);
 
@@ -196,6 +205,8 @@ impl Model {
             let is_lost = (is_retained(previous) || is_replaced_now) && !is_retained(retained);
             self.require(!is_lost || later_count >= periodic_count, Violation::ReplacedVersionLost);
         }
+        let checked = retained.iter().filter(|other| !other.is_unchecked && self.is_ancestor(get_digest(other)));
+        let best_position = checked.map(|other| other.saved.position).max();
         for checkpoint in previous {
             let position = checkpoint.saved.position;
             let kind = ledger.checkpoints.find_checkpoint(position).map(|checkpoint| checkpoint.kind);
@@ -204,7 +215,12 @@ impl Model {
                     && (!self.is_ancestor(get_digest(checkpoint)) || self.is_ancestor(get_digest(other)))
             };
             let is_released = matches!(operation, Operation::Release(_));
-            let is_due = periodic.clone().filter(is_later).count() >= periodic_count
+            // The best checkpoint counts toward `periodic_count`. With equal losses, it is the last checked one.
+            let follows_best = periodic
+                .clone()
+                .any(|other| Some(other.saved.position) == best_position && other.saved.position < position);
+            let required_count = (periodic_count - usize::from(follows_best)).max(1);
+            let is_due = periodic.clone().filter(is_later).count() >= required_count
                 && (checkpoint.kind != CheckpointKind::Pinned || is_released);
             let is_superseded = checkpoint.kind == CheckpointKind::Superseded;
             if matches!(operation, Operation::BeginRollback { .. } | Operation::BeginUndo | Operation::Resume) {
@@ -226,8 +242,36 @@ fn random_rollbacks_match_the_model() {
     let config = ProptestConfig { cases: 96, failure_persistence: None, ..ProptestConfig::default() };
     let rng = TestRng::deterministic_rng(config.rng_algorithm);
     let result = TestRunner::new_with_rng(config, rng).run(&generate_operations(), |operations| {
-        prop_assert_eq!(Model::check_operations(&operations), BTreeSet::new());
+        prop_assert_eq!(Model::check_operations(&operations, |_| {}), BTreeSet::new());
         Ok(())
     });
     result.unwrap();
+}
+
+#[test]
+fn model_detects_planted_bugs() {
+    let planted_bugs: [(Violation, PlantedBug); 8] = [
+        (Violation::UnfinishedRollbackChangedCheckpoints, |state| {
+            state.retained.iter_mut().filter(|_| state.rollback.is_some()).for_each(|checkpoint| {
+                checkpoint.kind = CheckpointKind::Pinned;
+            })
+        }),
+        (Violation::ReplacedVersionLost, |state| {
+            state.retained.retain(|checkpoint| Some(checkpoint.saved.position) != state.replaced_position)
+        }),
+        (Violation::EarlyExpiry, |state| drop(state.retained.drain(..state.retained.len().saturating_sub(2)))),
+        (Violation::LateExpiry, |state| state.retained.extend(vec![state.retained[0].clone(); 5])),
+        (Violation::WrongAncestry, |state| state.retained.iter_mut().for_each(|other| other.is_abandoned = false)),
+        (Violation::WrongBatch, |state| state.skipped_step_count = 0),
+        (Violation::WrongOutcome, |state| state.cancelled_proposals.clear()),
+        (Violation::AbandonedVersionSelected, |state| {
+            let abandoned = state.retained.iter().find(|checkpoint| checkpoint.is_abandoned);
+            state.fallback_position = abandoned.map(|checkpoint| checkpoint.saved.position);
+        }),
+    ];
+    for (violation, planted_bug) in planted_bugs {
+        let mut runner = TestRunner::deterministic();
+        let mut cases = (0..32).map(|_| generate_operations().new_tree(&mut runner).unwrap().current());
+        assert!(cases.any(|case| Model::check_operations(&case, planted_bug).contains(&violation)), "{violation:?}");
+    }
 }

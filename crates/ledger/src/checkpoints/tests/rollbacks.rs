@@ -65,10 +65,9 @@ fn divergence_after_an_undo_serves_an_ancestor_and_no_pinned_version() {
     run.train_until(43);
     run.roll_back(36, 0);
     run.roll_back(43, 0);
-    run.train_until(44);
-    for gateway in [0, 1].map(MemberId) {
-        run.train_until(run.ledger.get_saved_step() + 1);
-        assert_eq!(run.start_answer(gateway), run.ledger.get_saved_position());
+    for (gateway, step) in [(0, 45), (1, 46)] {
+        run.train_until(step + 1);
+        assert_eq!(run.start_answer(MemberId(gateway)).map(|position| position.step), Some(step));
     }
     while !run.ledger.is_paused {
         run.save_step(50.0);

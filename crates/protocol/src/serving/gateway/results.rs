@@ -208,7 +208,9 @@ impl Gateway {
             return;
         }
         if request.task.count_generated_tokens() == 0 {
-            request.phase = Phase::AwaitingPin;
+            if let Phase::Running(position) = std::mem::replace(&mut request.phase, Phase::AwaitingPin) {
+                self.failed_position = Some(position);
+            }
             request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
             request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
             (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
@@ -224,8 +226,9 @@ impl Gateway {
     }
 }
 
-/// Such pins keep new answers from the saved version, so they must not wait for a holder that may not return.
+/// Such pins keep new answers from the served version, so they must not wait for a holder that may not return.
 fn has_several_superseded_pins(ledger: &Ledger) -> bool {
     let positions = ledger.serving.get_pinned_versions(0).map(|version| version.position);
-    positions.filter(|position| Some(*position) != ledger.get_saved_position()).count() > 1
+    let current_positions = [ledger.get_saved_position(), ledger.get_served_position()];
+    positions.filter(|position| !current_positions.contains(&Some(*position))).count() > 1
 }

@@ -142,6 +142,8 @@ impl Cluster {
             assert!(self.elapsed < deadline, "no step was saved: {:?}", self.get_status(0).wait_reasons);
             self.run_round(Duration::from_millis(1));
         }
+        // A gateway's check would need inference messages.
+        self.forge_ledger(|ledger| ledger.accept_saved_version());
         let position = self.record_version();
         let tokens = vec![1; self.ledger.get_config().model.sequence_length];
         let [old, new] = [previous_position, position].map(|position| self.compute_logits(position, &tokens));

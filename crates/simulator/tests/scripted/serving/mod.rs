@@ -30,7 +30,7 @@ fn create_unverified_config() -> ServingConfig {
     ServingConfig { verify_answers: false, ..ServingConfig::default() }
 }
 
-fn create_generation(max_token_count: usize) -> GenerationRequest {
+pub fn create_generation(max_token_count: usize) -> GenerationRequest {
     GenerationRequest {
         prompt: PROMPT.to_vec(),
         max_token_count,

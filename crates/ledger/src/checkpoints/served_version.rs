@@ -1,0 +1,205 @@
+//! Which version answers requests: only one that has passed a check (`journal/checked-versions.md`).
+//!
+//! During training, the losses of later steps check one candidate at a time. Otherwise a gateway scores the saved version.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::CheckpointState;
+use super::divergence::Symptom;
+use super::loss_trend::{LossTrend, MAX_LOSS, bound_loss};
+use crate::serving::Purpose;
+use crate::version::{Position, Version};
+use crate::{Ledger, SavedStage, SavedVersion};
+
+/// Replicas keep these versions only in memory, so the ledger records no holders.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct VersionChecks {
+    /// The newest version that has passed a check.
+    passed: Option<SavedVersion>,
+    /// The version that replaces `passed` once every stage's weights of it have given a loss without a spike.
+    candidate: Option<SavedVersion>,
+    /// The last step whose loss was a spike. Later losses do not pass the versions before it.
+    last_spike_step: u64,
+    /// The failed checks of the saved step by gateways.
+    failure_count: u64,
+    /// Set from a change of datasets until a gateway has scored `passed` on the new ones. The training losses cannot
+    /// give that baseline, because their versions may have diverged.
+    awaits_baseline: bool,
+}
+
+impl VersionChecks {
+    pub fn list_versions(&self) -> impl Iterator<Item = &SavedVersion> {
+        self.passed.iter().chain(&self.candidate)
+    }
+}
+
+impl CheckpointState {
+    /// The version that a new request pins. Scoring also gets the unchecked `saved` version, because checks use it.
+    pub(crate) fn select_version<'a>(
+        &'a self,
+        purpose: Purpose,
+        saved: Option<&'a SavedVersion>,
+    ) -> Option<&'a SavedVersion> {
+        let checkpoint = self.get_served_checkpoint().map(|checkpoint| &checkpoint.saved);
+        let gets_saved_version = purpose == Purpose::Scoring && !self.checks.awaits_baseline;
+        checkpoint.or(if gets_saved_version { saved } else { self.checks.passed.as_ref() })
+    }
+
+    /// Whether a gateway must score the served version before any later one can pass.
+    pub fn awaits_baseline(&self) -> bool {
+        self.checks.awaits_baseline
+    }
+
+    fn pass_checkpoints(&mut self, steps: RangeInclusive<u64>, smoothed_loss: Option<f32>) {
+        for checkpoint in &mut self.retained {
+            let lacks_loss = checkpoint.is_unchecked || checkpoint.get_smoothed_loss().is_none();
+            if lacks_loss && !checkpoint.is_abandoned && steps.contains(&checkpoint.saved.position.step) {
+                (checkpoint.is_unchecked, checkpoint.checked_loss) = (false, smoothed_loss);
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// The position of the version that new answers use.
+    pub fn get_served_position(&self) -> Option<Position> {
+        Some(self.checkpoints.select_version(Purpose::Generation, None)?.position)
+    }
+
+    /// The served version and the candidate for its successor, in that order.
+    pub fn list_serving_versions(&self, stage_index: usize) -> impl Iterator<Item = Version> {
+        let served = self.checkpoints.select_version(Purpose::Generation, None);
+        (served.into_iter().chain(&self.checkpoints.checks.candidate))
+            .map(move |saved| Version { position: saved.position, digest: saved.stages[stage_index].digest })
+    }
+
+    /// Whether a gateway's check could make the saved version the served one.
+    pub fn accepts_version_check(&self) -> bool {
+        let CheckpointState { divergence, fallback_position, rollback, .. } = &self.checkpoints;
+        self.get_served_position() != self.get_saved_position()
+            && divergence.is_none()
+            && fallback_position.is_none()
+            && rollback.is_none()
+    }
+
+    /// Serves the saved version without a further check.
+    pub fn accept_saved_version(&mut self) {
+        self.copy_saved_version().into_iter().for_each(|saved| self.pass_version(saved));
+    }
+
+    /// Returns the saved version without its holders.
+    pub(super) fn copy_saved_version(&self) -> Option<SavedVersion> {
+        let mut saved = self.saved.clone()?;
+        saved.stages.iter_mut().for_each(|stage| stage.holders.clear());
+        Some(saved)
+    }
+
+    fn pass_version(&mut self, version: SavedVersion) {
+        let step = version.position.step;
+        self.checkpoints.pass_checkpoints(step..=step, None);
+        let checks = &mut self.checkpoints.checks;
+        checks.candidate.take_if(|candidate| candidate.position.step <= step);
+        (checks.passed, checks.awaits_baseline) = (Some(version), false);
+    }
+
+    /// Runs after each save. A fold keeps the model's function, so its result replaces the previous epoch's version.
+    pub(super) fn follow_saved_version(&mut self) {
+        let (step, saved) = (self.get_saved_step(), self.copy_saved_version());
+        let checks = &mut self.checkpoints.checks;
+        if step == 0 || checks.passed.as_ref().is_some_and(|passed| passed.position.step == step) {
+            self.accept_saved_version();
+        } else if checks.candidate.as_ref().is_none_or(|candidate| candidate.position.step == step) {
+            checks.candidate = saved;
+        }
+    }
+
+    /// Judges the earlier versions by the loss of the steps from `first_step` to the saved one.
+    pub(super) fn check_versions_by_loss(&mut self, first_step: u64, is_spike: bool) {
+        if is_spike {
+            return self.reject_unchecked_versions();
+        }
+        if self.checkpoints.awaits_baseline() {
+            return;
+        }
+        // The stage with the largest lag has run `first_step` on this step's version or on a later one.
+        let Some(last_checked_step) = first_step.checked_sub(self.get_config().get_max_depth()) else { return };
+        let state = &mut self.checkpoints;
+        let checked_steps = state.checks.last_spike_step..=last_checked_step;
+        state.pass_checkpoints(checked_steps.clone(), state.loss_trend.map(|trend| trend.smoothed_loss));
+        if let Some(version) = state.checks.candidate.take_if(|other| checked_steps.contains(&other.position.step)) {
+            self.pass_version(version);
+        }
+    }
+
+    pub(super) fn reject_unchecked_versions(&mut self) {
+        (self.checkpoints.checks.candidate, self.checkpoints.checks.last_spike_step) = (None, self.get_saved_step());
+    }
+
+    pub(super) fn reset_failed_checks(&mut self) {
+        self.checkpoints.checks.failure_count = 0;
+    }
+
+    /// Runs when the datasets change.
+    pub(super) fn request_baseline(&mut self) {
+        let (saved_step, checks) = (self.get_saved_step(), &mut self.checkpoints.checks);
+        checks.awaits_baseline = checks.passed.as_ref().is_some_and(|passed| passed.position.step < saved_step);
+    }
+
+    /// The served version's `loss` on the new datasets becomes the baseline, unless the training losses agree with it.
+    fn record_baseline(&mut self, loss: f32) {
+        let (config, state) = (&self.genesis.config, &mut self.checkpoints);
+        state.checks.awaits_baseline = false;
+        if loss < MAX_LOSS {
+            let sequence_count = config.serving.validation_tokens.div_ceil(config.model.sequence_length);
+            let mut baseline = LossTrend::new(loss);
+            baseline.add_sample(loss, sequence_count as u64, 1, &config.checkpoints);
+            let agrees = |trend: &LossTrend| !baseline.is_spike(trend.min_smoothed_loss, &config.checkpoints);
+            state.loss_trend = state.loss_trend.filter(agrees).or(Some(baseline));
+        }
+    }
+
+    /// Records the `loss` that a gateway has measured at `position`, which it has pinned.
+    pub(super) fn record_version_check(&mut self, position: Position, loss: f32) {
+        if self.checkpoints.awaits_baseline() && Some(position) == self.get_served_position() {
+            return self.record_baseline(bound_loss(loss));
+        }
+        if !self.accepts_version_check()
+            || self.checkpoints.awaits_baseline()
+            || !(Some(position) == self.get_saved_position() || self.precedes_saved_position(position))
+            || Some(position) <= self.get_served_position()
+        {
+            return;
+        }
+        let (config, loss) = (self.get_config().checkpoints.clone(), bound_loss(loss));
+        let is_saved_step = position.step == self.get_saved_step();
+        match self.checkpoints.loss_trend.filter(|trend| trend.is_spike(loss, &config)) {
+            // While the run trains, its own losses decide on a pause.
+            Some(trend) if is_saved_step && !self.is_training() => {
+                self.checkpoints.checks.failure_count = self.checkpoints.checks.failure_count.saturating_add(1);
+                if self.checkpoints.checks.failure_count >= config.divergence_step_count {
+                    let symptom = Symptom::Loss { loss, min_smoothed_loss: trend.min_smoothed_loss };
+                    self.pause_diverged_run(position.step, symptom);
+                }
+            }
+            None if loss < MAX_LOSS => {
+                let smoothed_loss = self.checkpoints.loss_trend.map(|trend| trend.smooth_loss(loss));
+                self.checkpoints.pass_checkpoints(position.step..=position.step, smoothed_loss);
+                let version =
+                    if is_saved_step { self.copy_saved_version() } else { self.find_pinned_version(position) };
+                version.into_iter().for_each(|version| self.pass_version(version));
+            }
+            _ => {}
+        }
+    }
+
+    fn find_pinned_version(&self, position: Position) -> Option<SavedVersion> {
+        let find_stage = |stage_index| {
+            let version = self.serving.get_pinned_versions(stage_index).find(|version| version.position == position)?;
+            Some(SavedStage { digest: version.digest, holders: Default::default() })
+        };
+        let stages = (0..self.get_stage_count()).map(find_stage).collect::<Option<_>>()?;
+        Some(SavedVersion { position, stages, training_loss: None })
+    }
+}

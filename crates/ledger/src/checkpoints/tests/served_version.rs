@@ -1,0 +1,184 @@
+//! Which version answers, and which checkpoints remain, around a divergence.
+
+use proptest::prelude::*;
+use proptest::test_runner::{TestRng, TestRunner};
+
+use super::*;
+
+const HEALTHY_LOSS: f32 = 2.0;
+/// The highest loss that is no spike.
+const LOSS_LIMIT: f32 = 3.0;
+
+#[derive(Clone, Debug)]
+struct Case {
+    depth: u64,
+    /// That of the stage whose weights diverge.
+    lag: u64,
+    interval_steps: u64,
+    periodic_count: usize,
+    rotation_interval_steps: u64,
+    first_diverged_step: u64,
+    loss_increase_per_step: f32,
+    last_step: u64,
+    stop_action: FounderAction,
+}
+
+impl Case {
+    fn compute_version_loss(&self, step: u64) -> f32 {
+        HEALTHY_LOSS + (step + 1).saturating_sub(self.first_diverged_step) as f32 * self.loss_increase_per_step
+    }
+
+    /// Returns the step that answers.
+    fn check_invariants(&self, run: &mut TestRun) -> u64 {
+        let step = run.start_answer(MemberId(0)).expect("no version answers").step;
+        assert!(self.compute_version_loss(step) <= LOSS_LIMIT, "the diverged step {step} answers");
+        let steps = run.list_steps(|checkpoint| checkpoint.is_complete);
+        assert!(steps[0] < self.first_diverged_step, "none of the checkpoints {steps:?} is healthy");
+        assert!(steps.len() <= self.periodic_count.max(2), "the checkpoints {steps:?} exceed periodic_count");
+        step
+    }
+
+    fn check_run(&self) {
+        let mut run = TestRun::with_config(|config| {
+            (config.training.overlap_steps, config.training.max_unsaved_steps) = (self.depth > 1, 2 * self.depth);
+            config.training.max_steps_in_flight = self.depth;
+            config.checkpoints.interval_steps = Some(self.interval_steps);
+            config.checkpoints.periodic_count = self.periodic_count;
+        });
+        for step in 1..=self.last_step {
+            if run.ledger.is_paused {
+                break;
+            }
+            run.save_step(self.compute_version_loss((step - 1).saturating_sub(self.lag)));
+            if step.is_multiple_of(self.rotation_interval_steps) {
+                run.rotate_epoch();
+            }
+            let served_step = self.check_invariants(&mut run);
+            assert!(step >= self.first_diverged_step || step < served_step + 2 * self.depth, "step={step}");
+        }
+        run.execute_action(self.stop_action.clone()).unwrap();
+        for _ in 0..CheckpointConfig::default().divergence_step_count {
+            run.report_check(self.compute_version_loss(run.ledger.get_saved_step()));
+            self.check_invariants(&mut run);
+        }
+        run.rotate_epoch();
+        let served_step = self.check_invariants(&mut run);
+        if self.compute_version_loss(run.ledger.get_saved_step()) <= LOSS_LIMIT {
+            assert_eq!(run.start_answer(MemberId(0)), run.ledger.get_saved_position());
+        } else {
+            let recommended = run.ledger.checkpoints.get_served_checkpoint().expect("the divergence is not reported");
+            assert_eq!(recommended.saved.position.step, served_step);
+            assert!(served_step < self.first_diverged_step, "the diverged step {served_step} is recommended");
+        }
+    }
+}
+
+prop_compose! {
+    fn generate_case()(depth in 1..=8u64, first_diverged_step in 2..60u64)(
+        (depth, first_diverged_step) in Just((depth, first_diverged_step)),
+        lag in 0..depth,
+        interval_steps in 1..20u64,
+        periodic_count in 1..=4usize,
+        rotation_interval_steps in 1..15u64,
+        loss_increase_per_step in prop_oneof![0.01..0.3f32, 1.5..50f32],
+        step_offset in prop_oneof![0..12u64, 0..150u64],
+        stop_action in prop_oneof![Just(FounderAction::Pause), Just(FounderAction::EndTraining)],
+    ) -> Case {
+        let last_step = first_diverged_step - 1 + step_offset;
+        Case {
+            depth, lag, interval_steps, periodic_count, rotation_interval_steps, first_diverged_step,
+            loss_increase_per_step, last_step, stop_action,
+        }
+    }
+}
+
+impl TestRun {
+    pub(super) fn report_check(&mut self, loss: f32) {
+        self.report_check_at(self.ledger.get_saved_position().unwrap(), loss);
+    }
+
+    pub(super) fn report_served_check(&mut self, loss: f32) {
+        self.report_check_at(self.ledger.get_served_position().unwrap(), loss);
+    }
+
+    fn report_check_at(&mut self, position: Position, loss: f32) {
+        self.apply_command(Command::Checkpoint(CheckpointCommand::ReportCheck { position, loss })).unwrap();
+    }
+}
+
+#[test]
+fn random_divergences_never_answer_and_leave_a_healthy_checkpoint() {
+    let config = ProptestConfig { cases: 512, failure_persistence: None, ..ProptestConfig::default() };
+    let rng = TestRng::deterministic_rng(config.rng_algorithm);
+    let result = TestRunner::new_with_rng(config, rng).run(&generate_case(), |case| {
+        case.check_run();
+        Ok(())
+    });
+    result.unwrap();
+}
+
+#[test]
+fn single_failed_checks_do_not_report_a_divergence() {
+    let mut run = TestRun::new(3);
+    run.train_until(10);
+    run.execute_action(FounderAction::EndTraining).unwrap();
+    (0..4).for_each(|_| run.report_check(3.5));
+    assert!(run.start_answer(MemberId(0)).unwrap().step < 10);
+    run.report_check(HEALTHY_LOSS);
+    run.report_check(3.5);
+    assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (10, false));
+}
+
+#[test]
+fn undo_of_a_rollback_does_not_serve_the_diverged_version() {
+    let mut run = TestRun::new(3);
+    run.train_until(10);
+    (0..5).for_each(|_| run.save_step(9.0));
+    run.roll_back(8, 0);
+    let position = run.start_answer(MemberId(0)).unwrap();
+    run.roll_back(15, 0);
+    run.report_check_at(position, HEALTHY_LOSS);
+    assert_eq!(run.start_answer(MemberId(0)), None);
+    (0..5).for_each(|_| run.report_check(9.0));
+    assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
+}
+
+#[test]
+fn slow_divergence_leaves_the_best_and_the_last_healthy_checkpoint() {
+    let mut run = TestRun::new(3);
+    run.train_until(9);
+    (1..=90).for_each(|step_count| run.save_step(HEALTHY_LOSS + 0.01 * step_count as f32));
+    assert_eq!(run.list_steps(|checkpoint| checkpoint.is_complete), [8, 56, 96]);
+}
+
+/// Returns a run whose datasets have changed after step 10, and whose next steps have had `loss`.
+fn change_dataset(loss: f32) -> TestRun {
+    let mut run = TestRun::new(3);
+    run.train_until(10);
+    run.execute_action(FounderAction::SetDataset(create_digest(1))).unwrap();
+    (0..7).for_each(|_| run.save_step(loss));
+    run.report_check(loss);
+    assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 9);
+    run
+}
+
+#[test]
+fn change_of_datasets_does_not_hide_a_divergence() {
+    let mut run = change_dataset(9.0);
+    run.report_served_check(HEALTHY_LOSS);
+    for _ in 0..5 {
+        run.save_step(9.0);
+        assert!(run.start_answer(MemberId(0)).unwrap().step < 10);
+    }
+    assert!(run.ledger.is_paused);
+}
+
+#[test]
+fn harder_dataset_or_lost_baseline_version_is_no_divergence() {
+    for baseline_loss in [9.0, f32::MAX] {
+        let mut run = change_dataset(9.0);
+        run.report_served_check(baseline_loss);
+        (0..5).for_each(|_| run.save_step(9.0));
+        assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (21, false));
+    }
+}

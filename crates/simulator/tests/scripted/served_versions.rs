@@ -1,0 +1,82 @@
+//! Gateways check the versions that no later training loss does.
+
+use shapeshift_protocol::Input;
+use shapeshift_protocol::inference::{GenerationRequest, ServingRequest, ServingResponse};
+use shapeshift_protocol::message::Message;
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use crate::scheduled_changes::create_change;
+use crate::serving::create_generation;
+
+const LAST_STEP: u64 = 22;
+
+fn request_answering_step(cluster: &mut TestCluster) -> u64 {
+    let request_id = cluster.responses.len() as u64;
+    cluster.responses.insert(request_id, Vec::new());
+    let request = ServingRequest::Generate(GenerationRequest { prompt: vec![1], ..create_generation(1) });
+    cluster.handle_input(0, Input::Serving { request_id, request });
+    cluster.wait_until(|cluster| !cluster.responses[&request_id].is_empty());
+    match &cluster.responses[&request_id][0] {
+        ServingResponse::Tokens { position, .. } => position.step,
+        response => panic!("{response:?}"),
+    }
+}
+
+fn form_cluster() -> TestCluster {
+    let mut config = create_config(3, 3);
+    (config.training.steps, config.checkpoints.interval_steps) = (LAST_STEP, Some(4));
+    config.optimizer.decay_fraction = 0.0;
+    TestCluster::form(config)
+}
+
+#[test]
+fn first_answer_of_a_finished_run_uses_its_last_version() {
+    let mut cluster = form_cluster();
+    cluster.wait_until(|cluster| cluster.get_status(0).saved_step == LAST_STEP);
+    assert_eq!(request_answering_step(&mut cluster), LAST_STEP);
+    assert_eq!(cluster.get_status(0).served_step_reason, None);
+}
+
+#[test]
+fn diverged_last_version_never_answers() {
+    let mut cluster = form_cluster();
+    cluster.execute_action(0, create_change(Some(LAST_STEP), "optimizer.head_learning_rate=100"));
+    cluster.wait_until(|cluster| cluster.get_status(0).saved_step == LAST_STEP);
+    assert!(request_answering_step(&mut cluster) < LAST_STEP);
+    cluster.wait_until(|cluster| cluster.get_status(0).divergence.is_some());
+    let step = request_answering_step(&mut cluster);
+    let expected_reason = format!("step {step} answers requests, because training has diverged");
+    assert_eq!(cluster.get_status(0).served_step_reason, Some(expected_reason));
+}
+
+#[test]
+fn saved_version_answers_once_restarts_have_lost_the_served_one() {
+    let mut cluster = form_cluster();
+    cluster.wait_for_steps(6);
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Step(_)));
+    let replicas = cluster.list_replicas(1);
+    replicas.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.wait_until(|cluster| {
+        replicas.iter().all(|index| cluster.get_status(*index).is_registered && cluster.is_serving(*index))
+    });
+    assert!(cluster.ledger.get_served_position() < cluster.ledger.get_saved_position());
+    assert_eq!(request_answering_step(&mut cluster), cluster.ledger.get_saved_step());
+}
+
+/// A change of the sequence length resets the loss trend, as one of the datasets does.
+#[test]
+fn gateway_measures_the_baseline_after_a_reset_of_the_loss_trend() {
+    for is_diverged in [false, true] {
+        let mut cluster = form_cluster();
+        if is_diverged {
+            cluster.execute_action(0, create_change(Some(9), "optimizer.head_learning_rate=100"));
+        }
+        cluster.execute_action(0, create_change(Some(10), "training.batch_tokens=40 model.sequence_length=8"));
+        cluster.wait_until(|cluster| {
+            let served_step = cluster.get_status(0).served_step;
+            assert!(!is_diverged || served_step < Some(9), "served_step={served_step:?}");
+            cluster.ledger.is_paused || served_step == Some(LAST_STEP)
+        });
+        assert_eq!(cluster.ledger.checkpoints.divergence.is_some(), is_diverged);
+    }
+}
