@@ -131,3 +131,15 @@ def test_export_replaces_no_snapshot_checkpoint_or_imported_stage(tmp_path: Path
 def test_import_refuses_a_declared_token_that_its_tokenizer_lacks() -> None:
     update_json(Path("model/added_tokens.json"), **{"<|im_start|>": 399})
     assert 'lacks ["<|im_start|>"]' in try_command("import", "model", "--stages=2", "--output=stages").stderr
+
+
+def test_released_run_refuses_a_context_above_the_limit() -> None:
+    shutil.unpack_archive(Path(__file__).parents[1] / "fixtures/v1/imported.tar.gz", "released", filter="data")
+    command = ["propose", "configure", "--genesis=released/cluster/genesis.json"]
+    command += [f"--key={min(Path('released/cluster/founders').iterdir())}"]
+    assert "as --import" in try_command(*command, "model.sequence_length=64").stderr
+    run_command(*command, "model.sequence_length=8")
+    for options in [[], ["--from-step=100"]]:
+        result = try_command(*command, "model.sequence_length=128", "--import=model", *options)
+        assert (result.returncode, "max_position_embeddings (100)" in result.stderr) == (1, True)
+    run_command(*command, "model.sequence_length=64", "--import=model")

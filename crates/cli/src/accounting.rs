@@ -78,10 +78,8 @@ impl ReportOptions {
             crate::target::wait_for_charges(&self.target.data_dir).await;
             Ok(())
         })?;
-        let mut ledger = fetch_or_read_ledger(&self.target.data_dir)?;
+        let ledger = fetch_or_read_ledger(&self.target.data_dir)?;
         let viewer = self.identify_viewer(&ledger)?;
-        // A version 1 ledger allocates its revenue only when it is upgraded.
-        ledger.metering.allocate_revenue();
         Ok((ledger.metering, viewer))
     }
 

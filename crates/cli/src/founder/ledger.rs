@@ -79,9 +79,7 @@ pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
             }
             Ok(false) => {}
             Err(error) => {
-                notice = Some(format!(
-                    "The node in {path} has not compared its ledger with the run's, which needs release 0.3.0 ({error})"
-                ));
+                notice = Some(format!("The node in {path} has not compared its ledger with the run's ({error})"));
             }
         }
         Ok((ledger, notice, status, node_directory))

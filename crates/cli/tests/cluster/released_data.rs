@@ -50,7 +50,7 @@ fn find_account<'a>(usage: &'a Value, name: &Value) -> &'a Value {
 }
 
 #[track_caller]
-fn assert_same_accounts(usage: &Value, expected: &Value) {
+pub fn assert_same_accounts(usage: &Value, expected: &Value) {
     assert_eq!((&usage["prices"], &usage["revenue"]), (&expected["prices"], &expected["revenue"]));
     for expected_account in expected["members"].as_array().unwrap() {
         let account = find_account(usage, &expected_account["member"]);
