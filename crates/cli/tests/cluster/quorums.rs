@@ -71,6 +71,7 @@ fn open_majority_saves_nothing_and_takes_nothing_away() {
 fn vetted_joiners_take_over_the_open_stage_of_a_version_1_run() {
     let (_lock, workspace) = extract_fixture("v1/crashed");
     let _local = workspace.spawn_process("local --data-dir cluster --keep-running");
+    workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     workspace.wait_for_status("cluster", |status| status["warnings"].to_string().contains("depend on open members"));
     workspace.run_successfully("propose resume --data-dir cluster");
     let _joiners = ["vetted-0", "vetted-1", "vetted-2"].map(|name| spawn_joiner(&workspace, name, true));

@@ -28,7 +28,7 @@ fn query_previous_release(workspace: &Workspace, command: &str) -> Value {
 
 fn list_pinned_steps(status: &Value) -> Vec<u64> {
     let pins = status["checkpoints"].as_array().unwrap().iter().filter(|checkpoint| checkpoint["kind"] == "pinned");
-    pins.map(|checkpoint| checkpoint["position"]["step"].as_u64().unwrap()).collect()
+    pins.map(|checkpoint| checkpoint["step"].as_u64().unwrap()).collect()
 }
 
 fn upgrade_training_cluster(signal: Signal) {
