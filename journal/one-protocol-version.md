@@ -1,20 +1,16 @@
 # One protocol version
 
-**State: written, but no test has run.**
-
 ## Problem
 
-Feature gates keep known bugs executable. Without them, a stored snapshot and its later entries are replayed under new
+176 feature gates kept known bugs executable. Without them, a stored snapshot and its later entries are replayed under new
 rules. Nodes store snapshots at different indices, so one history can give different states.
 
 ## Options
 
-None was measured.
-
 | Option | Assessment |
 | --- | --- |
-| A frozen copy of the 0.4.0 ledger crate | Exact, but it duplicates the crate and keeps every gate |
-| Each voter rewrites `raft.log` offline | Voters at one index can still differ, and Raft sends them no snapshot |
+| A frozen copy of the 0.4.0 ledger crate | Not built. Exact, but it duplicates the crate and keeps every gate |
+| Each voter rewrites `raft.log` offline | Not built. Voters at one index can still differ, and Raft sends them no snapshot |
 | Replay under the new rules, then adopt one node's state | Chosen. The history digest does not depend on the rules, so no log is rewritten |
 
 ## Design
@@ -24,9 +20,22 @@ None was measured.
 - The first coordinator commits its state in `AdoptState` chunks, before any other command. A chunk is refused if another
   entry was committed after its state.
 - Consensus starts from the node's migrated ledger, skips the entries that it contains, and compacts after the adoption.
+- The golden file no longer pins messages, because no release receives those of another.
+
+## What failed
+
+- **Deleting gates before the migration existed.** Stored runs replayed under other rules, and the accounts of 0.1.0 vanished.
+- **Each node kept its own lineage at the adoption.** A node that replays from the genesis records none, so 2 of 7 upgrades of a real
+  0.4.0 cluster ended with ledgers of one index and different bytes. The last chunk now carries the coordinator's lineage.
+- **Deleting `ActivateProtocolVersion`.** The stored entries of a run that was upgraded shortly before contain it. The golden file
+  showed that. The migration now removes the command and converts the state at its entry.
+- **Refusing a run of 0.1.0 in which a stage has only open members.** That would have removed two known issues, but `local` of 0.1.0
+  filled its unguarded stages that way, so none of its three stored clusters started. Counting those members as one operator would stop all
+  their verified answers. They remain provisional members.
 
 ## Known limits
 
 - The conversion invalidates stored endorsements, so a non-voter cannot relay its ledger before the adoption.
 - Account entries of 0.1.0 that only `raft.log` holds are replayed after the names are sealed, and may be refused.
-- A pause by a divergence follows the new criteria during a replay.
+- A pause by a divergence and the expiry of checkpoints follow the new criteria during a replay, which usually has at most 256 entries.
+- 0.3.0 recorded only the sum of its skipped batches, so only its last skip can be assigned to a checkpoint.

@@ -17,6 +17,7 @@ const CHECKPOINTS_VERSION: u32 = 23;
 const WITNESS_SETS_VERSION: u32 = 34;
 const CHECKPOINT_ANCESTORS_VERSION: u32 = 34;
 const SKIPPED_BATCHES_VERSION: u32 = 35;
+const CHECKED_VERSIONS_VERSION: u32 = 38;
 
 /// Returns the ledger after a `snapshot` of an earlier protocol version and the `entries` that follow it.
 pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, MigrationError> {
@@ -29,6 +30,9 @@ pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, Migr
     }
     if version < SKIPPED_BATCHES_VERSION {
         converter.convert_skipped_batches();
+    }
+    if version < CHECKED_VERSIONS_VERSION {
+        converter.mark_unchecked_checkpoints();
     }
     emulate_release(converter, version);
     for entry in entries {

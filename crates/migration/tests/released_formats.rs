@@ -11,6 +11,7 @@ use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, MemberId, Registration};
 use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
 use shapeshift_protocol::metering::MeteringCommand;
+use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use shapeshift_protocol::version::{Digest, VersionRecord};
 use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, SecretKey, StoredContents};
 use shapeshift_storage::{FileSystem, MemoryFileSystem, read_contents};
@@ -235,4 +236,20 @@ fn activation_in_a_stored_entry_converts_the_state_at_that_entry() {
         Vec::from_iter(migrate_ledger(&snapshot, &entries).unwrap().metering.get_sealed_names().keys().cloned())
     });
     assert_eq!((&accounts[0], accounts[0].len()), (&accounts[1], 3));
+}
+
+#[test]
+fn checkpoint_of_a_released_snapshot_is_unchecked_until_a_later_loss_vouches_for_it() {
+    let mut ledger = read_fixture_ledger("v37/crashed", 0);
+    let mut newest = ledger.checkpoints.retained.last().unwrap().clone();
+    assert!(newest.saved.position.step < ledger.get_saved_step() && !newest.is_unchecked);
+    newest.saved = ledger.saved.clone().unwrap();
+    ledger.checkpoints.retained.push(newest);
+    let mut bytes = ledger.to_bytes();
+    let field = [&b"\xb0protocol_version"[..], &[PROTOCOL_VERSION as u8]].concat();
+    let offset = bytes.windows(field.len()).position(|window| window == field).unwrap();
+    bytes[offset + field.len() - 1] = 37;
+    let retained = migrate_ledger(&bytes, &[]).unwrap().checkpoints.retained;
+    let unchecked_steps = retained.iter().filter(|it| it.is_unchecked).map(|it| it.saved.position.step);
+    assert_eq!(Vec::from_iter(unchecked_steps), [ledger.get_saved_step()]);
 }

@@ -1,6 +1,7 @@
 //! Checkpoints: saved versions that the vetted members of every stage keep (`journal/checkpoints.md`).
 
 mod ancestry;
+mod conversion;
 mod divergence;
 mod expiry;
 mod loss_trend;
