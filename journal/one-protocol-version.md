@@ -29,6 +29,9 @@ rules. Nodes store snapshots at different indices, so one history can give diffe
   0.4.0 cluster ended with ledgers of one index and different bytes. The last chunk now carries the coordinator's lineage.
 - **Deleting `ActivateProtocolVersion`.** The stored entries of a run that was upgraded shortly before contain it. The golden file
   showed that. The migration now removes the command and converts the state at its entry.
+- **Replaying under the rule that only checked versions answer.** A stored ledger has no checked version, so the replay dropped
+  reservations, and with them charges, without any refusal; 8 cluster tests showed it. A replay now serves the saved version, and
+  is refused if a charge finds no reservation.
 - **Refusing a run of 0.1.0 in which a stage has only open members.** That would have removed two known issues, but `local` of 0.1.0
   filled its unguarded stages that way, so none of its three stored clusters started. Counting those members as one operator would stop all
   their verified answers. They remain provisional members.

@@ -27,7 +27,9 @@ pub enum DecodeError {
     UnsupportedProtocolVersion(#[from] UnsupportedProtocolVersion),
     #[error("field {0} is unknown to this build; upgrade shapeshift")]
     UnknownField(String),
-    #[error("the ledger of protocol version {0} has not been migrated")]
+    #[error(
+        "a running node has the earlier protocol version {0}; stop all nodes of the run, and start them with this build"
+    )]
     UnmigratedLedger(u32),
     #[error("the data is malformed or was written by a newer build: {0}")]
     Malformed(rmp_serde::decode::Error),

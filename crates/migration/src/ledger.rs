@@ -17,7 +17,6 @@ const CHECKPOINTS_VERSION: u32 = 23;
 const WITNESS_SETS_VERSION: u32 = 34;
 const CHECKPOINT_ANCESTORS_VERSION: u32 = 34;
 const SKIPPED_BATCHES_VERSION: u32 = 35;
-const CHECKED_VERSIONS_VERSION: u32 = 38;
 
 /// Returns the ledger after a `snapshot` of an earlier protocol version and the `entries` that follow it.
 pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, MigrationError> {
@@ -31,9 +30,7 @@ pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, Migr
     if version < SKIPPED_BATCHES_VERSION {
         converter.convert_skipped_batches();
     }
-    if version < CHECKED_VERSIONS_VERSION {
-        converter.mark_unchecked_checkpoints();
-    }
+    converter.mark_unchecked_versions();
     emulate_release(converter, version);
     for entry in entries {
         let ReleasedEntry { commands, activated_version } = ReleasedEntry::decode(&entry.bytes)?;
@@ -88,9 +85,19 @@ pub(crate) fn replay_entry(
         _ => None,
     };
     ledger.attempt = commands.iter().find_map(get_attempt).unwrap_or(ledger.attempt);
+    let lacks_reservation =
+        |command: &Command| matches!(command, Command::Lease(lease) if ledger.serving.lacks_charged_reservation(lease));
+    let unreserved_flags = Vec::from_iter(commands.iter().map(lacks_reservation));
+    // Releases up to 0.4.0 served the saved version without a check.
+    ledger.accept_saved_version();
+    let results = ledger.apply_commands(index, bytes, commands);
+    LedgerConverter(ledger).mark_unchecked_versions();
     let mut failure = None;
-    for (command_index, (command, result)) in ledger.apply_commands(index, bytes, commands).into_iter().enumerate() {
-        let Err(refusal) = result else { continue };
+    for (command_index, (command, result)) in results.into_iter().enumerate() {
+        let Err(refusal) = result else {
+            failure = failure.or(unreserved_flags[command_index].then(|| "a charge has no reservation".to_owned()));
+            continue;
+        };
         let refusal = match (&command, &refusal) {
             (
                 _,
@@ -108,7 +115,7 @@ pub(crate) fn replay_entry(
             }
             _ => None,
         };
-        failure = failure.or(refusal);
+        failure = failure.or(refusal.map(|refusal| refusal.to_string()));
     }
-    failure.map_or(Ok(()), |refusal| Err(MigrationError::UnreplayableEntry { index, reason: refusal.to_string() }))
+    failure.map_or(Ok(()), |reason| Err(MigrationError::UnreplayableEntry { index, reason }))
 }

@@ -4,13 +4,13 @@
 
 use serde_json::{Value, json};
 use shapeshift_formats::released_genesis::insert_later_settings;
-use shapeshift_migration::{migrate_contents, migrate_ledger};
+use shapeshift_migration::{ReleasedEntry, migrate_contents, migrate_ledger};
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, MemberId, Registration};
 use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
-use shapeshift_protocol::metering::MeteringCommand;
+use shapeshift_protocol::metering::{KeyHash, MeteringCommand};
 use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use shapeshift_protocol::version::{Digest, VersionRecord};
 use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, SecretKey, StoredContents};
@@ -252,4 +252,41 @@ fn checkpoint_of_a_released_snapshot_is_unchecked_until_a_later_loss_vouches_for
     let retained = migrate_ledger(&bytes, &[]).unwrap().checkpoints.retained;
     let unchecked_steps = retained.iter().filter(|it| it.is_unchecked).map(|it| it.saved.position.step);
     assert_eq!(Vec::from_iter(unchecked_steps), [ledger.get_saved_step()]);
+}
+
+#[test]
+fn replay_gives_the_saved_step_and_the_balances_of_each_release() {
+    let kinds = ["finished", "crashed", "narrow"];
+    let names =
+        ["v1", "v11", "v33", "v37"].into_iter().flat_map(|version| kinds.map(|kind| format!("{version}/{kind}")));
+    for name in names {
+        let read_json = |path| serde_json::from_slice::<Value>(&read_fixture_file(&name, path)).unwrap();
+        let ledgers = (0..3).map(|node_index| read_fixture_ledger(&name, node_index));
+        let ledger = ledgers.max_by_key(|ledger| ledger.index).unwrap();
+        assert_eq!(read_json("expected/status.json")["saved_step"], ledger.get_saved_step(), "{name}");
+        assert_eq!(ledger.get_served_position(), None, "{name}");
+        let usage = read_json("expected/usage.json");
+        for member in ["alice", "bob"] {
+            let api_key = String::from_utf8(read_fixture_file(&name, &format!("{member}.key"))).unwrap();
+            let account = ledger.metering.find_account(&KeyHash::from_api_key(api_key.trim())).unwrap();
+            let expected = usage["members"].as_array().unwrap().iter().find(|row| row["member"] == member).unwrap();
+            assert_eq!(expected["balance"], account.balance, "{member} in {name}");
+        }
+    }
+}
+
+#[test]
+fn replay_that_would_drop_a_charge_is_refused() {
+    let mut stored = StoredLedger::from_contents(&read_fixture_contents("v37/finished", 4)).unwrap().unwrap();
+    for entry in &mut stored.entries {
+        let mut commands = ReleasedEntry::decode(&entry.bytes).unwrap().commands;
+        for command in &mut commands {
+            if let Command::Lease(lease) = command {
+                lease.update.iter_mut().for_each(|update| update.reservations.clear());
+            }
+        }
+        entry.bytes = encode_versioned(&commands).into();
+    }
+    let error = migrate_ledger(&stored.snapshot, &stored.entries).unwrap_err().to_string();
+    assert!(error.contains("a charge has no reservation"), "{error}");
 }

@@ -3,9 +3,10 @@
 use crate::LedgerConverter;
 
 impl LedgerConverter<'_> {
-    /// Marks the checkpoints for which no later loss without a spike has vouched, and stops serving them.
-    pub fn mark_unchecked_checkpoints(&mut self) {
+    /// Stops serving the saved version, and marks the checkpoints for which no later loss without a spike has vouched.
+    pub fn mark_unchecked_versions(&mut self) {
         let ledger = &mut *self.0;
+        ledger.checkpoints.checks = Default::default();
         let spike_step_count = (ledger.checkpoints.loss_trend.filter(|trend| trend.consecutive_spike_count > 0))
             .map_or(0, |trend| trend.consecutive_spike_count.saturating_add(trend.pooled_step_count));
         let lag = ledger.get_config().get_max_depth().saturating_add(spike_step_count);

@@ -136,6 +136,14 @@ impl ServingLedger {
         self.leases.values_mut().flat_map(|lease| lease.reservations.values_mut())
     }
 
+    /// Whether `command` charges a request for which its lease has no reservation, so that the charge has no effect.
+    pub fn lacks_charged_reservation(&self, command: &LeaseCommand) -> bool {
+        let (lease, settlements) =
+            (self.leases.get(&command.gateway), command.update.iter().flat_map(|update| &update.settlements));
+        let mut charges = settlements.filter(|settlement| settlement.completion_tokens.is_some());
+        charges.any(|charge| lease.is_none_or(|lease| lease.find_reservation(charge.request_id).is_none()))
+    }
+
     pub fn is_pinned_by(&self, gateway: MemberId, position: Position) -> bool {
         self.leases.get(&gateway).is_some_and(|lease| lease.pins.iter().any(|pin| pin.1 == position))
     }
