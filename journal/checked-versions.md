@@ -15,10 +15,29 @@ of the last version never. Checkpoints expired regardless of their loss.
 
 Later losses pass the candidate. When training has stopped, or restarts have lost the served version, a gateway scores random
 training sequences with the saved version. `divergence_step_count` failed checks of a stopped run report a divergence. The best
-checkpoint never expires, and counts toward `periodic_count`.
+checkpoint and the last one within 25% of its loss never expire, and count toward `periodic_count`.
 
-**Wrong guess.** `precedes_saved_position` excludes the saved position itself, so the first implementation ignored every check
-of that position.
+**A change of datasets** resets the loss trend, so a version that had just diverged became the baseline. Keeping the old limit
+would pause every run that moves to harder data, and nodes may no longer have the old data. A gateway therefore scores the served
+version, which has passed its check, on the new data.
 
-**Limits.** A change of datasets resets the baseline, which hides a divergence in the `n` steps before it. A node whose memory
-allows one superseded version cannot hold both versions, and depends on the gateways' checks.
+**Wrong guesses.**
+
+- `precedes_saved_position` excludes the saved position itself, so the first implementation ignored every check of that position.
+- Checkpoints were ranked by the smoothed loss at their own step, which describes only earlier versions. The property test found
+  slow divergences in which a degraded checkpoint tied with the healthy ones and replaced them. The rank is now the smoothed loss
+  at the check.
+
+**Results** on real processes, one run each unless stated. The divergence is a learning rate of 100.
+
+| Case | 0.4.0 | Now |
+| --- | --- | --- |
+| Divergence at the checkpoint of step 200, two steps in flight | Step 200 answers and is recommended | Step 100 |
+| Divergence at step 250, eight steps in flight | Steps 250 to 257 answer | The last answer is from step 249 |
+| Divergence at the last step, 350 | It answers for good | The best checkpoint answers, and `status` reports the divergence |
+| Slow divergence from a loss of 0.55 | The retained checkpoints have 1.04 to 1.35 | The best has 0.53 to 0.57 and the last healthy 0.58 to 0.66, in five runs |
+
+**Costs and limits.** With overlapped steps the required memory has one more version, and a `periodic_count` of 1 needs the disk
+space of 2. On a plateau the best checkpoint is chosen by noise, and can be old: it was step 175 of 350 above. A loss near the limit
+of a spike passes once one of its `divergence_step_count` samples is below it. A node at its minimum memory gives its slots to
+answers in progress first; new answers then depend on other replicas or on a gateway's check.

@@ -15,6 +15,9 @@ pub struct CheckpointStatus {
     /// Whether a rollback has left its timeline, so that the saved version does not descend from it.
     #[serde(default)]
     pub is_abandoned: bool,
+    /// Whether its version has passed no check, so that it may have diverged although `training_loss` is low.
+    #[serde(default)]
+    pub is_unchecked: bool,
     pub training_loss: Option<f32>,
     /// The number of holders in the stage that has the fewest.
     pub min_holder_count: usize,
@@ -30,7 +33,8 @@ impl fmt::Display for CheckpointStatus {
             CheckpointKind::Periodic => "",
             CheckpointKind::Pinned => ", pinned",
         };
-        write!(formatter, "step {} (epoch {}{note})", self.step, self.epoch)
+        let check = if self.is_unchecked { ", unchecked" } else { "" };
+        write!(formatter, "step {} (epoch {}{note}{check})", self.step, self.epoch)
     }
 }
 
@@ -41,6 +45,7 @@ pub(super) fn list_checkpoints(ledger: &Ledger) -> Vec<CheckpointStatus> {
         epoch: checkpoint.saved.position.epoch,
         kind: if ledger.checkpoints.is_superseded(checkpoint) { CheckpointKind::Superseded } else { checkpoint.kind },
         is_abandoned: checkpoint.is_abandoned,
+        is_unchecked: checkpoint.is_unchecked,
         training_loss: crate::event::omit_zero_loss(checkpoint.saved.training_loss),
         min_holder_count: ledger.find_min_holder_count(checkpoint).0,
     }));

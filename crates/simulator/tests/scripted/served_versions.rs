@@ -80,3 +80,12 @@ fn gateway_measures_the_baseline_after_a_reset_of_the_loss_trend() {
         assert_eq!(cluster.ledger.checkpoints.divergence.is_some(), is_diverged);
     }
 }
+
+#[test]
+fn status_marks_a_diverged_checkpoint_as_unchecked() {
+    let mut cluster = form_cluster();
+    cluster.execute_action(0, create_change(Some(12), "optimizer.head_learning_rate=100"));
+    cluster.wait_until(|cluster| cluster.get_status(0).divergence.is_some());
+    let unchecked = cluster.get_status(0).checkpoints.into_iter().filter(|checkpoint| checkpoint.is_unchecked);
+    assert_eq!(Vec::from_iter(unchecked.map(|checkpoint| checkpoint.to_string())), ["step 12 (epoch 0, unchecked)"]);
+}
