@@ -133,7 +133,10 @@ fn status_names_a_successor_whose_vote_consensus_does_not_count() {
     std::fs::rename(&log_path, &moved_path).unwrap();
     workspace.run_successfully(&format!("revoke-machine {} --data-dir {observer} {key_option}", voters[1].identity));
     let status = workspace.wait_for_status(observer, |status| {
-        status["stages"][0]["replica_count"] == 3 && status["stages"][0]["available_quorum_replica_count"] == 3
+        let stage = &status["stages"][0];
+        status["is_availability_unknown"] == false
+            && stage["replica_count"] == 3
+            && stage["available_quorum_replica_count"] == 3
     });
     assert!(status["warnings"].to_string().contains(&identity), "{status}");
 
