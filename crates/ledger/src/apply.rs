@@ -43,6 +43,7 @@ impl Ledger {
         self.cancel_impossible_rollback();
         self.release_waiting_members();
         self.update_witness_sets();
+        self.update_paid_holders();
         results
     }
 

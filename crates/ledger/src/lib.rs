@@ -265,6 +265,7 @@ impl Ledger {
             ledger.replicas[0].insert(member_id);
         }
         ledger.metering.weight_credit_by_operations(&genesis.config.model);
+        ledger.metering.set_initial_revenue_split();
         ledger.update_witness_sets();
         ledger
     }

@@ -12,7 +12,7 @@ use shapeshift_protocol::ledger::admission::{Appointment, FounderAction};
 use shapeshift_protocol::ledger::amendments::{
     AmendmentRefusal, LearningRateChange, ScheduledChange, list_changeable_settings,
 };
-use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
+use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, RevenueSplit, validate_name};
 use shapeshift_protocol::version::Position;
 
 use crate::founder::{
@@ -202,6 +202,18 @@ enum Action {
         /// The price of a generated token.
         #[arg(long, value_name = "AMOUNT")]
         completion: u64,
+    },
+    /// Set the percentages in which later charges are divided. They must add up to 100.
+    RevenueSplit {
+        /// For all past work, in proportion to its operations.
+        #[arg(long, value_name = "PERCENT")]
+        training: u8,
+        /// For the replicas that compute the answer.
+        #[arg(long, value_name = "PERCENT")]
+        serving: u8,
+        /// For the available replicas of all stages.
+        #[arg(long, value_name = "PERCENT")]
+        holding: u8,
     },
     /// Start a new generation after stage 0 has lost its majority for good.
     Recover {
@@ -431,6 +443,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::ClosePeriod => FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: get_unix_time() }),
         Action::Prices { prompt, completion } => {
             FounderAction::Metering(MeteringCommand::SetPrices(Prices { prompt, completion }))
+        }
+        Action::RevenueSplit { training, serving, holding } => {
+            let split = RevenueSplit { training, serving, holding }.validate_sum()?;
+            FounderAction::Metering(MeteringCommand::SetRevenueSplit(split))
         }
         Action::Recover { voters, generation, accept_loss } => {
             FounderAction::create_recovery(generation, voters, accept_loss)

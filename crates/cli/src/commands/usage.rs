@@ -1,5 +1,7 @@
 //! `shapeshift usage`.
 
+use shapeshift_protocol::metering::UsageReport;
+
 use crate::accounting::{Columns, ReportOptions};
 
 #[derive(clap::Args)]
@@ -19,7 +21,16 @@ const COLUMNS: Columns = Columns {
         "charged_amount",
         "balance",
     ],
-    volunteers: &["identity", "training_tokens", "served_tokens", "share", "revenue", "paid_amount", "unpaid_amount"],
+    volunteers: &[
+        "identity",
+        "training_tokens",
+        "served_tokens",
+        "share",
+        "revenue",
+        "paid_amount",
+        "unpaid_amount",
+        "revenue_per_million_tokens",
+    ],
 };
 
 pub fn run_command(Arguments { options }: Arguments) -> anyhow::Result<()> {
@@ -27,8 +38,10 @@ pub fn run_command(Arguments { options }: Arguments) -> anyhow::Result<()> {
     let mut report = metering.create_report();
     viewer.filter_members(&mut report.members, |row| &mut row.member);
     report.volunteers.retain(|row| viewer.can_view_volunteer(&row.identity));
-    let (revenue, prices) = (report.revenue, report.prices);
-    let heading =
-        format!("revenue {revenue}; price per token: prompt {}, completion {}", prices.prompt, prices.completion);
+    let UsageReport { revenue, prices, revenue_split, .. } = report;
+    let heading = format!(
+        "revenue {revenue}; price per token: prompt {}, completion {}; revenue split: {revenue_split}",
+        prices.prompt, prices.completion
+    );
     options.print_report(&heading, &report, &COLUMNS)
 }

@@ -1,5 +1,6 @@
 //! Accounts, deposits, revenue shares, statements and payouts.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -283,12 +284,74 @@ fn earned_revenue_is_fixed_and_statements_record_payouts() {
     workspace.assert_failure("statement --period 3 --data-dir cluster", "periods 1 to 2");
 }
 
+/// Returns each volunteer's increase of `field` between two usage reports, by identity.
+fn compute_increases(before: &Value, after: &Value, field: &str) -> BTreeMap<String, u64> {
+    let compute_increase = |row: &Value| {
+        let identity = row["identity"].as_str().unwrap();
+        let previous = find_row(&before["volunteers"], "identity", identity).and_then(|row| row[field].as_u64());
+        (identity.to_owned(), row[field].as_u64().unwrap().checked_sub(previous.unwrap_or(0)).unwrap())
+    };
+    after["volunteers"].as_array().unwrap().iter().map(compute_increase).collect()
+}
+
+#[test]
+fn hosts_earn_by_the_revenue_split_after_training_has_ended() {
+    let (workspace, _local, address) = start_cluster();
+    workspace.run_successfully("propose prices --prompt 1000 --completion 1000 --data-dir cluster");
+    let token = workspace.run_successfully("invite --data-dir cluster --count 1");
+    let joiner_process =
+        workspace.spawn_process(&format!("node --data-dir joiner --listen 127.0.0.1:0 --invite {token}"));
+    let joiner = workspace.wait_for_available_replica("joiner")["identity"].as_str().unwrap().to_owned();
+    let own_usage = workspace.query_json("usage", "joiner").unwrap();
+    assert_eq!(own_usage["revenue_split"], json!({"training": 50, "serving": 25, "holding": 25}));
+    assert_eq!(list_fields(&own_usage["volunteers"], "training_tokens"), [0]);
+    assert!(own_usage["volunteers"][0]["revenue_per_million_tokens"].as_u64().unwrap() > 1_000_000, "{own_usage}");
+
+    let create_command = |[training, serving, holding]: [u8; 3]| {
+        format!(
+            "propose revenue-split --training {training} --serving {serving} --holding {holding} --data-dir cluster"
+        )
+    };
+    workspace.assert_failure(&create_command([50, 25, 24]), "must add up to 100%");
+    let mut usage = purchase_answer(&workspace, address);
+    assert!(compute_increases(&own_usage, &usage, "revenue")[&joiner] > 0, "{usage}");
+    // Returns the reports before and after one charge, and its amount.
+    let mut purchase_with_split = |split| {
+        workspace.run_successfully(&create_command(split));
+        let before = query_report(&workspace, "usage");
+        assert!(compute_increases(&usage, &before, "revenue").values().all(|amount| *amount == 0));
+        usage = purchase_answer(&workspace, address);
+        let amount = usage["revenue"].as_u64().unwrap() - before["revenue"].as_u64().unwrap();
+        let earnings = compute_increases(&before, &usage, "revenue");
+        assert!(earnings.values().sum::<u64>().abs_diff(amount) < earnings.len() as u64, "{usage}");
+        (before, usage.clone(), earnings, amount)
+    };
+
+    let (before, _, earnings, amount) = purchase_with_split([0, 0, 100]);
+    for (identity, earned_amount) in earnings {
+        let share = find_row(&before["volunteers"], "identity", &identity).unwrap()["share"].as_f64().unwrap();
+        assert!(earned_amount > 0 && (earned_amount as f64 - share * amount as f64).abs() < 1.01, "{before}");
+    }
+
+    let (before, after, earnings, _) = purchase_with_split([0, 100, 0]);
+    for (identity, served_tokens) in compute_increases(&before, &after, "served_tokens") {
+        assert_eq!(earnings[&identity] > 0, served_tokens > 0, "{before} {after}");
+    }
+
+    send_signal(joiner_process.get_id(), Signal::KILL);
+    wait_until("the killed joiner to lose its share", || {
+        find_row(&query_report(&workspace, "usage")["volunteers"], "identity", &joiner).unwrap()["share"] == 0.0
+    });
+    assert_eq!(purchase_with_split([0, 50, 50]).2[&joiner], 0);
+}
+
 #[test]
 fn upgrade_keeps_earnings_and_removes_names_from_ledger() {
     let (_lock, workspace) = extract_fixture("v1/finished");
     let expected = workspace.read_json("expected/usage.json");
     let assert_unchanged_usage = || {
         let usage = query_report(&workspace, "usage");
+        assert_eq!(usage["revenue_split"], json!({"training": 100, "serving": 0, "holding": 0}));
         for (list, field) in [
             ("members", "member"),
             ("members", "balance"),

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use humantime_serde::re::humantime::format_rfc3339_seconds;
 use serde::{Deserialize, Serialize};
 
-use super::{KeyHash, Metering, MeteringError, Prices, SealedName};
+use super::{KeyHash, Metering, MeteringError, Prices, RevenueSplit, SealedName};
 use crate::identity::{PublicKey, compute_digest};
 use crate::view::RunView;
 
@@ -35,6 +35,8 @@ pub enum MeteringCommand {
     ReversePayouts(BTreeMap<PublicKey, u64>),
     /// Like `UpdateSealedAccount`, from a proposer who has not seen the existing names and states that this one is new.
     CreateSealedAccount(Box<AccountUpdate<SealedName>>),
+    /// Sets the division of the charges that commit from now on.
+    SetRevenueSplit(RevenueSplit),
 }
 
 /// Changes to one account, applied together or not at all.
@@ -114,7 +116,7 @@ impl MeteringCommand {
     /// Whether executing the command twice has twice the effect.
     pub fn is_cumulative(&self) -> bool {
         match self {
-            Self::SetPrices(_) | Self::GrantTopLogProbabilities { .. } => false,
+            Self::SetPrices(_) | Self::SetRevenueSplit(_) | Self::GrantTopLogProbabilities { .. } => false,
             Self::UpdateAccount(update) => update.deposit > 0,
             Self::UpdateSealedAccount { update, .. } | Self::CreateSealedAccount(update) => update.deposit > 0,
             Self::RecordPayouts(_)
@@ -143,6 +145,7 @@ impl MeteringCommand {
             Self::SetPrices(Prices { prompt, completion }) => {
                 format!("set the price of a prompt token to {prompt} and of a generated token to {completion}")
             }
+            Self::SetRevenueSplit(split) => format!("set the revenue split to {split}"),
             Self::UpdateAccount(update) => update.describe_update(Some(&update.member)),
             Self::UpdateSealedAccount { update, .. } | Self::CreateSealedAccount(update) => {
                 update.describe_update(name)
@@ -168,6 +171,7 @@ impl Metering {
     pub(crate) fn apply_command(&mut self, run: RunView, command: &MeteringCommand) -> Result<(), MeteringError> {
         match command {
             MeteringCommand::SetPrices(prices) => self.prices = *prices,
+            MeteringCommand::SetRevenueSplit(split) => self.set_revenue_split(*split)?,
             MeteringCommand::UpdateAccount(_) => return Err(MeteringError::PlaintextName),
             MeteringCommand::UpdateSealedAccount { update, has_checked_names } => {
                 let may_create = *has_checked_names || self.names.is_empty();

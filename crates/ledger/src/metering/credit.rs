@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shapeshift_model::ModelConfig;
 
-use super::revenue::{RevenueOffset, RevenuePool};
+use super::hosting::HostCredit;
+use super::revenue::{RevenueOffset, RevenuePool, ScaledAmount};
 use super::stage_costs::StageCosts;
 use super::{Metering, MeteringError};
 use crate::identity::PublicKey;
@@ -31,6 +32,8 @@ pub struct Credit {
     /// `None` as long as it equals `get_unweighted_work`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     weighted_work: Option<u64>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(super) host: HostCredit,
 }
 
 impl Credit {
@@ -94,10 +97,10 @@ impl Metering {
         self.revenue_pool.iter_mut().for_each(|pool| pool.remove_work(&mut credit.revenue_offset, work));
     }
 
-    /// Divides the charges since the previous call in proportion to the present work.
+    /// Divides the training part of the charges since the previous call in proportion to the present work.
     pub fn allocate_revenue(&mut self) {
         let mut pool = self.revenue_pool.unwrap_or_else(|| RevenuePool::new(self.sum_work()));
-        pool.allocate_revenue(self.sum_revenue());
+        pool.allocate_revenue(ScaledAmount::from_whole(self.sum_revenue()) - self.hosting.revenue);
         self.revenue_pool = Some(pool);
     }
 
@@ -105,12 +108,22 @@ impl Metering {
         self.credits.0.values().map(Credit::get_work).fold(0, u64::saturating_add)
     }
 
+    /// Returns the sum of the charges of the account with `account_id`.
+    pub(crate) fn get_charged_amount(&self, account_id: &str) -> u64 {
+        self.accounts.get(account_id).map_or(0, |account| account.charged_amount)
+    }
+
     pub(super) fn sum_revenue(&self) -> u64 {
         self.accounts.values().map(|account| account.charged_amount).fold(0, u64::saturating_add)
     }
 
+    /// Returns the whole units that an identity has earned. Its fraction is kept, and counts toward its next unit.
     pub(super) fn compute_earnings(&self, credit: &Credit) -> u64 {
-        self.revenue_pool.map_or(0, |pool| pool.compute_earnings(credit.revenue_offset, credit.get_work()))
+        let mut earnings = self.hosting.compute_earnings(credit.host);
+        if let Some(pool) = self.revenue_pool {
+            earnings += pool.compute_earnings(credit.revenue_offset, credit.get_work());
+        }
+        earnings.get_whole_part()
     }
 
     pub(super) fn compute_unpaid_amount(&self, credit: &Credit) -> u64 {

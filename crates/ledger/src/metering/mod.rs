@@ -9,6 +9,7 @@ mod accounting_tests;
 mod charge;
 mod command;
 mod credit;
+mod hosting;
 mod name;
 mod registry;
 mod report;
@@ -31,6 +32,7 @@ pub use charge::{AvailableVersions, Reservation, ReservationRequest};
 pub(crate) use command::is_future_label;
 pub use command::{AccountUpdate, MeteringCommand, format_unix_time};
 pub use credit::Credit;
+pub use hosting::RevenueSplit;
 pub use name::{NameSealer, SealedName, normalize_name, validate_name};
 pub use report::{MemberUsage, UsageReport, VolunteerShare};
 pub use statement::{MemberStatement, Statement, VolunteerStatement};
@@ -131,6 +133,9 @@ pub enum MeteringError {
         "the closed periods would have row_count={row_count}, but the ledger holds at most {MAX_CLOSING_ROW_COUNT}"
     )]
     StatementCapacityExceeded { row_count: usize },
+    /// The parts of a charge would not add up to it.
+    #[error("the revenue split must add up to 100%, but is {0}")]
+    InvalidRevenueSplit(RevenueSplit),
 }
 
 /// Accounts, prices and credit.
@@ -156,6 +161,8 @@ pub struct Metering {
     /// The accounts whose names are sealed for earlier founders.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     outdated_name_ids: Vec<String>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    hosting: hosting::Hosting,
 }
 
 impl Metering {

@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Metering, Prices};
+use super::{Metering, Prices, RevenueSplit};
 
 /// A summary of the metering state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UsageReport {
     /// The current prices.
     pub prices: Prices,
+    /// The division of the next charge.
+    pub revenue_split: RevenueSplit,
     /// The sum of all charges.
     pub revenue: u64,
     /// The revenue less the volunteers' revenues: the sum of their fractions of a unit.
@@ -42,8 +44,10 @@ pub struct VolunteerShare {
     pub training_tokens: u64,
     /// Tokens of charged answers.
     pub served_tokens: u64,
-    /// The identity's fraction of all work, and so of the next charge.
+    /// The identity's expected fraction of the next charge.
     pub share: f64,
+    /// Its `share` of the present price of a million generated tokens.
+    pub revenue_per_million_tokens: u64,
     /// The sum of its shares of all charges, rounded down. It never decreases.
     pub revenue: u64,
     /// The sum of its recorded payouts.
@@ -67,18 +71,29 @@ impl Metering {
             charged_amount: account.charged_amount,
             balance: account.balance,
         });
-        let volunteers = self.credits.0.iter().map(|(identity, credit)| VolunteerShare {
-            identity: identity.to_string(),
-            training_tokens: credit.training_tokens,
-            served_tokens: credit.served_tokens,
-            share: credit.get_work() as f64 / total_work as f64,
-            revenue: self.compute_earnings(credit),
-            paid_amount: credit.paid_amount,
-            unpaid_amount: self.compute_unpaid_amount(credit),
+        let volunteers = self.credits.0.iter().map(|(identity, credit)| {
+            let share = self.hosting.compute_share(credit.host, credit.get_work() as f64 / total_work as f64);
+            VolunteerShare {
+                identity: identity.to_string(),
+                training_tokens: credit.training_tokens,
+                served_tokens: credit.served_tokens,
+                share,
+                revenue_per_million_tokens: (share * self.prices.completion as f64 * 1e6).round() as u64,
+                revenue: self.compute_earnings(credit),
+                paid_amount: credit.paid_amount,
+                unpaid_amount: self.compute_unpaid_amount(credit),
+            }
         });
         let volunteers: Vec<_> = volunteers.collect();
         let unallocated_revenue =
             volunteers.iter().map(|volunteer| volunteer.revenue).fold(revenue, u64::saturating_sub);
-        UsageReport { prices: self.prices, revenue, unallocated_revenue, members: members.collect(), volunteers }
+        UsageReport {
+            prices: self.prices,
+            revenue_split: self.hosting.split,
+            revenue,
+            unallocated_revenue,
+            members: members.collect(),
+            volunteers,
+        }
     }
 }

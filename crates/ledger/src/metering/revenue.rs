@@ -3,6 +3,8 @@
 //! A charge raises one running sum, the revenue per unit of work, instead of visiting every identity. An identity's
 //! earnings are brought up to date only when its work changes. Scaled amounts have 64 fractional bits.
 
+use std::ops::{AddAssign, Sub};
+
 use serde::{Deserialize, Serialize};
 
 const FRACTION_BIT_COUNT: u32 = 64;
@@ -10,7 +12,39 @@ const FRACTION_BIT_COUNT: u32 = 64;
 /// An amount with fractional bits. It is stored as two halves, because not every encoding has 128-bit integers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "[u64; 2]", into = "[u64; 2]")]
-struct ScaledAmount(u128);
+pub(super) struct ScaledAmount(u128);
+
+impl ScaledAmount {
+    pub fn from_whole(amount: u64) -> Self {
+        Self::from([amount, 0])
+    }
+
+    pub fn get_whole_part(self) -> u64 {
+        <[u64; 2]>::from(self)[0]
+    }
+
+    /// Rounds up, so that fractions whose exact sum is a whole number reach it. Requires `numerator <= denominator`.
+    pub fn compute_fraction(self, numerator: u64, denominator: u64) -> Self {
+        let (numerator, denominator) = (u128::from(numerator), u128::from(denominator));
+        Self(self.0 / denominator * numerator + (self.0 % denominator * numerator).div_ceil(denominator))
+    }
+}
+
+/// Saturates.
+impl AddAssign for ScaledAmount {
+    fn add_assign(&mut self, other: Self) {
+        self.0 = self.0.saturating_add(other.0);
+    }
+}
+
+/// Saturates.
+impl Sub for ScaledAmount {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.saturating_sub(other.0))
+    }
+}
 
 impl From<[u64; 2]> for ScaledAmount {
     fn from([whole, fraction]: [u64; 2]) -> Self {
@@ -38,6 +72,13 @@ pub(super) struct RevenuePool {
 #[serde(transparent)]
 pub(super) struct RevenueOffset(ScaledAmount);
 
+impl RevenueOffset {
+    /// Adds earnings from outside the pool.
+    pub fn add_earnings(&mut self, amount: ScaledAmount) {
+        self.0.0 = self.0.0.wrapping_sub(amount.0);
+    }
+}
+
 impl RevenuePool {
     pub fn new(total_work: u64) -> Self {
         Self { total_work, ..Self::default() }
@@ -57,18 +98,21 @@ impl RevenuePool {
 
     /// Allocates the part of `total_revenue` that is new. Rounding up keeps a share that is a whole number whole, and
     /// the excess is deducted from the next allocation.
-    pub fn allocate_revenue(&mut self, total_revenue: u64) {
+    pub fn allocate_revenue(&mut self, total_revenue: ScaledAmount) {
         if self.total_work == 0 {
             return;
         }
-        let unallocated_revenue = ScaledAmount::from([total_revenue, 0]).0.saturating_sub(self.allocated_revenue.0);
-        let increase = unallocated_revenue.div_ceil(self.total_work.into());
+        let increase = (total_revenue - self.allocated_revenue).0.div_ceil(self.total_work.into());
         self.revenue_per_work.0 = self.revenue_per_work.0.saturating_add(increase);
         self.allocated_revenue.0 += increase * u128::from(self.total_work);
     }
 
-    /// Returns the whole units that an identity has earned. Its fraction is kept, and counts toward its next unit.
-    pub fn compute_earnings(&self, offset: RevenueOffset, work: u64) -> u64 {
-        (self.revenue_per_work.0.wrapping_mul(work.into()).wrapping_sub(offset.0.0) >> FRACTION_BIT_COUNT) as u64
+    pub fn compute_earnings(&self, offset: RevenueOffset, work: u64) -> ScaledAmount {
+        ScaledAmount(self.revenue_per_work.0.wrapping_mul(work.into()).wrapping_sub(offset.0.0))
+    }
+
+    /// Returns `None` if the pool has no work.
+    pub fn compute_share(&self, work: u64) -> Option<f64> {
+        (self.total_work > 0).then(|| work as f64 / self.total_work as f64)
     }
 }

@@ -308,6 +308,8 @@ pub(super) fn apply_settlement(
     let Settlement { request_id, completion_tokens, route, has_stopped } = settlement;
     payments.update_reservations(held.get_mut(request_id).or(released.get_mut(request_id)));
     let answer = held.get(request_id).or(released.get(request_id)).cloned().zip(*completion_tokens);
+    let previous_amount =
+        answer.as_ref().map_or(0, |(reservation, _)| metering.get_charged_amount(&reservation.member));
     let token_count = if let Some(reservation) = held.remove(request_id) {
         metering.settle_reservation(reservation, *completion_tokens)
     } else if let Some((reservation, count)) = released.remove(request_id).zip(*completion_tokens) {
@@ -315,18 +317,17 @@ pub(super) fn apply_settlement(
     } else {
         return;
     };
+    let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, MAX_ROUTE_COUNT).flatten();
+    let route = Vec::from_iter(stage_indices.zip(route).filter_map(|(stage_index, member_id)| {
+        let operator = run.get_operator(*member_id)?;
+        (run.members[member_id].stage_index == stage_index).then_some((operator, stage_index))
+    }));
+    route.iter().for_each(|&(operator, stage_index)| metering.add_served_tokens(operator, stage_index, token_count));
     if let Some((reservation, count)) = answer {
+        metering.pay_hosts(metering.get_charged_amount(&reservation.member) - previous_amount, &route);
         if *has_stopped {
             metering.record_stop(&reservation, count);
         }
         payments.record_receipt(metering, reservation);
-    }
-    let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, MAX_ROUTE_COUNT).flatten();
-    for (stage_index, member_id) in stage_indices.zip(route) {
-        if let Some(operator) = run.get_operator(*member_id)
-            && run.members[member_id].stage_index == stage_index
-        {
-            metering.add_served_tokens(operator, stage_index, token_count);
-        }
     }
 }

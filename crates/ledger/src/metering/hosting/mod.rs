@@ -1,0 +1,154 @@
+//! Pays the hosts: a part of each charge goes to its answer's route, and a part to the present holders of all stages.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::revenue::{RevenueOffset, RevenuePool, ScaledAmount};
+use super::{Metering, MeteringError};
+use crate::identity::PublicKey;
+use crate::view::{RunView, borrow_run_view};
+use crate::{Ledger, MemberId};
+
+const TOTAL_PERCENT: u64 = 100;
+/// The weight of the average stage. It is large enough for a precise division among the stage's operators.
+const STAGE_WEIGHT: u64 = 1 << 30;
+
+/// The percentages in which each charge is divided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevenueSplit {
+    /// For all past work.
+    pub training: u8,
+    /// For the replicas that computed the charged answer.
+    pub serving: u8,
+    /// For the available replicas of all stages.
+    pub holding: u8,
+}
+
+/// The split of a run that a release up to 0.4.0 has created.
+impl Default for RevenueSplit {
+    fn default() -> Self {
+        Self { training: 100, serving: 0, holding: 0 }
+    }
+}
+
+impl RevenueSplit {
+    /// The split with which a run starts.
+    const INITIAL: Self = Self { training: 50, serving: 25, holding: 25 };
+
+    pub fn validate_sum(self) -> Result<Self, MeteringError> {
+        let sum: u64 = [self.training, self.serving, self.holding].map(u64::from).iter().sum();
+        if sum == TOTAL_PERCENT { Ok(self) } else { Err(MeteringError::InvalidRevenueSplit(self)) }
+    }
+}
+
+impl fmt::Display for RevenueSplit {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "training {}%, serving {}%, holding {}%", self.training, self.serving, self.holding)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Hosting {
+    pub split: RevenueSplit,
+    /// The members from which each `HostCredit::weight` was computed.
+    holder_ids: Vec<MemberId>,
+    /// Divides `holding_revenue` by `HostCredit::weight`.
+    pool: RevenuePool,
+    holding_revenue: ScaledAmount,
+    /// The serving and holding parts of all charges.
+    pub revenue: ScaledAmount,
+}
+
+/// One operator's state in [`Hosting`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HostCredit {
+    weight: u64,
+    /// Includes the earnings from serving.
+    revenue_offset: RevenueOffset,
+}
+
+impl Hosting {
+    pub fn compute_earnings(&self, credit: HostCredit) -> ScaledAmount {
+        self.pool.compute_earnings(credit.revenue_offset, credit.weight)
+    }
+
+    /// Returns the expected fraction of the next charge, if answers are spread evenly over each stage's operators.
+    pub fn compute_share(&self, credit: HostCredit, work_share: f64) -> f64 {
+        let Some(host_share) = self.pool.compute_share(credit.weight) else { return work_share };
+        let training_fraction = f64::from(self.split.training) / TOTAL_PERCENT as f64;
+        training_fraction * work_share + (1.0 - training_fraction) * host_share
+    }
+}
+
+impl Metering {
+    pub(crate) fn set_initial_revenue_split(&mut self) {
+        self.hosting.split = RevenueSplit::INITIAL;
+    }
+
+    /// Applies to later charges.
+    pub(crate) fn set_revenue_split(&mut self, split: RevenueSplit) -> Result<(), MeteringError> {
+        self.hosting.split = split.validate_sum()?;
+        Ok(())
+    }
+
+    /// Pays the serving and holding parts of a charge of `amount`. `route` has the operator and the stage index of each
+    /// replica that computed the answer. A part without any recipient is added to the training part.
+    pub(crate) fn pay_hosts(&mut self, amount: u64, route: &[(PublicKey, usize)]) {
+        let Self { hosting, credits, stage_costs, .. } = self;
+        let amount = ScaledAmount::from_whole(amount);
+        let serving_percent = if route.is_empty() { 0 } else { hosting.split.serving.into() };
+        let holding_percent = if hosting.holder_ids.is_empty() { 0 } else { hosting.split.holding.into() };
+        let get_weight = |stage_index| stage_costs.convert_tokens(stage_index, STAGE_WEIGHT);
+        let total_weight: u64 = route.iter().map(|(_, stage_index)| get_weight(*stage_index)).sum();
+        for &(operator, stage_index) in route {
+            let earnings =
+                amount.compute_fraction(serving_percent * get_weight(stage_index), TOTAL_PERCENT * total_weight);
+            credits.0.entry(operator).or_default().host.revenue_offset.add_earnings(earnings);
+        }
+        hosting.holding_revenue += amount.compute_fraction(holding_percent, TOTAL_PERCENT);
+        hosting.pool.allocate_revenue(hosting.holding_revenue);
+        let training_percent = TOTAL_PERCENT - serving_percent - holding_percent;
+        hosting.revenue += amount - amount.compute_fraction(training_percent, TOTAL_PERCENT);
+    }
+
+    /// Divides each stage's weight equally among the operators of its `holder_ids`.
+    fn set_holders(&mut self, run: RunView, holder_ids: Vec<MemberId>) {
+        let mut stage_operators = BTreeMap::<_, BTreeSet<_>>::new();
+        for &member_id in &holder_ids {
+            stage_operators.entry(run.members[&member_id].stage_index).or_default().extend(run.get_operator(member_id));
+        }
+        let previous_operators = self.credits.0.iter().filter(|(_, credit)| credit.host.weight > 0);
+        let mut weights = BTreeMap::from_iter(previous_operators.map(|(operator, _)| (*operator, 0)));
+        for (stage_index, operators) in stage_operators {
+            let weight = self.stage_costs.convert_tokens(stage_index, STAGE_WEIGHT) / operators.len() as u64;
+            operators.into_iter().for_each(|operator| *weights.entry(operator).or_default() += weight);
+        }
+        // A mutable borrow of a credit discards the cached encoding of its segment.
+        weights.retain(|operator, weight| self.credits.0.get(operator).is_none_or(|it| it.host.weight != *weight));
+        for (operator, weight) in weights {
+            let credit = &mut self.credits.0.entry(operator).or_default().host;
+            self.hosting.pool.remove_work(&mut credit.revenue_offset, credit.weight);
+            self.hosting.pool.add_work(&mut credit.revenue_offset, weight);
+            credit.weight = weight;
+        }
+        self.hosting.holder_ids = holder_ids;
+    }
+}
+
+impl Ledger {
+    /// Lets exactly the replicas that may compute answers share in later holding revenue.
+    pub(crate) fn update_paid_holders(&mut self) {
+        let stage_count = if self.metering.hosting.split == RevenueSplit::default() { 0 } else { self.replicas.len() };
+        let replicas = (0..stage_count).flat_map(|stage_index| self.get_available_replicas(stage_index));
+        let holder_ids =
+            Vec::from_iter(replicas.filter(|id| !self.is_contradicted(*id) && !self.verdicts.contains_key(id)));
+        if holder_ids != self.metering.hosting.holder_ids {
+            self.metering.set_holders(borrow_run_view!(self), holder_ids);
+        }
+    }
+}
