@@ -15,8 +15,8 @@ use crate::view::{RunView, borrow_run_view};
 use crate::{Ledger, MemberId};
 
 const TOTAL_PERCENT: u64 = 100;
-/// The weight of the average stage. It is large enough for a precise division among the stage's operators.
-const STAGE_WEIGHT: u64 = 1 << 30;
+/// The weight of the average stage. It is a multiple of 1 to 20, so that its operators' weights are usually exact.
+const STAGE_WEIGHT: u64 = 232_792_560;
 
 /// The percentages in which each charge is divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
