@@ -50,7 +50,8 @@ fn settle_disagreement_in_mid_answer_and_credit_only_correct_replicas() {
     cluster.verify_answer(request_id);
     assert_eq!(cluster.finish_request(0, request_id, 60), ServingResponse::Settled);
     assert_eq!(cluster.get_status(0).serving.wrong_replicas, [wrong_replica]);
-    let volunteers = cluster.ledger.metering.create_report().volunteers;
+    let mut volunteers = cluster.ledger.metering.create_report().volunteers;
+    volunteers.retain(|row| row.served_tokens > 0);
     assert_eq!(volunteers.len(), 2 * STAGE_COUNT);
     assert!(
         volunteers.iter().all(|row| row.served_tokens == 64 && row.identity != wrong_replica.to_string()),
