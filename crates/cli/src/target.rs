@@ -1,5 +1,6 @@
 //! Resolves `--data-dir`, which is a node's directory or a local cluster's, to a running node.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -43,7 +44,7 @@ pub fn list_node_directories(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
 
 /// Returns the directory of the node to ask. In a cluster that is the running node with the newest ledger, preferring
 /// stage 0. `None` means that no node is running. It fails if some are running and none answers.
-pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBuf>> {
+async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBuf>> {
     let directories = list_node_directories(directory)?;
     let (first_voters, others) =
         directories.split_at(directories.len().min(shapeshift_protocol::ledger::admission::MINIMUM_VOTER_COUNT));
@@ -97,10 +98,25 @@ impl std::fmt::Display for NoRunningNode {
     }
 }
 
-/// Like [`find_running_node`], but fails if no node answers.
+/// Like `find_running_node`, but fails if no node answers.
 pub async fn find_node(directory: &Path) -> anyhow::Result<PathBuf> {
     let node_directory = find_running_node(directory).await?;
     node_directory.with_context(|| NoRunningNode(directory.to_owned()))
+}
+
+/// Runs `query` on the directory that [`find_node`] selects. After a failure it selects again, until one node has failed twice.
+pub async fn query_with_failover<T, Reply: Future<Output = Result<T, NodeError>>>(
+    directory: &Path,
+    query: impl Fn(PathBuf) -> Reply,
+) -> anyhow::Result<T> {
+    let mut failed_nodes = BTreeSet::new();
+    loop {
+        let node_directory = find_node(directory).await?;
+        let result = query(node_directory.clone()).await;
+        if result.is_ok() || !failed_nodes.insert(node_directory) {
+            return Ok(result?);
+        }
+    }
 }
 
 /// Sends `request` to the node that [`find_node`] selects.

@@ -12,7 +12,7 @@ use crate::founder::read_key;
 use crate::progress::print_line;
 use crate::runtime::block_on;
 use crate::status_line::format_status_line;
-use crate::target::{TargetOptions, find_running_node, is_node_directory, read_newest_stopped_node};
+use crate::target::{NoRunningNode, TargetOptions, is_node_directory, query_with_failover, read_newest_stopped_node};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same while the run is waiting, when the status itself is more urgent.
@@ -29,12 +29,14 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let directory = &arguments.target.data_dir;
-    let reply = block_on(async {
-        let Some(node_directory) = find_running_node(directory).await? else { return Ok(None) };
+    let reply = match block_on(query_with_failover(directory, |node_directory| async move {
         let mut reply = ControlClient::get_status(&node_directory).await?;
         confirm_saved_step(&node_directory, &mut reply.status).await;
-        Ok(Some(reply))
-    })?;
+        Ok(reply)
+    })) {
+        Err(error) if error.is::<NoRunningNode>() => None,
+        result => Some(result?),
+    };
     let is_node = is_node_directory(directory);
     let mut status = reply.as_ref().map_or_else(|| read_stopped_status(directory), |reply| Ok(reply.status.clone()))?;
     if !is_node {

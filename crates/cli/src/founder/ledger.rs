@@ -1,6 +1,5 @@
 //! Reads a node's ledger.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -18,14 +17,7 @@ pub fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
 
 /// The asynchronous form of [`fetch_ledger`]. Asks another node if the selected one fails before it answers.
 pub async fn request_ledger(directory: &Path) -> anyhow::Result<Ledger> {
-    let mut failed_nodes = BTreeSet::new();
-    loop {
-        let node_directory = crate::target::find_node(directory).await?;
-        let result = ControlClient::get_ledger(&node_directory).await;
-        if result.is_ok() || !failed_nodes.insert(node_directory) {
-            return Ok(result?);
-        }
-    }
+    crate::target::query_with_failover(directory, |path| async move { ControlClient::get_ledger(&path).await }).await
 }
 
 /// Like [`fetch_ledger`], but the ledger has every entry that was committed before this call.

@@ -1,10 +1,12 @@
 //! The processes of `local`: none outlives it, and `nodes.json` describes them.
 
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
 
 use rustix::process::Signal;
 
-use crate::harness::{Workspace, is_running, send_signal, wait_until};
+use crate::harness::{Workspace, copy_directory, is_running, send_signal, wait_until};
 
 const LONG_RUN: &str = "--steps 1000000 --link 100mbit,40ms";
 
@@ -23,6 +25,34 @@ fn leaves_no_process_behind() {
         assert!(!local.wait_for_exit().success());
         wait_until("every node to exit", || !nodes.iter().any(|node| is_running(node.pid)));
     }
+}
+
+#[test]
+fn status_succeeds_if_the_selected_node_exits_before_its_second_reply() {
+    let workspace = Workspace::new();
+    let _local = workspace.spawn_local("--steps 1 --keep-running");
+    workspace.wait_for_status("cluster", |status| status["saved_step"] == 1);
+    let node = workspace.read_nodes().remove(0);
+    send_signal(node.pid, Signal::STOP);
+    copy_directory(node.data_dir.as_ref(), &workspace.get_path("copy"));
+    send_signal(node.pid, Signal::CONT);
+    // The socket of `copy` forwards one connection to `node`, and closes during the second.
+    let listener = UnixListener::bind(workspace.get_path("copy/control.sock")).unwrap();
+    let proxy = std::thread::spawn(move || {
+        let client = listener.accept().unwrap().0;
+        let server = UnixStream::connect(Path::new(&node.data_dir).join("control.sock")).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &server, &mut &client));
+            let _ = std::io::copy(&mut &client, &mut &server);
+            let _ = server.shutdown(Shutdown::Both);
+        });
+        let _second_client = listener.accept().unwrap();
+        drop(listener);
+    });
+    let status: serde_json::Value =
+        serde_json::from_str(&workspace.run_successfully("status --json --data-dir copy")).unwrap();
+    assert_eq!(status["is_running"], false);
+    proxy.join().unwrap();
 }
 
 #[test]
