@@ -13,7 +13,7 @@ use crate::member::{Member, Settings};
 use crate::{ConsensusConfig, ConsensusError, Event, PeerId, StateMachine, Status, Witnessed};
 
 /// The largest command that [`Consensus::propose`] accepts.
-pub const MAX_COMMAND_BYTE_COUNT: usize = 1 << 20;
+pub const MAX_COMMAND_BYTE_COUNT: usize = 4 << 20;
 const INPUT_QUEUE_CAPACITY: usize = 4096;
 
 /// A queued call on the handle.

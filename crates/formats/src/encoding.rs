@@ -17,6 +17,8 @@ pub const POSITIONAL_FORMAT: u8 = 1;
 pub const TAGGED_FORMAT: u8 = 2;
 /// A record of the tagged encoding after [`crate::compression`].
 pub(crate) const COMPRESSED_FORMAT: u8 = 3;
+/// Precedes the record of a ledger entry with evidence, so that it cannot pass for an entry.
+pub const PROPOSED_ENTRY_FORMAT: u8 = 4;
 
 /// Bytes that are not a valid message or record.
 #[derive(Debug, thiserror::Error)]

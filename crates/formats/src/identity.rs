@@ -36,6 +36,34 @@ pub fn compute_digest<T: Serialize + ?Sized>(domain: &str, value: &T) -> [u8; 32
     blake3::hash(&bytes).into()
 }
 
+/// One item of [`verify_batch`]. `digest` is the result of [`compute_digest`].
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct SignedDigest {
+    pub signer: PublicKey,
+    pub digest: [u8; 32],
+    pub signature: Signature,
+}
+
+/// Returns whether all `items` are valid under ZIP 215, which accepts every signature that [`PublicKey::verify`] accepts.
+/// An item's validity does not depend on the other items, so no signer can invalidate a batch with one that passes alone.
+pub fn verify_batch(items: &[SignedDigest]) -> bool {
+    let convert_signature = |Signature([r, s])| ed25519_zebra::Signature::from_components(r, s);
+    match items {
+        [] => true,
+        [item] => ed25519_zebra::VerificationKey::try_from(item.signer.0)
+            .and_then(|key| key.verify(&convert_signature(item.signature), &item.digest))
+            .is_ok(),
+        _ => {
+            let mut verifier = ed25519_zebra::batch::Verifier::new();
+            for item in items {
+                verifier.queue((item.signer.0.into(), convert_signature(item.signature), &item.digest));
+            }
+            // The coefficients depend on every item (Fiat-Shamir), so verification needs no entropy.
+            verifier.verify(ChaCha20Rng::from_seed(compute_digest("shapeshift signature batch", items))).is_ok()
+        }
+    }
+}
+
 impl PublicKey {
     /// Returns whether `signature` is this key's signature over `value` in `domain`.
     pub fn verify<T: Serialize + ?Sized>(&self, domain: &str, value: &T, signature: &Signature) -> bool {

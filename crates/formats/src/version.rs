@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{PublicKey, Signature, Signer};
+use crate::identity::{Signature, Signer, compute_digest};
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -92,16 +92,31 @@ const ACKNOWLEDGEMENT_DOMAIN: &str = "shapeshift acknowledgement";
 const REVISION_ACKNOWLEDGEMENT_DOMAIN: &str = "shapeshift acknowledgement with plan revision";
 
 impl VersionRecord {
+    /// Returns the record that a holder of the saved `version` signs. It has no derivation, so it supports no save.
+    pub fn from_saved_version(version: Version, attempt: u64) -> Self {
+        Self {
+            version,
+            parent: None,
+            attempt,
+            seed_commitments: Vec::new(),
+            training_loss: None,
+            checksum: None,
+            ignored_target_count: None,
+            plan_revision: None,
+        }
+    }
+
     /// Signs for one process incarnation, so that a restart withdraws every vote that the ledger has not counted.
     pub fn acknowledge(&self, signer: &Signer, incarnation: u64) -> Acknowledgement {
         let signature = signer.sign(self.get_signature_domain(), &(self, incarnation));
         Acknowledgement { record: self.clone(), signature }
     }
 
-    pub fn verify_acknowledgement(&self, signer: &PublicKey, incarnation: u64, signature: &Signature) -> bool {
+    /// Returns the digest that [`Self::acknowledge`] signs, or `None` if no replica signs such a record.
+    pub fn compute_acknowledgement_digest(&self, incarnation: u64) -> Option<[u8; 32]> {
         // An absent field has no signed bytes, so a checksum must not pass for the field after it.
         (self.checksum.is_some() || self.ignored_target_count.is_none())
-            && signer.verify(self.get_signature_domain(), &(self, incarnation), signature)
+            .then(|| compute_digest(self.get_signature_domain(), &(self, incarnation)))
     }
 
     /// Keeps `plan_revision` from passing for an absent field before it.

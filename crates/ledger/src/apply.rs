@@ -127,7 +127,7 @@ impl Ledger {
     /// Invalidates all unsaved work. Any change of `total_steps` or `is_paused` must call this, because replicas
     /// drop the versions that leave the schedule, and their votes must not count afterwards.
     pub fn abort_attempt(&mut self) {
-        self.attempt += 1;
+        (self.attempt, self.attempt_start_step) = (self.attempt + 1, self.get_saved_step());
         (self.rotation, self.queued_rotations, self.replaced_plans) = Default::default();
         self.restart_pipeline();
         self.begin_generation_rotation();

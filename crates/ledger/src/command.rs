@@ -8,6 +8,7 @@ use super::{Ledger, MemberId, Plan};
 use crate::admission::{AdmissionCommand, AdmissionRefusal};
 use crate::amendments::AmendmentRefusal;
 use crate::checkpoints::{CheckpointCommand, CheckpointRefusal};
+use crate::evidence::{Evidence, Submission};
 use crate::identity::{Signature, Signer};
 use crate::metering::MeteringError;
 use crate::serving::{FinalCharges, LeaseCommand};
@@ -104,7 +105,7 @@ impl Command {
                     && (digests | partial_digests).is_subset(&ledger.list_required_datasets())
             }
             Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
-            Self::SettleFinalCharges(charges) => charges.is_pending(ledger) && charges.is_valid(ledger),
+            Self::SettleFinalCharges(_) => true,
             Self::Lease(command) => command.accepts_proposer(ledger, proposer),
             _ => false,
         }
@@ -127,7 +128,7 @@ pub struct Registration {
     pub registration_count: u64,
     pub incarnation: u64,
     pub addresses: Vec<String>,
-    signature: Signature,
+    pub(crate) signature: Signature,
 }
 
 const REGISTRATION_DOMAIN: &str = "shapeshift registration";
@@ -157,15 +158,16 @@ impl Registration {
             && are_addresses_bounded(&self.addresses)
     }
 
-    /// Omits the signature and unchanged addresses, which are most of the bytes when all nodes restart at once.
-    pub fn into_command(self, ledger: &Ledger) -> Command {
-        let Self { member_id, registration_count, incarnation, addresses, .. } = self;
+    /// Omits unchanged addresses, which are most of an entry's bytes when all nodes restart at once.
+    pub fn into_submission(self, ledger: &Ledger) -> Submission {
+        let Self { member_id, registration_count, incarnation, addresses, signature } = self;
         let is_unchanged = ledger.members.get(&member_id).is_some_and(|member| member.addresses == addresses);
         let addresses = (!is_unchanged).then_some(addresses);
-        Command::Register { member_id, registration_count, incarnation, addresses }
+        let command = Command::Register { member_id, registration_count, incarnation, addresses };
+        Submission { command, evidence: Evidence::Registration(signature) }
     }
 
-    /// Only the coordinator checks the signature: on every copy, a restart of all nodes would cost quadratic time.
+    /// Only the voters check the signature: on every copy, a restart of all nodes would cost quadratic time.
     pub fn verify(&self, ledger: &Ledger) -> bool {
         let content = (ledger.genesis.nonce, self.registration_count, self.incarnation, &self.addresses);
         self.is_next(ledger)

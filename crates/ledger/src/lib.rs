@@ -16,6 +16,7 @@ mod conversion;
 mod dataset_sources;
 pub mod disk_budget;
 mod entry;
+pub mod evidence;
 pub mod genesis;
 mod lead_penalties;
 mod lineage;
@@ -166,6 +167,9 @@ pub struct Ledger {
     pub saved: Option<SavedVersion>,
     /// Rises with every abort, which invalidates all unsaved work.
     pub attempt: u64,
+    /// The saved step when `attempt` began.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    attempt_start_step: u64,
     /// With overlapped steps, the saved step when the pipeline was last emptied. The step after it is synchronous.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     restart_step: u64,
@@ -236,6 +240,7 @@ impl Ledger {
             witness_sets: WitnessSets::default(),
             saved: None,
             attempt: 0,
+            attempt_start_step: 0,
             restart_step: 0,
             depth_change: None,
             next_epoch: 0,

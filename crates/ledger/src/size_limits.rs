@@ -8,7 +8,7 @@ use crate::config::{MAX_MICROBATCH_VALUE_COUNT, RunConfig};
 
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 2 << 20;
 pub const MAX_TRANSFER_MESSAGE_BYTES: usize = 8 << 20;
-/// Consensus commits nothing that is larger.
+/// No node decodes a larger entry. Consensus allows three times as much for the entry's evidence.
 pub(crate) const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The part of an entry for members' registrations and proposals. The rest is for the save and the plan.
 pub const MAX_QUEUED_BYTES_PER_ENTRY: usize = MAX_ENTRY_BYTES / 2;

@@ -10,15 +10,15 @@ use crate::identity::SecretKey;
 
 const INITIAL_DIGEST: Digest = Digest([1; 32]);
 
-fn create_key(member_id: MemberId) -> SecretKey {
+pub(crate) fn create_key(member_id: MemberId) -> SecretKey {
     SecretKey::from_bytes([member_id.0 as u8; 32])
 }
 
-fn list_members(ids: impl IntoIterator<Item = u32>) -> BTreeSet<MemberId> {
+pub(crate) fn list_members(ids: impl IntoIterator<Item = u32>) -> BTreeSet<MemberId> {
     ids.into_iter().map(MemberId).collect()
 }
 
-fn apply_command(ledger: &mut Ledger, command: Command) -> Result<(), Refusal> {
+pub(crate) fn apply_command(ledger: &mut Ledger, command: Command) -> Result<(), Refusal> {
     ledger.apply_entry(ledger.index + 1, &encode_versioned(&vec![command])).unwrap().remove(0).1
 }
 
@@ -41,7 +41,7 @@ fn create_save(ledger: &Ledger) -> Save {
     }
 }
 
-fn begin_rotation(ledger: &mut Ledger, after_step: u64, commitment_count: usize) {
+pub(crate) fn begin_rotation(ledger: &mut Ledger, after_step: u64, commitment_count: usize) {
     let epoch = ledger.next_epoch;
     apply_command(ledger, Command::BeginRotation { epoch, after_step }).unwrap();
     for boundary_index in 0..commitment_count {
@@ -55,7 +55,7 @@ fn save_next_position(ledger: &mut Ledger) -> Result<(), Refusal> {
 }
 
 /// Two stages with saved initial weights: members 0 to 2, and members 3 to 7.
-fn create_ledger() -> Ledger {
+pub(crate) fn create_ledger() -> Ledger {
     create_ledger_with(RunConfig::default())
 }
 
@@ -126,7 +126,7 @@ fn refuse_a_save_whose_holder_has_restarted() {
     let mut save = create_save(&ledger);
     save.stages[1].holders = list_members(3..6);
     let registration = Registration::new(&ledger, MemberId(3), 99, &[], &create_key(MemberId(3)));
-    let command = registration.into_command(&ledger);
+    let command = registration.into_submission(&ledger).command;
     apply_command(&mut ledger, command.clone()).unwrap();
     assert!(matches!(apply_command(&mut ledger, Command::Save(save)), Err(Refusal::TooFewHolders { .. })));
     assert!(apply_command(&mut ledger, command).is_err(), "a registration was replayed");

@@ -25,6 +25,11 @@ impl MigratingLedger {
         &self.ledger
     }
 
+    /// Returns the index of the last snapshot or entry, which may precede that of [`Self::get_ledger`].
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
     /// Returns whether `snapshot` is of an earlier release, so that the protocol needs [`Self::get_ledger`] instead.
     pub fn restore_snapshot(&mut self, snapshot: &[u8]) -> Result<bool, MigrationError> {
         let is_released = is_released_snapshot(snapshot)?;

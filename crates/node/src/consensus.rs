@@ -5,9 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, PeerId, Role, StateMachine, StoredState};
 use shapeshift_migration::{MigratingLedger, MigrationError};
+use shapeshift_protocol::encoding::DecodeError;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input, SettledVoters};
+use shapeshift_protocol::ledger::evidence::{ProposedEntry, VerifiedEntry};
 use shapeshift_protocol::ledger::size_limits::get_snapshot_interval_factor;
 use shapeshift_protocol::ledger::{Entry, Ledger};
 use shapeshift_storage::OsFileSystem;
@@ -18,23 +20,44 @@ use crate::error::NodeError;
 /// Consensus keeps its own copy of the ledger, from which it takes snapshots.
 struct LedgerMachine {
     ledger: MigratingLedger,
-    /// The converted ledger, if the last snapshot or entry was of an earlier release. It replaces that one's event.
-    converted_snapshot: Arc<Mutex<Option<Vec<u8>>>>,
+    /// The events that replace the one which consensus reports next, for the last snapshot or entry.
+    events: Arc<Mutex<Vec<ConsensusEvent>>>,
 }
 
 impl LedgerMachine {
-    fn publish_conversion(&self, is_converted: Result<bool, MigrationError>) -> Result<(), String> {
+    /// Publishes `events`, or the converted ledger if the last snapshot or entry was of an earlier release.
+    fn publish_events(
+        &self,
+        is_converted: Result<bool, MigrationError>,
+        events: Vec<ConsensusEvent>,
+    ) -> Result<(), String> {
         // After a failed replay, the protocol must not apply the entry either.
         let is_replaced = matches!(is_converted, Ok(true) | Err(MigrationError::UnreplayableEntry { .. }));
-        *self.converted_snapshot.lock().expect("no holder panics") = is_replaced.then(|| self.snapshot());
+        let events = if is_replaced { vec![ConsensusEvent::Restored(self.snapshot().into())] } else { events };
+        *self.events.lock().expect("no holder panics") = events;
         is_converted.map(drop).map_err(|error| error.to_string())
+    }
+
+    fn verify_entry(&self, index: u64, bytes: &[u8]) -> Result<VerifiedEntry, DecodeError> {
+        let (ledger, proposed) = (self.ledger.get_ledger(), ProposedEntry::decode(bytes)?);
+        // Earlier releases wrote no evidence, and the ledger skips the entries that it already has.
+        if ledger.awaits_adoption() || index <= ledger.index {
+            return Ok(VerifiedEntry { bytes: proposed.entry, error: None });
+        }
+        ledger.verify_entry(proposed)
     }
 }
 
 impl StateMachine for LedgerMachine {
     fn apply(&mut self, index: u64, command: &[u8]) -> Result<(), String> {
-        let is_converted = self.ledger.apply_entry(index, command);
-        self.publish_conversion(is_converted)
+        // Without events, the protocol gets `command` itself, fails to decode it too, and exits with the reason.
+        self.events.lock().expect("no holder panics").clear();
+        let VerifiedEntry { bytes, error } = self.verify_entry(index, command).map_err(|error| error.to_string())?;
+        let previous_index = self.ledger.get_applied_index();
+        let is_converted = self.ledger.apply_entry(index, &bytes);
+        let committed = ConsensusEvent::Committed(Entry { previous_index, index, bytes });
+        let rejection = error.map(|error| ConsensusEvent::EvidenceRejected { ledger_index: index, error });
+        self.publish_events(is_converted, [committed].into_iter().chain(rejection).collect())
     }
 
     fn take_compaction_request(&mut self) -> bool {
@@ -47,7 +70,7 @@ impl StateMachine for LedgerMachine {
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
         let is_converted = self.ledger.restore_snapshot(snapshot);
-        self.publish_conversion(is_converted)
+        self.publish_events(is_converted, Vec::new())
     }
 }
 
@@ -67,14 +90,15 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
     let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(directory)?);
     let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
     let ledger = MigratingLedger::new(Ledger::new(genesis), driver.node.get_ledger().cloned());
-    let machine = LedgerMachine { ledger, converted_snapshot: Arc::default() };
-    let converted_snapshot = machine.converted_snapshot.clone();
+    let machine = LedgerMachine { ledger, events: Arc::default() };
+    let published_events = machine.events.clone();
     let handle_event = move |event| {
         let event = match event {
             Event::Committed { .. } | Event::Restored { .. }
-                if let Some(snapshot) = converted_snapshot.lock().expect("no holder panics").take() =>
+                if let events = std::mem::take(&mut *published_events.lock().expect("no holder panics"))
+                    && !events.is_empty() =>
             {
-                ConsensusEvent::Restored(snapshot.into())
+                return events.into_iter().for_each(|event| handle.send_input(Input::Consensus(event)));
             }
             Event::Send { peer, bytes } => return transport.send_consensus_message(PublicKey(peer), &bytes),
             Event::Committed { previous_index, index, bytes } => {

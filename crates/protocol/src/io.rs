@@ -19,6 +19,7 @@ use crate::identity::{PublicKey, SecretKey};
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::ledger::Entry;
 use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
+use crate::ledger::evidence::EvidenceError;
 use crate::memory_limits::MemoryLimits;
 use crate::message::Message;
 use crate::protocol_version::UnsupportedProtocolVersion;
@@ -151,14 +152,14 @@ pub struct LinkState {
 /// An output of the consensus module, which runs on the members of stage 0.
 #[derive(Clone, Debug)]
 pub enum ConsensusEvent {
+    /// An entry that `Ledger::verify_entry` has returned.
     Committed(Entry),
+    /// Follows `Committed` if a command was removed from that entry, because its evidence was false.
+    EvidenceRejected { ledger_index: u64, error: EvidenceError },
     /// The bytes of `Ledger::to_bytes`.
     Restored(Bytes),
     /// A node is named as leader to itself only after every earlier entry was delivered.
-    Leader {
-        peer: Option<PublicKey>,
-        term: u64,
-    },
+    Leader { peer: Option<PublicKey>, term: u64 },
     /// The reachable voters cannot rule out an old disk. `ConsensusRequest::ConfirmWitnessQuorum` answers this.
     WitnessesRequired,
     /// Answers `ConsensusRequest::SurveyVoters`. `None` during a change of the voters, or without a majority's answer.
@@ -176,12 +177,10 @@ pub struct SettledVoters {
 /// An input of the consensus module.
 #[derive(Clone, Debug)]
 pub enum ConsensusRequest {
+    /// The bytes of a `ProposedEntry`.
     Propose(Bytes),
     /// Applies only while this node leads `term`.
-    SetVoters {
-        voters: BTreeSet<PublicKey>,
-        term: u64,
-    },
+    SetVoters { voters: BTreeSet<PublicKey>, term: u64 },
     /// Asks these members, and the voters that they name, for the voters of consensus.
     SurveyVoters(BTreeSet<PublicKey>),
     /// Ignored unless this node leads and the named voter has caught up.

@@ -39,6 +39,7 @@ use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
+use crate::ledger::evidence::EvidenceError;
 use crate::ledger::serving::FinalCharges;
 use crate::ledger::{DeliveredHistory, Ledger, MemberId, Registration};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
@@ -94,6 +95,8 @@ pub(crate) struct Participant {
     pending_reports: PendingReports,
     confirmer: LedgerConfirmer,
     delivered_history: DeliveredHistory,
+    /// The index of the last entry from which this voter has removed a command, and the reason.
+    false_evidence: Option<(u64, EvidenceError)>,
     fork: Option<Fork>,
     fork_survey: Option<ForkSurvey>,
     /// A vetted member has found that both histories of a fork may be confirmed.
@@ -169,6 +172,7 @@ impl Participant {
             witness_survey: None,
             pending_reports: PendingReports::default(),
             delivered_history: DeliveredHistory::EMPTY,
+            false_evidence: None,
             contact_time: environment.now,
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),

@@ -35,6 +35,9 @@ struct Arguments {
     /// Injects the faults of `--planted-bug ReportUnconfirmed` without that defect.
     #[arg(long)]
     unconfirmed_entries: bool,
+    /// Makes every coordinator propose commands with false evidence.
+    #[arg(long)]
+    lying_coordinator: bool,
     /// Plants a defect, such as `SkipSync`, to measure on how many seeds a checker detects it.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
         rare_faults,
         recovery_crashes,
         unconfirmed_entries,
+        lying_coordinator,
         planted_bug,
     } = Arguments::parse();
     let (seeds, options) = (
@@ -63,6 +67,7 @@ fn main() -> ExitCode {
             favors_rare_faults: rare_faults,
             crashes_recovery_voters: recovery_crashes,
             loses_unconfirmed_entries: unconfirmed_entries,
+            forges_commands: lying_coordinator,
             adds_operator_machines: operator_machines,
         },
     );

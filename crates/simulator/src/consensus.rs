@@ -44,6 +44,8 @@ pub(crate) struct Consensus {
     election_time: Option<Duration>,
     /// Entries with their earliest commit time.
     pub proposals: VecDeque<(Duration, Bytes)>,
+    /// The encoding of each command that a lying coordinator has proposed.
+    pub forged_commands: BTreeSet<Vec<u8>>,
     /// The processes of stage 0.
     pub members: BTreeMap<MachineIndex, Voter>,
 }
@@ -68,6 +70,7 @@ impl Consensus {
             term: 0,
             election_time: None,
             proposals: VecDeque::new(),
+            forged_commands: BTreeSet::new(),
             members: BTreeMap::new(),
         }
     }
@@ -157,6 +160,7 @@ impl World {
             }
             _ if self.consensus.leader != Some(index) || !is_current => {}
             ConsensusRequest::Propose(bytes) => {
+                let bytes = self.falsify_proposal(index, bytes);
                 self.consensus.proposals.push_back((self.now + 2 * self.network.one_way_delay, bytes));
             }
             // The next election may choose any voter, as it does after a failed transfer.
@@ -301,7 +305,7 @@ impl World {
     }
 
     fn commit_entry(&mut self, bytes: Bytes) {
-        let previous_index = self.consensus.ledger.index;
+        let (previous_index, bytes) = (self.consensus.ledger.index, self.verify_proposal(&bytes));
         self.consensus.last_entry.index += 1;
         let entry = Entry { previous_index, index: self.consensus.last_entry.index, bytes };
         let schedules = list_save_schedules(&self.consensus.ledger, &entry);
@@ -309,6 +313,7 @@ impl World {
             self.consensus.ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
         self.consensus.log.push(entry);
         self.check_entry(&results, schedules);
+        self.check_forged_commands(&results);
     }
 
     fn update_follower(&mut self, follower: MachineIndex, leader: MachineIndex) {

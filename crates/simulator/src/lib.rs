@@ -22,6 +22,7 @@ mod faulty_device;
 mod forks;
 mod invalid_input;
 mod lost_majorities;
+mod lying_coordinator;
 mod machine;
 mod mutation;
 mod network;
@@ -52,6 +53,7 @@ pub use self::checkers::{Promise, Violation};
 pub use self::decoders::{draw_mutated_sample, run_decoders};
 pub use self::false_offers::{FalseOffer, Forgery, forge_offer};
 pub use self::invalid_input::{broadcast_message, simulate_invalid_input};
+pub use self::lying_coordinator::FalseCommand;
 pub use self::planted_bug::PlantedBug;
 pub use self::samples::{GOLDEN_FILE_PATH, Sample, SampleKind, collect_samples};
 use self::world::World;
@@ -72,9 +74,15 @@ pub struct Options {
     pub crashes_recovery_voters: bool,
     /// Replaces the independent faults by restarts with an old disk after entries that no witness has received.
     pub loses_unconfirmed_entries: bool,
+    /// Makes every coordinator propose commands with false evidence.
+    pub forges_commands: bool,
 }
 
 impl Options {
+    fn has_lying_coordinator(&self) -> bool {
+        self.forges_commands || self.planted_bug == Some(PlantedBug::SkipEvidence)
+    }
+
     /// `ReportUnconfirmed` implies `loses_unconfirmed_entries`, because no other faults expose it.
     fn targets_unconfirmed_entries(&self) -> bool {
         self.loses_unconfirmed_entries || self.planted_bug == Some(PlantedBug::ReportUnconfirmed)
@@ -92,6 +100,8 @@ pub struct Statistics {
     pub fault_count: u64,
     pub catch_up_count: u64,
     pub false_offer_count: u64,
+    /// Entries from which the voters have removed a command with false evidence.
+    pub false_evidence_count: u64,
     /// Transfer files that failed their check at the source.
     pub corruption_count: u64,
     /// Runs whose minorities kept running behind cut links.
@@ -132,6 +142,7 @@ impl Statistics {
         self.fault_count += other.fault_count;
         self.catch_up_count += other.catch_up_count;
         self.false_offer_count += other.false_offer_count;
+        self.false_evidence_count += other.false_evidence_count;
         self.corruption_count += other.corruption_count;
         self.partial_partition_count += other.partial_partition_count;
         self.witnessed_restart_count += other.witnessed_restart_count;

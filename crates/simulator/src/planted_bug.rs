@@ -35,6 +35,8 @@ pub enum PlantedBug {
     DeleteBeforeSave,
     /// The members resume their generation after a recovery's survey, because they claim a promise without making it.
     SkipPromise,
+    /// The voters accept the commands of a lying coordinator without checking their evidence.
+    SkipEvidence,
 }
 
 pub(crate) struct BugInjector {

@@ -51,6 +51,16 @@ fn keep_every_promise_with_a_byzantine_member() {
 }
 
 #[test]
+fn keep_every_promise_with_a_lying_coordinator() {
+    let (totals, failures) = simulate_seeds(0..60, Options { forges_commands: true, ..Options::default() });
+    assert_eq!(failures, [], "replay with the example `simulate --lying-coordinator --trace --first-seed N`");
+    assert!(totals.false_evidence_count > 300, "too few forgeries were refused: {totals:?}");
+    let (_, failures) =
+        simulate_seeds(0..20, Options { planted_bug: Some(PlantedBug::SkipEvidence), ..Options::default() });
+    assert!(failures.len() >= 18, "unchecked evidence was caught in {} of 20 seeds", failures.len());
+}
+
+#[test]
 fn keep_every_promise_with_several_machines_an_operator() {
     let (totals, failures) = simulate_seeds(0..100, Options { adds_operator_machines: true, ..Options::default() });
     assert_eq!(failures, [], "replay with the example `simulate --operator-machines --trace --first-seed N`");

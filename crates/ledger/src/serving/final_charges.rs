@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::leases::apply_settlement;
 use super::{Lease, ServingLedger, Settlement};
 use crate::encoding::encode_versioned;
+use crate::evidence::EvidenceError;
 use crate::identity::{Signature, Signer};
 use crate::metering::{AttemptPayments, Metering, Reservation};
 use crate::view::RunView;
@@ -96,11 +97,18 @@ impl FinalCharges {
 
     /// Whether a present or former gateway has signed these charges, and `ledger` is recent enough to judge them.
     pub fn is_valid(&self, ledger: &Ledger) -> bool {
-        ledger.index >= self.ledger_index
-            && ledger.members.get(&self.gateway).is_some_and(|member| {
-                let content = (ledger.genesis.nonce, self.incarnation, encode_versioned(&self.settlements));
-                member.stage_index == 0 && member.public_key.verify(SIGNATURE_DOMAIN, &content, &self.signature)
-            })
+        self.check_signature(ledger).is_ok()
+    }
+
+    pub(crate) fn check_signature(&self, ledger: &Ledger) -> Result<(), EvidenceError> {
+        let gateway = ledger.members.get(&self.gateway).filter(|member| member.stage_index == 0);
+        let public_key = gateway.ok_or(EvidenceError::UnauthorizedAuthor(self.gateway))?.public_key;
+        if ledger.index < self.ledger_index {
+            return Err(EvidenceError::Outdated);
+        }
+        let content = (ledger.genesis.nonce, self.incarnation, encode_versioned(&self.settlements));
+        let is_valid = public_key.verify(SIGNATURE_DOMAIN, &content, &self.signature);
+        is_valid.then_some(()).ok_or(EvidenceError::InvalidSignature(self.gateway))
     }
 
     /// Whether `ledger` still has a reservation that these charges settle.
@@ -111,7 +119,7 @@ impl FinalCharges {
 }
 
 impl ServingLedger {
-    /// The coordinator has checked the signature.
+    /// The voters have checked the signature.
     pub(crate) fn apply_final_charges(
         &mut self,
         run: RunView,

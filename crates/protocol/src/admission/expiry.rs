@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use crate::context::Context;
 use crate::ledger::admission::AdmissionCommand;
+use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, MemberId};
 use crate::message::{AdmissionMessage, ExpiryNotice};
 
@@ -24,9 +25,9 @@ impl ExpiryNoticeCache {
     }
 }
 
-/// Answers the first expired proposal among the `commands` of `sender`.
-pub(crate) fn send_expiry_notice(context: &mut Context, sender: MemberId, commands: &[Command], unix_time: u64) {
-    for command in commands {
+/// Answers the first expired proposal among the `submissions` of `sender`.
+pub(crate) fn send_expiry_notice(context: &mut Context, sender: MemberId, submissions: &[Submission], unix_time: u64) {
+    for Submission { command, .. } in submissions {
         if let Command::Admission(AdmissionCommand::Execute { proposal, .. }) = command
             && unix_time > proposal.terms.expires_at
         {

@@ -9,6 +9,7 @@ use crate::identity::PublicKey;
 use crate::ledger::admission::{
     AdmissionCommand, Candidate, InvitationError, MAX_CANDIDATE_COUNT, MachineClaim, Redemption,
 };
+use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::AdmissionMessage;
 
@@ -17,10 +18,13 @@ const LEDGER_FANOUT: usize = 4;
 /// A candidate is not proposed again within this time, because its entry may still be in flight.
 const ENQUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The candidates of one command, which must fit an entry together with their invitations.
+const MAX_BATCH_SIZE: usize = 64;
+
 #[derive(Default)]
 pub(super) struct Intake {
     /// Verified applicants for the next `Enqueue` command.
-    candidates: BTreeMap<PublicKey, Candidate>,
+    candidates: BTreeMap<PublicKey, (Candidate, Redemption)>,
     /// Applicants that are told as soon as the ledger names them.
     applicants: BTreeSet<PublicKey>,
     /// When the candidates of recent `Enqueue` commands were proposed.
@@ -73,12 +77,7 @@ impl Intake {
         if let Some(index) = candidates.iter().position(|candidate| candidate.contact.public_key == identity) {
             return Ok(self.queue_applicant(identity, Some(index + 1)));
         }
-        // A replaced founder's signature admits nobody new, but an admitted operator stays vetted.
-        if terms.delegation.is_some_and(|delegation| ledger.has_vetted_machine(delegation.operator)) {
-            ledger.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, identity))?;
-        } else {
-            redemption.verify(&ledger.genesis, identity)?;
-        }
+        ledger.verify_redemption(identity, redemption)?;
         ledger.check_spendable(identity, &terms)?;
         let unix_time = context.environment.get_unix_time().as_secs();
         terms.check_expiry(unix_time)?;
@@ -93,7 +92,7 @@ impl Intake {
         }
         let is_proposed = self.proposal_times.contains_key(&identity);
         if !is_proposed && self.candidates.len() < MAX_CANDIDATE_COUNT && contact.has_bounded_addresses() {
-            self.candidates.insert(identity, Candidate { contact, terms, claim });
+            self.candidates.insert(identity, (Candidate { contact, terms, claim }, redemption.clone()));
         }
         Ok(self.queue_applicant(identity, None))
     }
@@ -106,14 +105,19 @@ impl Intake {
         AdmissionMessage::Queued { position }
     }
 
-    /// Proposes the applicants of the last tick as one command.
+    /// Proposes the applicants of the last tick.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.proposal_times.retain(|_, time| context.now - *time < ENQUEUE_TIMEOUT);
         if !self.candidates.is_empty() && context.is_registered() {
             self.proposal_times.extend(self.candidates.keys().map(|identity| (*identity, context.now)));
-            context.propose(
-                AdmissionCommand::Enqueue(std::mem::take(&mut self.candidates).into_values().collect()).into(),
-            );
+            for batch in Vec::from_iter(std::mem::take(&mut self.candidates).into_values()).chunks(MAX_BATCH_SIZE) {
+                let (candidates, redemptions) = batch.iter().cloned().unzip();
+                let command = AdmissionCommand::Enqueue(candidates).into();
+                context
+                    .environment
+                    .proposals
+                    .push(Submission { command, evidence: Evidence::Invitations(redemptions) });
+            }
         }
     }
 

@@ -30,6 +30,7 @@ use crate::io::{
     JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, SendCredit, StorageRequest, Task,
 };
 use crate::ledger::admission::AdmissionCommand;
+use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::memory_limits::MemoryLimits;
 use crate::message::{Message, PublicMessage};
@@ -98,7 +99,7 @@ pub(crate) struct Environment {
     pub rejected_message_count: u64,
     pub outbox: Outbox,
     /// Commands on their way to the coordinator.
-    pub proposals: Vec<Command>,
+    pub proposals: Vec<Submission>,
     pub gate: Gate,
     pub ledger_log: LedgerLogState,
     pub confirmation: Confirmation,
@@ -262,7 +263,8 @@ impl Context<'_> {
 
     /// Passes a command to the coordinator. It may be lost, so the caller retries until the ledger shows its effect.
     pub fn propose(&mut self, command: Command) {
-        self.environment.proposals.push(command);
+        let submission = self.ledger.sign_command(command, self.member_id, &self.environment.signer);
+        self.environment.proposals.push(submission);
     }
 
     /// Passes `job` to the backend. `build_output` addresses the result, on the compute thread.

@@ -20,6 +20,7 @@ use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, SettledVoters};
+use crate::ledger::evidence::{Evidence, ProposedEntry, Submission};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
 use crate::message::{MemberSummary, StageMetrics, StageReport};
 use crate::planning::Planner;
@@ -46,7 +47,7 @@ pub(crate) struct Coordinator {
     /// The saved position, and when this coordinator first saw it.
     last_save: (Option<Position>, Instant),
     registrations: BTreeMap<MemberId, Registration>,
-    queued_commands: Vec<Command>,
+    queued_commands: Vec<Submission>,
     removals: PendingRemovals,
     proposal_time: Option<Instant>,
     /// The last proposal timed out, so this node may have lost its quorum.
@@ -114,9 +115,10 @@ impl Coordinator {
         }
     }
 
-    pub fn queue_commands(&mut self, commands: impl IntoIterator<Item = Command>) {
+    /// The evidence of `submissions` must be valid, or else the voters blame this node for it.
+    pub fn queue_commands(&mut self, submissions: impl IntoIterator<Item = Submission>) {
         let capacity = MAX_QUEUED_COMMAND_COUNT - self.queued_commands.len();
-        self.queued_commands.extend(commands.into_iter().take(capacity));
+        self.queued_commands.extend(submissions.into_iter().take(capacity));
     }
 
     pub fn record_settled_voters(&mut self, context: &Context, voters: Option<SettledVoters>) {
@@ -168,14 +170,15 @@ impl Coordinator {
         let mut commands = Vec::new();
         // Consensus drops an oversized entry. Its first save always fits, and proposers repeat whatever else does not.
         let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
-        let mut reserve_bytes = |command: &Command| {
-            let byte_count = encode_versioned(command).len();
+        let mut reserve_bytes = |submission: &Submission| {
+            let byte_count = encode_versioned(submission).len();
             byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
         };
         let mut saved_step = ledger.get_saved_step();
-        for save in self.certificates.build_saves(ledger) {
-            let (position, command) = (save.position, Command::Save(save));
-            if !commands.is_empty() && !reserve_bytes(&command) {
+        for (save, certificates) in self.certificates.build_saves(ledger) {
+            let position = save.position;
+            let submission = Submission { command: Command::Save(save), evidence: Evidence::Holders(certificates) };
+            if !commands.is_empty() && !reserve_bytes(&submission) {
                 break;
             }
             let is_rotation = ledger
@@ -183,7 +186,7 @@ impl Coordinator {
                 .as_ref()
                 .is_some_and(|next| (next.after_step, next.epoch) == (position.step, position.epoch));
             context.emit_event(Event::SaveProposed { position, is_rotation });
-            commands.push(command);
+            commands.push(submission);
             saved_step = position.step;
         }
         let is_review_due = self.review_time.is_none_or(|time| now - time >= REVIEW_INTERVAL + margin / 8);
@@ -194,12 +197,12 @@ impl Coordinator {
         let is_aborted = commands.is_empty() && is_review_due && self.is_attempt_stalled(ledger, now);
         let running_step = find_running_step(ledger, held_step);
         if is_aborted {
-            commands.push(Command::Abort { attempt: ledger.attempt });
+            commands.push(Command::Abort { attempt: ledger.attempt }.into());
         } else if let Some(command) = self.schedule.decide_rotation(ledger, now, running_step, is_rotation_requested)
             && (commands.is_empty()
                 || matches!(command, Command::BeginRotation { after_step, .. } if after_step > saved_step))
         {
-            commands.push(command);
+            commands.push(command.into());
         }
         // Membership commands name the saved position, so they precede the save.
         let mut entry = Vec::new();
@@ -220,27 +223,27 @@ impl Coordinator {
                 &self.membership.get_performances(),
                 &mut context.environment.rng,
             );
-            entry.extend(plan.map(Command::SetPlan));
-            entry.extend(self.planner.decide_depth(ledger, self.schedule.get_step_duration()).map(Command::SetDepth));
+            entry.extend(plan.map(|plan| Command::SetPlan(plan).into()));
+            let depth = self.planner.decide_depth(ledger, self.schedule.get_step_duration());
+            entry.extend(depth.map(|depth| Command::SetDepth(depth).into()));
         }
-        entry.extend(self.schedule.decide_epoch_start(context));
+        entry.extend(self.schedule.decide_epoch_start(context).map(Submission::from));
         entry.append(&mut commands);
-        entry.extend(self.lead_penalties.take_commands());
-        entry.extend(decide_retirement(context));
+        entry.extend(self.lead_penalties.take_commands().map(Submission::from));
+        entry.extend(decide_retirement(context).map(Submission::from));
         let registrations = std::mem::take(&mut self.registrations).into_values();
-        let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));
+        let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_submission(ledger));
         // The replicas of stage 0 repeat a dropped command.
-        self.queued_commands.retain(|command| !is_premature_rollback(ledger, &self.membership, now, command));
-        let queued =
-            self.queued_commands.drain(..).filter_map(|command| self.removals.withhold_command(ledger, command));
+        self.queued_commands.retain(|it| !is_premature_rollback(ledger, &self.membership, now, &it.command));
+        let queued = self.queued_commands.drain(..).filter(|it| !self.removals.withhold_command(ledger, &it.command));
         entry.extend(registrations.chain(queued).filter(reserve_bytes));
         // An overdue entry may still commit, and may hold a removal too.
         if !self.is_commit_overdue {
-            entry.extend(self.removals.take_safe_removal(context, &mut self.membership, &entry));
+            entry.extend(self.removals.take_safe_removal(context, &mut self.membership, &entry).map(Submission::from));
         }
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
-            let request = ConsensusRequest::Propose(ledger.encode_entry(&entry).into());
+            let request = ConsensusRequest::Propose(ProposedEntry::new(ledger, entry).encode());
             context.environment.outbox.request_consensus(request);
         }
         if let Some(successor) = self.succession.choose_successor(context, &self.membership) {
@@ -289,7 +292,7 @@ impl Coordinator {
         let mut lead_ids = BTreeMap::from_iter(reports.map(|(stage_index, received)| (stage_index, received.lead_id)));
         if lead_ids.len() == ledger.get_stage_count() {
             links.into_iter().for_each(|link| self.membership.withholding.record_incident(ledger, now, link));
-            lead_ids.retain(|stage_index, _| self.certificates.find_successor(ledger, None, *stage_index).is_none());
+            lead_ids.retain(|stage_index, _| !self.certificates.has_successor(ledger, *stage_index));
             if 2 * lead_ids.len() <= ledger.get_stage_count() {
                 lead_ids.into_values().for_each(|lead_id| self.lead_penalties.penalize_lead(lead_id));
             }
@@ -299,7 +302,7 @@ impl Coordinator {
 
     /// Records a boundary's commitment once a quorum on each side holds its seed, so that the seed survives any
     /// minority of failures.
-    fn decide_seeds(&self, ledger: &Ledger, rotation: &Rotation, now: Instant, commands: &mut Vec<Command>) {
+    fn decide_seeds(&self, ledger: &Ledger, rotation: &Rotation, now: Instant, commands: &mut Vec<Submission>) {
         let reports = self.membership.get_reports(now);
         let seeds: BTreeMap<_, _> =
             reports.map(|(stage_index, received)| (stage_index, &received.report.seeds)).collect();
@@ -311,11 +314,8 @@ impl Coordinator {
                     && ledger.get_seed_stages(boundary_index).all(is_held)
             });
             let epoch = rotation.epoch;
-            commands.extend(agreed.map(|seed| Command::CommitSeed {
-                epoch,
-                boundary_index,
-                commitment: seed.commitment,
-            }));
+            let command = agreed.map(|seed| Command::CommitSeed { epoch, boundary_index, commitment: seed.commitment });
+            commands.extend(command.map(Submission::from));
         }
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use crate::context::Context;
-use crate::ledger::{Command, Ledger, MemberId};
+use crate::ledger::evidence::Submission;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::{ControlMessage, FeedMessage, Message};
 
 /// How many voters a lead without contact asks at a time.
@@ -53,10 +54,10 @@ pub(super) fn choose_alternates(
     alternates
 }
 
-/// Sends `commands` to `coordinator`, and while that link is broken also to a random other voter, if possible to one
+/// Sends `submissions` to `coordinator`, and while that link is broken also to a random other voter, if possible to one
 /// whose link is not.
-pub(crate) fn send_proposals(context: &mut Context, coordinator: MemberId, commands: Vec<Command>) {
-    let message = Message::Control(ControlMessage::Proposals(commands));
+pub(crate) fn send_proposals(context: &mut Context, coordinator: MemberId, submissions: Vec<Submission>) {
+    let message = Message::Control(ControlMessage::Proposals(submissions));
     let is_broken = |member_id| context.get_link(member_id).is_some_and(|link| !link.unreachable_duration.is_zero());
     if is_broken(coordinator) {
         let (ledger, own_id) = (context.ledger, context.member_id);

@@ -10,7 +10,8 @@ use super::stage_summary::{StageView, summarize_stage};
 use super::{HEARTBEAT_INTERVAL, decode_margin, get_heartbeat_interval};
 use crate::context::Context;
 use crate::ledger::MemberId;
-use crate::message::{ControlMessage, MemberSummary, Message, StageReport, VersionCertificate};
+use crate::ledger::evidence::VersionCertificate;
+use crate::message::{ControlMessage, MemberSummary, Message, StageReport};
 use crate::version::Version;
 
 /// A new lead first waits for a better one to show itself.

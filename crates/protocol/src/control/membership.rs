@@ -13,6 +13,7 @@ use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
 use crate::ledger::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
+use crate::ledger::evidence::{Evidence, Submission, VersionCertificate};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::{MemberSummary, Performance, StageReport};
 
@@ -131,7 +132,7 @@ impl Membership {
         members.map(|member| (member.member_id, &member.performance)).collect()
     }
 
-    pub fn decide_changes(&mut self, context: &mut Context, timing: StepTiming, commands: &mut Vec<Command>) {
+    pub fn decide_changes(&mut self, context: &mut Context, timing: StepTiming, commands: &mut Vec<Submission>) {
         let Context { ledger, now, .. } = *context;
         self.expire_learners(ledger, now, commands);
         let undecided_stages = std::mem::take(&mut self.undecided_stages);
@@ -222,7 +223,7 @@ impl Membership {
     }
 
     /// Ends the access of learners that have been silent for the eviction timeout, so that the draw replaces them.
-    fn expire_learners(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
+    fn expire_learners(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Submission>) {
         if now - self.learner_check_time < REPORT_PRECEDENCE {
             return;
         }
@@ -237,7 +238,8 @@ impl Membership {
         self.learner_silence_times =
             learners.map(|id| (id, self.learner_silence_times.get(&id).copied().unwrap_or(now))).collect();
         let expired = self.learner_silence_times.iter().filter(|(_, time)| now - self.start_time.max(**time) > timeout);
-        commands.extend(expired.map(|(member_id, _)| AdmissionCommand::ExpireLearner(*member_id).into()));
+        commands
+            .extend(expired.map(|(member_id, _)| Command::from(AdmissionCommand::ExpireLearner(*member_id)).into()));
     }
 
     fn decide_stage(
@@ -246,7 +248,7 @@ impl Membership {
         stage_index: usize,
         awaited_members: &[MemberId],
         timing: StepTiming,
-        commands: &mut Vec<Command>,
+        commands: &mut Vec<Submission>,
     ) {
         let Context { ledger, now, .. } = *context;
         let report = &self.reports[&stage_index].report;
@@ -256,17 +258,28 @@ impl Membership {
         };
         let members: Vec<_> = report.members.iter().filter(|member| is_described(member.member_id)).collect();
         let mut replicas = &ledger.replicas[stage_index];
-        let changed_replicas = self.choose_replicas(ledger, now, stage_index, report, &members);
-        let changed_replicas = changed_replicas.filter(|(replicas, _)| !ledger.awaits_voter_signatures(replicas));
+        let mut certificates = report.holder_certificates.clone();
+        certificates.retain(|certificate| ledger.is_saved_record(stage_index, &certificate.record));
+        let choose_replicas = |certificates: &[VersionCertificate]| {
+            let holders = list_holders(ledger, stage_index, &members, certificates);
+            let replicas = self.choose_replicas(ledger, now, stage_index, &members, &holders)?;
+            (!ledger.awaits_voter_signatures(&replicas)).then_some((replicas, holders))
+        };
+        // Few reports lead to a change, so only their signatures are verified.
+        let changed_replicas = choose_replicas(&certificates).and_then(|_| {
+            certificates.iter_mut().for_each(|certificate| ledger.retain_valid_signatures(stage_index, certificate));
+            choose_replicas(&certificates)
+        });
         if let Some((new_replicas, holders)) = &changed_replicas {
             replicas = new_replicas;
-            commands.push(Command::SetReplicas {
+            let command = Command::SetReplicas {
                 stage_index,
                 replicas: replicas.clone(),
                 position: ledger.get_saved_position(),
                 holders: holders.clone(),
                 ledger_index: ledger.index,
-            });
+            };
+            commands.push(Submission { command, evidence: Evidence::Holders(certificates) });
         }
         let healthy_members = members.iter().filter(|MemberSummary { member_id, health, .. }| {
             !health.is_leaving && !health.has_storage_failed && replicas.contains(member_id)
@@ -292,25 +305,17 @@ impl Membership {
         }
     }
 
-    /// A new replica set with its holders of the saved version: learners that caught up join, absent replicas leave.
+    /// A new replica set, given the `holders` of the saved version: learners that caught up join, absent replicas leave.
     fn choose_replicas(
         &self,
         ledger: &Ledger,
         now: Instant,
         stage_index: usize,
-        report: &StageReport,
         members: &[&MemberSummary],
-    ) -> Option<(BTreeSet<MemberId>, BTreeSet<MemberId>)> {
+        holders: &BTreeSet<MemberId>,
+    ) -> Option<BTreeSet<MemberId>> {
         let current = &ledger.replicas[stage_index];
-        let is_same_position = report.saved_position == ledger.get_saved_position();
-        let reported_holders = members.iter().filter(|member| is_same_position && member.holds_saved_version);
-        let mut holders: BTreeSet<_> = reported_holders.map(|member| member.member_id).collect();
-        let saved_version = ledger.get_saved_version(stage_index);
-        if let Some((_, later_holders)) = report.unsaved_holders.iter().find(|(held, _)| Some(*held) == saved_version) {
-            holders.extend(members.iter().map(|member| member.member_id).filter(|id| later_holders.contains(id)));
-        }
-        holders.extend(ledger.saved.iter().flat_map(|saved| &saved.stages[stage_index].holders));
-        let has_majority = |replicas: &BTreeSet<_>| contains_majority(ledger, &holders, replicas);
+        let has_majority = |replicas: &BTreeSet<_>| contains_majority(ledger, holders, replicas);
 
         // A learner fetches each update after its save, so with short steps it is never reported as a holder in time.
         // It is promoted once it keeps up, as long as the holders remain a majority.
@@ -366,8 +371,24 @@ impl Membership {
         // The vetted machine of an operator whose open machine was its first replica gets the vote with the next set.
         let has_outdated_votes =
             ledger.count_votes(current, current).0 != ledger.get_quorum_replicas(stage_index).count();
-        (replicas != *current || has_waiting_leaver || has_outdated_votes).then_some((replicas, holders))
+        (replicas != *current || has_waiting_leaver || has_outdated_votes).then_some(replicas)
     }
+}
+
+/// Returns the holders of the saved version that the ledger records, and those of `members` that have signed one of
+/// `certificates`. Before the first save, there is no version to prove.
+fn list_holders(
+    ledger: &Ledger,
+    stage_index: usize,
+    members: &[&MemberSummary],
+    certificates: &[VersionCertificate],
+) -> BTreeSet<MemberId> {
+    let Some(saved) = &ledger.saved else {
+        return members.iter().filter(|member| member.holds_saved_version).map(|member| member.member_id).collect();
+    };
+    let signers = certificates.iter().flat_map(VersionCertificate::list_signers);
+    let signers = signers.filter(|signer| members.iter().any(|member| member.member_id == *signer));
+    signers.chain(saved.stages[stage_index].holders.iter().copied()).collect()
 }
 
 /// Adds to the `staying` replicas those of `departing` that the stage cannot drop in this step, earlier ones first.
@@ -418,11 +439,11 @@ fn set_availability(
     member_id: MemberId,
     is_available: bool,
     quarantine: Option<QuarantineCause>,
-) -> Command {
-    Command::SetAvailability {
+) -> Submission {
+    Submission::from(Command::SetAvailability {
         member_id,
         incarnation: ledger.members[&member_id].incarnation,
         is_available,
         quarantine,
-    }
+    })
 }

@@ -12,6 +12,7 @@ mod delay_monitor;
 mod failure_detector;
 mod grace_periods;
 mod handover;
+mod holder_acknowledgement;
 mod lead;
 mod lead_monitor;
 mod lead_penalties;

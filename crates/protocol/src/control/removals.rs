@@ -10,6 +10,7 @@ use super::voter_survey::VoterSurvey;
 use crate::context::Context;
 use crate::io::SettledVoters;
 use crate::ledger::admission::{AdmissionCommand, FounderAction, MINIMUM_VOTER_COUNT, Proposal};
+use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, Ledger, MemberId};
 
 /// Submitters repeat the proposals beyond this count.
@@ -91,14 +92,14 @@ impl PendingRemovals {
         self.removals.iter().map(|removal| &removal.targets)
     }
 
-    /// Keeps `command` if it removes a member, and returns it otherwise.
-    pub fn withhold_command(&mut self, ledger: &Ledger, command: Command) -> Option<Command> {
-        let Command::Admission(AdmissionCommand::Execute { proposal, unix_time }) = &command else {
-            return Some(command);
+    /// Keeps `command` if it removes a member, and returns whether it does.
+    pub fn withhold_command(&mut self, ledger: &Ledger, command: &Command) -> bool {
+        let Command::Admission(AdmissionCommand::Execute { proposal, unix_time }) = command else {
+            return false;
         };
         let targets = list_removal_targets(ledger, proposal);
         if targets.is_empty() || proposal.verify_signatures(&ledger.genesis).is_err() {
-            return Some(command);
+            return false;
         }
         let is_new = self.removals.iter().all(|removal| removal.proposal.terms != proposal.terms);
         if is_new && self.removals.len() < MAX_REMOVAL_COUNT {
@@ -110,7 +111,7 @@ impl PendingRemovals {
                 awaits_copies: false,
             });
         }
-        None
+        true
     }
 
     /// An operator may have added a machine since the submission.
@@ -149,7 +150,7 @@ impl PendingRemovals {
         &mut self,
         context: &mut Context,
         membership: &mut Membership,
-        entry: &[Command],
+        entry: &[Submission],
     ) -> Option<Command> {
         if self.removals.is_empty() {
             membership.removal_targets.clear();
@@ -205,7 +206,7 @@ fn has_evicted_witness(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> bool {
 fn count_spare_votes(
     ledger: &Ledger,
     settled: &SettledVoters,
-    entry: &[Command],
+    entry: &[Submission],
     running: &BTreeSet<MemberId>,
     targets: &BTreeSet<MemberId>,
 ) -> Option<usize> {
@@ -213,7 +214,7 @@ fn count_spare_votes(
         return Some(usize::MAX);
     }
     let remaining = running - targets;
-    let proposed_sets = entry.iter().filter_map(|command| match command {
+    let proposed_sets = entry.iter().filter_map(|submission| match &submission.command {
         Command::SetReplicas { stage_index: 0, replicas, .. } => Some(replicas),
         _ => None,
     });

@@ -14,6 +14,7 @@ use self::election::find_lead_candidates;
 use super::acknowledgements::{restore_omitted_votes, select_unsent_votes};
 use super::announcement::AnnouncementTracker;
 use super::failure_detector::FailureDetector;
+use super::holder_acknowledgement::acknowledge_saved_version;
 use super::lead::Lead;
 use super::lead_monitor::LeadMonitor;
 use super::responsiveness::{LinkMonitor, OutageFraction};
@@ -192,7 +193,8 @@ impl StageGroup {
     }
 
     /// Replaces this node's own report, and sends it at once if a commit may be waiting for it.
-    pub fn set_own_report(&mut self, context: &mut Context, report: MemberReport) {
+    pub fn set_own_report(&mut self, context: &mut Context, mut report: MemberReport) {
+        acknowledge_saved_version(context, &mut report, self.own_report.holder_acknowledgement.take());
         if has_urgent_change(&self.own_report, &report) && !self.is_lead() {
             self.heartbeat_time = None;
         }

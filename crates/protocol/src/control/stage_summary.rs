@@ -7,8 +7,9 @@ use rand::seq::SliceRandom;
 use super::stage_metrics::combine_member_metrics;
 use crate::context::Context;
 use crate::ledger::MemberId;
-use crate::message::{MemberReport, MemberSummary, SeedName, StageReport, VersionCertificate};
-use crate::version::Version;
+use crate::ledger::evidence::VersionCertificate;
+use crate::message::{MemberReport, MemberSummary, SeedName, StageReport};
+use crate::version::{Acknowledgement, VersionRecord};
 
 /// The reports that the lead has received from its stage, its own included.
 pub(super) struct StageView<'a> {
@@ -25,15 +26,34 @@ impl StageView<'_> {
     }
 }
 
-/// Returns the holders of each acknowledged version among the members of `summary`.
-fn list_unsaved_holders(view: &StageView, summary: &StageReport) -> Vec<(Version, Vec<MemberId>)> {
-    let mut holders = BTreeMap::<_, Vec<_>>::new();
-    for MemberSummary { member_id, .. } in &summary.members {
-        for vote in &view.reports[member_id].acknowledgements {
-            holders.entry(vote.record.version).or_default().push(*member_id);
+fn add_signature(certificates: &mut Vec<VersionCertificate>, member_id: MemberId, vote: &Acknowledgement) {
+    let signature = (member_id, vote.signature);
+    match certificates.iter_mut().find(|certificate| certificate.record == vote.record) {
+        Some(certificate) => certificate.signatures.push(signature),
+        None => certificates.push(VersionCertificate { record: vote.record.clone(), signatures: vec![signature] }),
+    }
+}
+
+/// Returns [`StageReport::holder_certificates`] for the members and the certificates of `summary`.
+fn list_holder_certificates(context: &Context, view: &StageView, summary: &StageReport) -> Vec<VersionCertificate> {
+    let Context { ledger, stage_index, .. } = *context;
+    let is_moving = |member: &MemberSummary| member.health.is_leaving || !ledger.is_replica(member.member_id);
+    let may_change =
+        summary.members.len() != ledger.replicas[stage_index].len() || summary.members.iter().any(is_moving);
+    let may_be_saved = |record: &VersionRecord| {
+        let is_certified = summary.certificates.iter().any(|it| it.record.version == record.version);
+        may_change && is_certified && record.attempt == ledger.attempt
+    };
+    let mut certificates = Vec::new();
+    for &MemberSummary { member_id, .. } in &summary.members {
+        let (report, is_recorded) = (view.reports[&member_id], ledger.is_recorded_holder(stage_index, member_id));
+        for vote in report.holder_acknowledgement.iter().chain(&report.acknowledgements) {
+            if (!is_recorded && ledger.is_saved_record(stage_index, &vote.record)) || may_be_saved(&vote.record) {
+                add_signature(&mut certificates, member_id, vote);
+            }
         }
     }
-    holders.into_iter().collect()
+    certificates
 }
 
 pub(super) fn summarize_stage(context: &mut Context, view: &StageView) -> StageReport {
@@ -72,15 +92,7 @@ pub(super) fn summarize_stage(context: &mut Context, view: &StageView) -> StageR
         let votes = report.acknowledgements.iter().filter(|vote| {
             vote.record.attempt == ledger.attempt && Some(vote.record.version.position) > summary.saved_position
         });
-        for vote in votes {
-            let signature = (*member_id, vote.signature);
-            match certificates.iter_mut().find(|certificate| certificate.record == vote.record) {
-                Some(certificate) => certificate.signatures.push(signature),
-                None => {
-                    certificates.push(VersionCertificate { record: vote.record.clone(), signatures: vec![signature] })
-                }
-            }
-        }
+        votes.for_each(|vote| add_signature(&mut certificates, *member_id, vote));
     }
     summary.seeds = seed_counts.into_iter().filter(|(_, count)| *count >= quorum_size).map(|(seed, _)| seed).collect();
 
@@ -99,11 +111,7 @@ pub(super) fn summarize_stage(context: &mut Context, view: &StageView) -> StageR
         certificate.signatures.shuffle(&mut context.environment.rng);
         certificate.signatures.truncate(quorum_size + 1);
     }
-    let is_moving = |member: &MemberSummary| member.health.is_leaving || !ledger.is_replica(member.member_id);
-    if summary.members.len() != ledger.replicas[context.stage_index].len() || summary.members.iter().any(is_moving) {
-        summary.unsaved_holders = list_unsaved_holders(view, &summary);
-        summary.unsaved_holders.retain(|(version, _)| certificates.iter().any(|it| it.record.version == *version));
-    }
     summary.certificates = certificates;
+    summary.holder_certificates = list_holder_certificates(context, view, &summary);
     summary
 }

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::{PassCounts, StageMetrics};
 use crate::encoding::is_default;
 use crate::identity::Signature;
-use crate::ledger::{Command, MemberId, Registration};
-use crate::version::{Acknowledgement, Digest, Position, Version, VersionRecord};
+use crate::ledger::evidence::{Submission, VersionCertificate};
+use crate::ledger::{MemberId, Registration};
+use crate::version::{Acknowledgement, Digest, Position, Version};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlMessage {
@@ -25,13 +26,13 @@ pub enum ControlMessage {
     #[serde(rename = "Hint")]
     Announcement(Box<CoordinatorAnnouncement>),
     /// Commands for the coordinator to propose.
-    Proposals(Vec<Command>),
+    Proposals(Vec<Submission>),
     /// From a voter to the coordinator: the report of a lead that does not reach the coordinator itself.
     RelayedReport { lead_id: MemberId, report: Box<StageReport> },
     /// The coordinator's answer to a `RelayedReport` that it has accepted.
     RelayedReply { lead_id: MemberId },
     /// From a voter to the coordinator.
-    RelayedProposals { proposer: MemberId, commands: Vec<Command> },
+    RelayedProposals { proposer: MemberId, submissions: Vec<Submission> },
     /// From a node that exports metrics to the coordinator.
     MetricsRequest,
     /// The answer, by stage.
@@ -75,6 +76,9 @@ pub struct MemberReport {
     pub registration: Option<Registration>,
     /// The oldest held version, if it is on disk.
     pub durable_version: Option<Version>,
+    /// Present if `durable_version` is the saved version, and the ledger does not record the member as its holder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder_acknowledgement: Option<Acknowledgement>,
     /// Votes for the unsaved versions on disk. A heartbeat has the oldest, and those that the recipient has not had.
     pub acknowledgements: Vec<Acknowledgement>,
     pub seeds: Vec<SeedName>,
@@ -186,10 +190,10 @@ pub struct StageReport {
     pub stalled_attempt: Option<u64>,
     /// Pairs of a member of this stage and a member that it cannot reach.
     pub broken_links: Vec<(MemberId, MemberId)>,
-    /// The holders of versions after `saved_position`, which may be saved by the time that this report arrives. Empty
-    /// unless the replica set may need to change.
+    /// The signatures of the saved version's holders that the ledger does not record. If the replica set may need to
+    /// change, also those of later versions, which may be saved by the time that this report arrives.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub unsaved_holders: Vec<(Version, Vec<MemberId>)>,
+    pub holder_certificates: Vec<VersionCertificate>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub metrics: StageMetrics,
 }
@@ -201,13 +205,6 @@ pub struct MemberSummary {
     /// The version at `StageReport::saved_position` is on the member's disk.
     pub holds_saved_version: bool,
     pub performance: Performance,
-}
-
-/// A quorum of acknowledgements of one version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VersionCertificate {
-    pub record: VersionRecord,
-    pub signatures: Vec<(MemberId, Signature)>,
 }
 
 /// Orders announcements.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::admission::{AdmissionMessage, ExpiryNotice, VoterMessage};
 pub use self::control::{
     AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport,
-    MemberSummary, MissingInput, Performance, SeedName, StageReport, VersionCertificate,
+    MemberSummary, MissingInput, Performance, SeedName, StageReport,
 };
 pub use self::feed::{
     Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, SnapshotKind, SnapshotTransfer, WitnessReport,
@@ -237,7 +237,7 @@ mod tests {
         };
         let fold = OperationOffer::Fold { seeds: Vec::new(), is_frozen: false, is_boundary_only: true };
         for message in [
-            Message::Control(ControlMessage::Proposals(vec![Command::Abort { attempt: u64::MAX }; 200_000])),
+            Message::Control(ControlMessage::Proposals(vec![Command::Abort { attempt: u64::MAX }.into(); 200_000])),
             Message::Transfer(TransferMessage::Successors { operations: vec![(record, fold)], is_pushed: false }),
         ] {
             assert!(matches!(Message::decode(&message.encode()), Err(DecodeError::Oversized { .. })));

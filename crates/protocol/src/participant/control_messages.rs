@@ -4,7 +4,8 @@ use super::Participant;
 use crate::context::Environment;
 use crate::control::relay_message;
 use crate::identity::PublicKey;
-use crate::ledger::{Command, MemberId};
+use crate::ledger::MemberId;
+use crate::ledger::evidence::{EvidenceError, Submission};
 use crate::message::{ControlMessage, Message, StageReport};
 
 /// Returns the ledger index of the author of `message`, if it has one.
@@ -60,14 +61,14 @@ impl Participant {
             ControlMessage::LeadObjection => {
                 self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))
             }
-            ControlMessage::Proposals(commands) if self.coordinator.is_none() => {
-                let message = ControlMessage::RelayedProposals { proposer: sender, commands };
+            ControlMessage::Proposals(submissions) if self.coordinator.is_none() => {
+                let message = ControlMessage::RelayedProposals { proposer: sender, submissions };
                 relay_message(context, self.group.announcements.get_announcement(), message);
             }
-            ControlMessage::Proposals(commands) => self.queue_proposals(environment, sender, commands),
-            ControlMessage::RelayedProposals { proposer, commands } if sender_stage == 0 => {
+            ControlMessage::Proposals(submissions) => self.queue_proposals(environment, sender, submissions),
+            ControlMessage::RelayedProposals { proposer, submissions } if sender_stage == 0 => {
                 if may_relay(proposer) {
-                    self.queue_proposals(environment, proposer, commands);
+                    self.queue_proposals(environment, proposer, submissions);
                 }
             }
             ControlMessage::RelayedReport { lead_id, report } if sender_stage == 0 => {
@@ -126,13 +127,24 @@ impl Participant {
         context.send(lead_id, Message::Control(reply));
     }
 
-    fn queue_proposals(&mut self, environment: &mut Environment, proposer: MemberId, commands: Vec<Command>) {
+    fn queue_proposals(&mut self, environment: &mut Environment, proposer: MemberId, submissions: Vec<Submission>) {
         let Some(coordinator) = &mut self.coordinator else { return };
         let context = &mut self.process.get_context(environment);
         let unix_time = context.environment.get_unix_time().as_secs();
-        crate::admission::send_expiry_notice(context, proposer, &commands, unix_time);
-        let is_accepted = |command: &Command| command.accepts_proposer(context.ledger, proposer, unix_time);
-        coordinator.queue_commands(commands.into_iter().filter(is_accepted));
+        crate::admission::send_expiry_notice(context, proposer, &submissions, unix_time);
+        let ledger = context.ledger;
+        let is_accepted = |Submission { command, evidence }: &Submission| {
+            command.accepts_proposer(ledger, proposer, unix_time)
+                && match ledger.check_evidence(command, evidence) {
+                    Ok(()) => true,
+                    Err(EvidenceError::Outdated) => false,
+                    Err(error) => {
+                        context.reject_message(proposer, error);
+                        false
+                    }
+                }
+        };
+        coordinator.queue_commands(submissions.into_iter().filter(is_accepted));
         self.advance_coordinator(environment);
     }
 }

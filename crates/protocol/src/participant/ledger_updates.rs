@@ -95,6 +95,9 @@ impl Participant {
                     self.append_entries(environment, vec![entry], None);
                 }
             }
+            ConsensusEvent::EvidenceRejected { ledger_index, error } => {
+                self.false_evidence = Some((ledger_index, error))
+            }
             ConsensusEvent::Restored(bytes) => match Ledger::from_bytes(&bytes) {
                 Ok(ledger) if ledger.conflicts_with(self.get_ledger()) => self.stop_at_fork(environment),
                 Ok(ledger) => {

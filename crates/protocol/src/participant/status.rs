@@ -55,6 +55,9 @@ impl Participant {
         );
         status.warnings.extend(self.deferred_recovery.as_ref().map(|deferred| deferred.describe_conflict(ledger)));
         status.wait_reasons.splice(..0, self.admission_loss.as_ref().map(|_| ADMISSION_LOSS_WAIT_REASON.to_owned()));
+        status.warnings.extend(self.false_evidence.as_ref().map(|(ledger_index, error)| {
+            format!("the voters have refused a command of the coordinator in ledger entry {ledger_index}: {error}")
+        }));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
         if self.is_registered && self.replica.is_current() {

@@ -19,6 +19,7 @@ use shapeshift_model::compute::Executor;
 use shapeshift_protocol::inference::ServingResponse;
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, ExitReason, InitialWeights, TICK_INTERVAL};
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken};
+use shapeshift_protocol::ledger::evidence::{ProposedEntry, Submission, VerifiedEntry};
 use shapeshift_protocol::ledger::{Entry, MemberId};
 use shapeshift_protocol::{
     Event, Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, RunConfig, SecretKey, Status, StoredContents,
@@ -37,7 +38,10 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 /// Sees each message with its sender and recipient. It may change the message, and returns whether to deliver it.
 type Interceptor = Box<dyn FnMut(usize, usize, &mut Message) -> bool>;
 
-/// Replaces a proposed entry, given the ledger that it follows.
+/// Changes the commands that the coordinator proposes after a ledger, before the voters check their evidence.
+type ProposalFilter = Box<dyn FnMut(&Ledger, &mut Vec<Submission>)>;
+
+/// Replaces an entry whose evidence the voters have checked, given the ledger that it follows.
 type EntryFilter = Box<dyn FnMut(&Ledger, Bytes) -> Bytes>;
 
 /// The outputs that the world leaves to the script.
@@ -107,6 +111,8 @@ pub struct TestCluster {
     /// Otherwise a dispute about a training result fails the test.
     pub has_arithmetic_faults: bool,
     pub interceptor: Interceptor,
+    /// Without one, false evidence fails the test.
+    pub proposal_filter: Option<ProposalFilter>,
     pub entry_filter: EntryFilter,
     /// The responses to each inference request, whose ID must be unique in the cluster.
     pub responses: BTreeMap<u64, Vec<ServingResponse>>,
@@ -131,6 +137,7 @@ impl TestCluster {
         world.script = Some(ScriptOutputs::default());
         let mut cluster = Self {
             world,
+            proposal_filter: None,
             entry_filter: Box::new(|_, bytes| bytes),
             responses: BTreeMap::new(),
             nodes: Vec::new(),
@@ -406,13 +413,30 @@ impl TestCluster {
             }
         }
         for bytes in std::mem::take(&mut self.proposals) {
+            let VerifiedEntry { bytes, error } = self.verify_proposal(&bytes);
             let bytes = (self.entry_filter)(&self.ledger, bytes);
             let entry = Entry { previous_index: self.ledger.index, index: self.ledger.index + 1, bytes };
             self.ledger.apply_entry(entry.index, &entry.bytes).unwrap();
             for index in &voters {
                 self.handle_input(*index, Input::Consensus(ConsensusEvent::Committed(entry.clone())));
+                if let Some(error) = error.clone() {
+                    let event = ConsensusEvent::EvidenceRejected { ledger_index: entry.index, error };
+                    self.handle_input(*index, Input::Consensus(event));
+                }
             }
         }
+    }
+
+    fn verify_proposal(&mut self, bytes: &[u8]) -> VerifiedEntry {
+        let mut proposed = ProposedEntry::decode(bytes).unwrap();
+        if let Some(filter) = &mut self.proposal_filter {
+            let mut submissions = proposed.into_submissions(&self.ledger).unwrap();
+            filter(&self.ledger, &mut submissions);
+            proposed = ProposedEntry::new(&self.ledger, submissions);
+        }
+        let verified = self.ledger.verify_entry(proposed).unwrap();
+        assert!(verified.error.is_none() || self.proposal_filter.is_some(), "{:?}", verified.error);
+        verified
     }
 
     pub fn install_ledger(&mut self, index: usize, ledger: &Ledger) {

@@ -15,6 +15,7 @@ mod deletions;
 mod departures;
 mod durability;
 mod equivocation;
+mod evidence;
 mod false_offers;
 mod forgery;
 mod forks;

@@ -1,0 +1,109 @@
+//! The voters refuse a coordinator's command whose evidence is false, and say why.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use shapeshift_protocol::Message;
+use shapeshift_protocol::encoding::encode_versioned;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::evidence::{Evidence, Submission};
+use shapeshift_protocol::ledger::{Command, Ledger};
+use shapeshift_protocol::message::ControlMessage;
+use shapeshift_simulator::FalseCommand;
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use super::forgery::has_rejection;
+
+/// Adds the first result of `forge` to a proposal. Returns the ledger index of that entry, and whether it had the forgery.
+fn propose_forgery(
+    cluster: &mut TestCluster,
+    forge: impl Fn(&Ledger, &[Submission]) -> Option<Submission> + 'static,
+) -> (u64, bool) {
+    let (forged_command, outcome) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(None)));
+    let (proposed_command, recorded_outcome) = (forged_command.clone(), outcome.clone());
+    let mut is_pending = true;
+    cluster.proposal_filter = Some(Box::new(move |ledger, submissions| {
+        if let Some(forgery) = forge(ledger, submissions).filter(|_| std::mem::take(&mut is_pending)) {
+            proposed_command.set(Some(encode_versioned(&forgery.command)));
+            submissions.insert(0, forgery);
+        }
+    }));
+    cluster.entry_filter = Box::new(move |ledger, bytes| {
+        if let Some(forged) = forged_command.take() {
+            let is_committed = ledger.decode_entry(&bytes).unwrap().iter().any(|it| encode_versioned(it) == forged);
+            recorded_outcome.set(Some((ledger.index + 1, is_committed)));
+        }
+        bytes
+    });
+    cluster.wait_until(|_| outcome.get().is_some());
+    outcome.get().unwrap()
+}
+
+#[test]
+fn voters_refuse_each_false_command_and_say_why() {
+    let mut cluster = TestCluster::form(create_config(2, 5));
+    for (kind, expected_reason) in [
+        (FalseCommand::InventedSave, "is invalid"),
+        (FalseCommand::AlteredSave, "differs from what the replicas have signed"),
+        (FalseCommand::InventedHolder, "is invalid"),
+        (FalseCommand::Registration, "is invalid"),
+        (FalseCommand::Admission, "too few founder signatures"),
+        (FalseCommand::Lease, "is invalid"),
+        (FalseCommand::CheckpointReport, "may not cause this command"),
+    ] {
+        let key = cluster.nodes[cluster.leader.unwrap()].key.clone();
+        let (ledger_index, is_committed) =
+            propose_forgery(&mut cluster, move |ledger, genuine| kind.forge_submission(ledger, &key, genuine));
+        assert!(!is_committed, "{kind:?}");
+        let prefix = format!("the voters have refused a command of the coordinator in ledger entry {ledger_index}: ");
+        for voter in cluster.list_voters() {
+            let warnings = cluster.get_status(voter).warnings;
+            let is_expected = |warning: &String| warning.starts_with(&prefix) && warning.contains(expected_reason);
+            assert!(warnings.iter().any(is_expected), "{kind:?}: {warnings:?}");
+        }
+        cluster.wait_for_steps(2);
+    }
+    assert!(cluster.nodes.iter().all(|node| node.exit_reason.is_none()));
+}
+
+#[test]
+fn coordinator_does_not_propose_a_members_false_command() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let (coordinator, sender) = (cluster.leader.unwrap(), cluster.list_voters()[2]);
+    let forgery = FalseCommand::Admission.forge_submission(&cluster.ledger, &cluster.nodes[sender].key, &[]);
+    cluster.inject_message(sender, coordinator, Message::Control(ControlMessage::Proposals(Vec::from_iter(forgery))));
+    cluster.wait_for_steps(2);
+    assert!(has_rejection(&cluster, "too few founder signatures"));
+    assert!(cluster.ledger.admission.candidates.is_empty());
+}
+
+#[test]
+fn lead_cannot_invent_a_holder() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.execute_action(0, FounderAction::Pause);
+    let forged_signature = cluster.nodes[0].key.sign("another domain", &());
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Control(ControlMessage::Report(report)) = message {
+            let signatures = report.holder_certificates.iter_mut().flat_map(|it| &mut it.signatures);
+            signatures.for_each(|(_, signature)| *signature = forged_signature);
+        }
+        true
+    });
+    let joiner = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    let (member_id, stage_index) = (cluster.get_member_id(joiner).unwrap(), cluster.nodes[joiner].stage_index.unwrap());
+    assert!(!cluster.ledger.is_recorded_holder(stage_index, member_id));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an eviction needs no evidence")]
+fn known_issue_coordinator_cannot_evict_reachable_replicas() {
+    let mut cluster = TestCluster::form(create_config(2, 5));
+    propose_forgery(&mut cluster, |ledger, _| {
+        let replicas = ledger.saved.as_ref()?.stages[1].holders.iter().copied().take(2).collect();
+        let (position, holders, ledger_index) = (ledger.get_saved_position(), Clone::clone(&replicas), ledger.index);
+        let command = Command::SetReplicas { stage_index: 1, replicas, position, holders, ledger_index };
+        Some(Submission { command, evidence: Evidence::None })
+    });
+    assert_eq!(cluster.ledger.replicas[1].len(), 5, "known issue: an eviction needs no evidence");
+}
