@@ -181,3 +181,38 @@ pub(crate) fn describe_uncounted_voters(consensus: &Consensus, ledger: &Ledger, 
         )
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use shapeshift_protocol::genesis::{Contact, GenesisContents};
+    use shapeshift_protocol::identity::SecretKey;
+    use shapeshift_protocol::ledger::evidence::EvidenceError;
+    use shapeshift_protocol::ledger::{MemberId, Registration};
+
+    use super::*;
+
+    #[test]
+    fn voter_reports_and_applies_only_the_commands_with_valid_evidence() {
+        let keys = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
+        let voters =
+            keys.iter().map(|key| Contact { public_key: key.get_public_key(), addresses: Vec::new() }).collect();
+        let (config, founders, dataset_digest, nonce) = Default::default();
+        let mut ledger =
+            Ledger::new(Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce }).into());
+        let mut machine = LedgerMachine { ledger: MigratingLedger::new(ledger.clone(), None), events: Arc::default() };
+        let submissions =
+            [0, 1].map(|id| Registration::new(&ledger, MemberId(id), 7, &[], &keys[0]).into_submission(&ledger));
+        machine.apply(2, &ProposedEntry::new(&ledger, submissions.into()).encode()).unwrap();
+
+        let events = machine.events.lock().unwrap().clone();
+        let [ConsensusEvent::Committed(entry), ConsensusEvent::EvidenceRejected { ledger_index: 2, error }] =
+            &events[..]
+        else {
+            panic!("unexpected events {events:?}")
+        };
+        assert_eq!((entry.previous_index, error), (0, &EvidenceError::InvalidSignature(MemberId(1))));
+        ledger.apply_entry(entry.index, &entry.bytes).unwrap();
+        assert_eq!(ledger.to_bytes(), machine.snapshot());
+        assert!(ledger.members.values().map(|member| member.incarnation).eq([7, 0]));
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use shapeshift_protocol::Message;
 use shapeshift_protocol::encoding::encode_versioned;
@@ -90,9 +91,12 @@ fn lead_cannot_invent_a_holder() {
         true
     });
     let joiner = cluster.invite_node(true);
-    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    cluster.wait_until(|cluster| cluster.get_status(joiner).held_position == cluster.ledger.get_saved_position());
+    cluster.run_for(Duration::from_secs(3));
     let (member_id, stage_index) = (cluster.get_member_id(joiner).unwrap(), cluster.nodes[joiner].stage_index.unwrap());
     assert!(!cluster.ledger.is_recorded_holder(stage_index, member_id));
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
 }
 
 #[test]
