@@ -29,6 +29,8 @@ enum Author {
     QuorumMember(MemberId),
     /// Any member of stage 0.
     Gateway,
+    /// Any vetted member of stage 0.
+    QuorumGateway,
 }
 
 fn get_required_author(command: &Command) -> Option<Author> {
@@ -43,6 +45,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
             CheckpointCommand::ReportFiles { member_id, .. } | CheckpointCommand::ReportLostPin { member_id, .. },
         ) => Some(Author::QuorumMember(member_id)),
         Command::Lease(LeaseCommand { update: None, .. }) | Command::Contradiction(_) => Some(Author::Gateway),
+        Command::Checkpoint(CheckpointCommand::ReportCheck { .. }) => Some(Author::QuorumGateway),
         // `Ledger::check_evidence` requires other evidence for these.
         Command::Save(_)
         | Command::SetReplicas { .. }
@@ -92,6 +95,7 @@ impl Ledger {
             Author::Member(expected_id) => member_id == expected_id,
             Author::QuorumMember(expected_id) => member_id == expected_id && self.is_quorum_member(member_id),
             Author::Gateway => member.stage_index == 0,
+            Author::QuorumGateway => member.stage_index == 0 && self.is_quorum_member(member_id),
         });
         let public_key = member.ok_or(EvidenceError::UnauthorizedAuthor(member_id))?.public_key;
         if self.admission.is_removed(member_id) || self.index.abs_diff(ledger_index) > MAX_SIGNATURE_AGE_INDICES {
