@@ -92,7 +92,7 @@ impl<'a> Stage<'a> {
             StageInput::Tokens(tokens) => {
                 (self.context.gather_rows(&self.tensors.matrices[0], tokens).into(), tokens.to_vec())
             }
-            StageInput::Activations(values) if config.has_token_features() => {
+            StageInput::Activations(values) if config.has_token_column() => {
                 let rows =
                     weights.gather_inputs(&[input], values.len() / config.get_activation_width(), Buffer::allocate);
                 (upload_rows(&rows.channels, config.get_boundary_width()), rows.tokens)

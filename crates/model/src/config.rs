@@ -84,6 +84,14 @@ pub struct ModelConfig {
     pub rope_scaling: Option<RopeScaling>,
     /// The constant that RMSNorm adds to the mean square.
     pub norm_epsilon: f32,
+    /// Applies RMSNorm to each head's queries and keys. It is off because the GPU backend lacks it
+    /// (`journal/recipe.md`).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub qk_norm: bool,
+    /// In training and validation, attention does not reach back past this token. Inference treats a request as one
+    /// document. Every stage learns the token's positions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub document_separator: Option<u32>,
     /// The width of a narrow boundary. `None` means a frozen square exit.
     pub boundary_width: Option<usize>,
     /// Has no effect without `boundary_width`.
@@ -116,6 +124,8 @@ impl Default for ModelConfig {
             rope_theta: 10_000.0,
             rope_scaling: None,
             norm_epsilon: 1e-5,
+            qk_norm: false,
+            document_separator: None,
             boundary_width: None,
             boundary_kind: BoundaryKind::default(),
             embedding_width: None,
@@ -181,6 +191,14 @@ impl ModelConfig {
                 "model.embedding_width",
                 embedding_width,
                 "needs a first and a last stage with at least one block each, and a boundary_kind other than \"trained\"",
+            )?;
+        }
+        if let Some(token) = self.document_separator {
+            ModelError::check_config(
+                self.vocabulary_size > (token as usize).max(1),
+                "model.document_separator",
+                token,
+                format!("must be below vocabulary_size {}, which must be at least 2", self.vocabulary_size),
             )?;
         }
         for (parameter, value) in [("model.rope_theta", self.rope_theta), ("model.norm_epsilon", self.norm_epsilon)] {
@@ -276,8 +294,13 @@ impl ModelConfig {
         self.get_boundary_kind() == Some(BoundaryKind::TokenFeatures)
     }
 
-    /// Returns the width of a row of activations: the boundary's channels and, with token features, the token ID.
+    /// Returns whether a row of activations ends in a token ID; see [`Self::append_token_column`].
+    pub fn has_token_column(&self) -> bool {
+        self.has_token_features() || self.document_separator.is_some()
+    }
+
+    /// Returns the width of a row of activations: the boundary's channels and the token column, if there is one.
     pub fn get_activation_width(&self) -> usize {
-        self.get_boundary_width() + usize::from(self.has_token_features())
+        self.get_boundary_width() + usize::from(self.has_token_column())
     }
 }

@@ -5,6 +5,7 @@ use shapeshift_kernels::Buffer;
 
 use super::whitened_rows::{decode_whitened, encode_whitened};
 use super::{CodecConfig, decode_rows_with, encode_rows};
+use crate::passes::select_token;
 use crate::{ModelConfig, ModelError};
 
 /// Holds any token ID, because `vocabulary_size` is at most 2^20.
@@ -47,7 +48,7 @@ impl<'a> RowCodec<'a> {
     }
 
     fn has_token_column(&self) -> bool {
-        self.model.has_token_features() && !self.is_gradient
+        self.model.has_token_column() && !self.is_gradient
     }
 
     /// Encodes whole rows. Token IDs, if the rows have any, come first and are exact.
@@ -55,12 +56,8 @@ impl<'a> RowCodec<'a> {
         if !self.has_token_column() {
             return self.encode_channels(values);
         }
-        let (mut bytes, mut channels) = (Vec::new(), Vec::with_capacity(values.len()));
-        for (row, token) in self.model.split_token_column(values) {
-            bytes.extend(token.into_iter().flat_map(u32::to_le_bytes).take(TOKEN_BYTE_COUNT));
-            channels.extend_from_slice(row);
-        }
-        [bytes, self.encode_channels(&channels)].concat()
+        let tokens = Vec::from_iter(self.model.split_token_column(values).filter_map(|(_, token)| token));
+        [self.encode_tokens(&tokens), self.encode_channels(&self.model.remove_token_column(values))].concat()
     }
 
     /// Inverts [`Self::encode`]. Refuses another `row_count`, malformed bytes and non-finite values.
@@ -68,12 +65,34 @@ impl<'a> RowCodec<'a> {
         if !self.has_token_column() {
             return self.decode_channels(bytes, row_count);
         }
-        let (token_bytes, bytes) = bytes.split_at(bytes.len().min(row_count * TOKEN_BYTE_COUNT));
-        ModelError::check_length("encoded token IDs", token_bytes.len(), row_count * TOKEN_BYTE_COUNT)?;
-        let read_token = |&[low, middle, high]: &[u8; TOKEN_BYTE_COUNT]| u32::from_le_bytes([low, middle, high, 0]);
-        let tokens = Vec::from_iter(token_bytes.as_chunks().0.iter().map(read_token));
+        let (tokens, bytes) = self.decode_tokens(bytes, row_count)?;
         self.model.check_tokens(&tokens)?;
         Ok(self.model.append_token_column(self.decode_channels(bytes, row_count)?, &tokens))
+    }
+
+    /// A column that only marks separators takes one bit a row.
+    fn encode_tokens(&self, tokens: &[u32]) -> Vec<u8> {
+        let Some(separator) = self.model.get_column_separator() else {
+            return tokens.iter().flat_map(|token| token.to_le_bytes().into_iter().take(TOKEN_BYTE_COUNT)).collect();
+        };
+        let append_bit = |byte: u8, token: &u32| byte << 1 | u8::from(*token == separator);
+        tokens.chunks(8).map(|tokens| tokens.iter().rfold(0, append_bit)).collect()
+    }
+
+    /// Inverts [`Self::encode_tokens`] at the start of `bytes`. Returns the remaining bytes too.
+    fn decode_tokens<'b>(&self, bytes: &'b [u8], row_count: usize) -> Result<(Vec<u32>, &'b [u8]), ModelError> {
+        let separator = self.model.get_column_separator();
+        let length = if separator.is_some() { row_count.div_ceil(8) } else { row_count * TOKEN_BYTE_COUNT };
+        let (bytes, remaining_bytes) = bytes.split_at(bytes.len().min(length));
+        ModelError::check_length("encoded token IDs", bytes.len(), length)?;
+        let read_token = |&[low, middle, high]: &[u8; TOKEN_BYTE_COUNT]| u32::from_le_bytes([low, middle, high, 0]);
+        let tokens = match separator {
+            Some(separator) => {
+                (0..row_count).map(|row| select_token(separator, bytes[row / 8] >> (row % 8) & 1 == 1)).collect()
+            }
+            None => bytes.as_chunks().0.iter().map(read_token).collect(),
+        };
+        Ok((tokens, remaining_bytes))
     }
 
     fn encode_channels(&self, values: &[f32]) -> Vec<u8> {

@@ -3,11 +3,11 @@
 
 use std::ops::Range;
 
-use shapeshift_kernels::{Buffer, FusedWeightTape, Precision, backpropagate_attention, compute_cross_entropy};
+use shapeshift_kernels::{Buffer, FusedWeightTape, Precision, compute_cross_entropy};
 
 use super::head_loss::HeadTerm;
 use super::projection::Projector;
-use super::{BlockIndices, BlockKernels, BlockTape, ProductRecord};
+use super::{BlockKernels, ProductRecord};
 use crate::{Direction, ModelError, Side, StageInput, StageWeights, Tape};
 
 /// The operands of one microbatch's weight gradients.
@@ -34,24 +34,17 @@ impl BackwardPass<'_> {
         self.products.push(ProductRecord::new(index, input, output_gradient));
     }
 
-    /// Returns the gradient of the residual stream before a block, from the gradient after it.
-    fn backpropagate_block(&mut self, block: BlockIndices, tape: BlockTape, output_gradient: Buffer) -> Buffer {
-        let Projector { weights, allocate_buffer, .. } = self.projector;
-        let backpropagate = |projections: [Buffer; 3], _: &Buffer, gradient: Buffer| {
-            let mut gradients = projections.each_ref().map(|buffer| allocate_buffer(buffer.len()));
-            let outputs = gradients.each_mut().map(|buffer| &mut **buffer);
-            backpropagate_attention(outputs, &gradient, weights.get_attention_inputs(&projections));
-            gradients
-        };
-        let rope_table = weights.get_rope_table();
-        self.projector.backpropagate_block(block, tape, output_gradient, rope_table, &mut self.products, backpropagate)
-    }
-
     /// Backpropagates from the end of the residual stream to the stage's input.
     fn backpropagate_stage(mut self, tape: Tape, mut gradient: Buffer) -> (Buffer, WeightTape) {
-        for (block, block_tape) in self.projector.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
-            let block_tape = block_tape.convert_values(|values| values.into_buffer(self.projector.allocate_buffer));
-            gradient = self.backpropagate_block(block, block_tape, gradient);
+        let (projector, weights) = (self.projector, self.projector.weights);
+        let documents = weights.get_config().list_documents(&tape.tokens, tape.row_count);
+        let backpropagate = |projections: [Buffer; 3], _: &Buffer, gradient: Buffer| {
+            projector.backpropagate_attention(&projections, &documents, &gradient)
+        };
+        for (block, block_tape) in weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
+            let block_tape = block_tape.convert_values(|values| values.into_buffer(projector.allocate_buffer));
+            let (rope_table, products) = (weights.get_rope_table(), &mut self.products);
+            gradient = projector.backpropagate_block(block, block_tape, gradient, rope_table, products, backpropagate);
         }
         let fused_blocks = (self.projector.weights.list_blocks().rev().zip(tape.fused_blocks.into_iter().rev()))
             .map(|(block, block_tape)| self.projector.backpropagate_fused_block(block, block_tape, &mut gradient))

@@ -1,6 +1,6 @@
 //! The forward pass, and the tape that it records for the backward pass.
 
-use shapeshift_kernels::{AttentionInputs, Buffer, FusedTape, Precision, StoredValues, compute_attention};
+use shapeshift_kernels::{Buffer, FusedTape, Precision, StoredValues};
 
 use super::projection::Projector;
 use super::{BlockKernels, BlockTape, BoundaryRows, NormalizedRows};
@@ -48,7 +48,7 @@ impl BlockTape<StoredValues, Buffer> {
 pub struct Tape {
     pub(super) stage_index: usize,
     pub(super) row_count: usize,
-    /// Empty after stage 0, unless the model has token features.
+    /// Empty after stage 0, unless the activations have a token column.
     pub(super) tokens: Vec<u32>,
     pub(super) entry_input: Option<Buffer>,
     /// At most one of the two lists is non-empty.
@@ -100,11 +100,8 @@ impl Projector<'_> {
     pub(super) fn apply_blocks(&self, input: StageInput, tape_precision: Precision) -> (Buffer, Tape) {
         let weights = self.weights;
         let (mut residual, tokens) = self.read_inputs(&[input]);
-        let attend = |projections: &[Buffer; 3]| {
-            let mut output = (self.allocate_buffer)(projections[0].len());
-            compute_attention(&mut output, weights.get_attention_inputs(projections));
-            output
-        };
+        let documents = weights.get_config().list_documents(&tokens, self.row_count);
+        let attend = |projections: &[Buffer; 3]| self.compute_attention(projections, &documents);
         let (mut blocks, mut fused_blocks) = (Vec::new(), Vec::new());
         for block in weights.list_blocks() {
             if let Some(fused) = self.select_fused_block() {
@@ -143,23 +140,12 @@ impl StageWeights {
         self.count_sequence_rows(input)
     }
 
-    /// Runs whole sequences in f32, with the same bits on every CPU and the bits of [`Self::infer`].
+    /// Runs whole sequences in f32, with the same bits on every CPU and, within one document, the bits of [`Self::infer`].
     /// Returns the logits at the last stage, and the outgoing activations at the others.
     pub fn evaluate(&self, input: StageInput) -> Result<Vec<f32>, ModelError> {
         let projector = self.create_exact_projector(self.count_sequence_rows(input)?);
         let (residual, tape) = projector.apply_blocks(input, Precision::EXACT);
         Ok(projector.compute_output(&residual, &tape.tokens).to_vec())
-    }
-
-    pub(super) fn get_attention_inputs<'a>(&self, [queries, keys, values]: &'a [Buffer; 3]) -> AttentionInputs<'a> {
-        let config = self.get_config();
-        AttentionInputs {
-            shape: config.get_attention_shape(),
-            sequence_length: config.sequence_length,
-            queries,
-            keys,
-            values,
-        }
     }
 
     /// Returns [`ModelError::InvalidInput`] unless `is_valid`.

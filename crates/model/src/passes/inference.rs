@@ -166,21 +166,14 @@ impl StageWeights {
         let (mut residual, tokens) =
             projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
         for (block_index, block) in self.list_blocks().enumerate() {
-            projector.apply_block(block, &mut residual, &rope_table, |[queries, keys, values]| {
-                let (mut output, mut first_row) = (Buffer::allocate(queries.len()), 0);
+            projector.apply_block(block, &mut residual, &rope_table, |projections| {
+                let operands = projector.create_attention_operands(projections);
+                let (mut output, mut rows) = (Buffer::allocate(projections[0].len()), 0..0);
                 for InferenceRequest { cache, .. } in requests.iter_mut() {
-                    let rows = first_row..first_row + cache.latest_row_count;
-                    let [wide, narrow] = [config.get_query_width(), config.get_key_value_width()]
-                        .map(|width| rows.start * width..rows.end * width);
-                    let (output, tree) = (&mut output[wide.clone()], cache.latest_tree.as_ref());
-                    cache.blocks[block_index].attend(
-                        output,
-                        &queries[wide],
-                        &keys[narrow.clone()],
-                        &values[narrow],
-                        tree,
-                    );
-                    first_row = rows.end;
+                    rows = rows.end..rows.end + cache.latest_row_count;
+                    let [queries, keys, values] = operands.select_rows(&rows);
+                    let output = &mut output[rows.start * config.get_query_width()..][..queries.len()];
+                    cache.blocks[block_index].attend(output, queries, keys, values, cache.latest_tree.as_ref());
                 }
                 output
             });

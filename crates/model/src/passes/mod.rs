@@ -1,6 +1,7 @@
 //! The hand-written forward, backward and inference passes. All of them run the sequence in `block`, except
 //! that small stages train in bf16 through `fused`.
 
+mod attention;
 mod backward;
 mod block;
 mod forward;
@@ -18,4 +19,5 @@ pub use forward::{StageInput, Tape};
 pub use inference::{BlockCache, InferenceRequest, KeyValueCache};
 pub(crate) use projection::PassCache;
 pub use token_features::BoundaryRows;
+pub(crate) use token_features::select_token;
 pub use weight_gradient::GradientAccumulator;

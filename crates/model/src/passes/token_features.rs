@@ -8,8 +8,13 @@ use crate::{ModelConfig, StageInput, StageWeights};
 pub struct BoundaryRows {
     /// The embeddings at stage 0, and the incoming boundary's channels at the others.
     pub channels: Buffer,
-    /// Empty after stage 0, unless the model has token features.
+    /// Empty after stage 0, unless the activations have a token column.
     pub tokens: Vec<u32>,
+}
+
+/// Returns `separator`, or the placeholder of all other tokens.
+pub(crate) fn select_token(separator: u32, is_separator: bool) -> u32 {
+    if is_separator { separator } else { u32::from(separator == 0) }
 }
 
 impl ModelConfig {
@@ -27,9 +32,15 @@ impl ModelConfig {
         features
     }
 
-    /// Returns the activations that consist of a boundary's `channels` and, with token features, of `tokens`.
+    /// Returns the separator if the token column tells only that token from all others.
+    pub(crate) fn get_column_separator(&self) -> Option<u32> {
+        self.document_separator.filter(|_| !self.has_token_features())
+    }
+
+    /// Returns the activations that consist of a boundary's `channels` and, if the model has a token column, of
+    /// `tokens`. Without token features, one placeholder replaces all tokens but the `document_separator`.
     pub fn append_token_column(&self, channels: Buffer, tokens: &[u32]) -> Buffer {
-        if !self.has_token_features() {
+        if !self.has_token_column() {
             return channels;
         }
         let width = self.get_boundary_width();
@@ -37,7 +48,9 @@ impl ModelConfig {
         for ((row, channels), &token) in rows.chunks_exact_mut(width + 1).zip(channels.chunks_exact(width)).zip(tokens)
         {
             row[..width].copy_from_slice(channels);
-            row[width] = token as f32;
+            row[width] = self
+                .get_column_separator()
+                .map_or(token, |separator| select_token(separator, token == separator)) as f32;
         }
         rows
     }
@@ -47,7 +60,7 @@ impl ModelConfig {
         Vec::from_iter(self.split_token_column(activations).map(|(channels, _)| channels)).concat()
     }
 
-    /// Inverts [`Self::append_token_column`]: lists each row's channels and, with token features, its token ID.
+    /// Inverts [`Self::append_token_column`]: lists each row's channels and its token ID, if it has one.
     pub fn split_token_column<'a>(&self, activations: &'a [f32]) -> impl Iterator<Item = (&'a [f32], Option<u32>)> {
         let width = self.get_boundary_width();
         let rows = activations.chunks_exact(self.get_activation_width());

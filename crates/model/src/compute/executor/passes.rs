@@ -40,7 +40,7 @@ impl<'a> TensorCodec<'a> {
             .map_err(|error| JobError::InvalidTensor(kind, error.to_string()))?;
         let compute_rms = |values: &[f32]| (compute_squared_norm(values) / values.len() as f64).sqrt();
         let verdict = match kind {
-            TensorKind::Activation if config.model.has_token_features() => {
+            TensorKind::Activation if config.model.has_token_column() => {
                 config.containment.check_activation(compute_rms(&config.model.remove_token_column(&values)))
             }
             TensorKind::Activation => config.containment.check_activation(compute_rms(&values)),

@@ -212,7 +212,7 @@ impl<D: Device> Executor<D> {
             return Ok(compare_exactly(&convert_tokens(codec.decode_targets(output)?), &convert_tokens(expected)));
         }
         let (claimed, has_tokens) =
-            (codec.decode(kind, output)?, kind == TensorKind::Activation && config.model.has_token_features());
+            (codec.decode(kind, output)?, kind == TensorKind::Activation && config.model.has_token_column());
         if has_tokens {
             let [claimed, expected] = [&claimed, &run_forward(state)?.output]
                 .map(|rows| convert_tokens(config.model.split_token_column(rows).filter_map(|row| row.1).collect()));
