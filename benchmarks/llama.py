@@ -54,13 +54,21 @@ def project_rows(rows: Tensor, weights: Weights, prefix: str, *names: str) -> tu
     return tuple(rows @ weights[prefix + name] for name in names)
 
 
-def apply_block(residual: Tensor, weights: Weights, prefix: str, config: Config) -> Tensor:
+def compute_document_mask(sequences: Tensor, separator: int) -> Tensor:
+    """Returns whether a query sees a key, as [sequence, 1, query, key]."""
+    document_indices = (sequences == separator).cumsum(-1)
+    return (document_indices[:, None, :, None] == document_indices[:, None, None, :]).tril()
+
+
+def apply_block(residual: Tensor, weights: Weights, prefix: str, config: Config, mask: Tensor | None = None) -> Tensor:
     head_width = config.get("head_width", config["width"] // config["head_count"])
     projections = project_rows(normalize_rows(residual, config), weights, prefix, "query", "key", "value")
     queries, keys, values = (torch.unflatten(rows, -1, (-1, head_width)).transpose(1, 2) for rows in projections)
+    if config.get("qk_norm"):
+        queries, keys = normalize_rows(queries, config), normalize_rows(keys, config)
     queries, keys = apply_rope(queries, config), apply_rope(keys, config)
     is_grouped = keys.shape != queries.shape
-    attention = functional.scaled_dot_product_attention(queries, keys, values, is_causal=True, enable_gqa=is_grouped)
+    attention = functional.scaled_dot_product_attention(queries, keys, values, mask, is_causal=mask is None, enable_gqa=is_grouped)
     if residual.shape[-1] < config["width"]:
         residual = residual @ weights["entry"]
     residual = residual + attention.transpose(1, 2).flatten(2) @ weights[prefix + "attention_output"]
@@ -74,7 +82,9 @@ def compute_logits(
     tokens: list[int], stages: list[Weights], config: Config, token_features: list[float] | None = None
 ) -> Tensor:
     """Returns one row for each of `tokens`, which are whole sequences or one shorter sequence."""
-    residual = stages[0]["embedding"][torch.tensor(tokens).view(-1, min(len(tokens), config["sequence_length"]))]
+    sequences = torch.tensor(tokens).view(-1, min(len(tokens), config["sequence_length"]))
+    mask = compute_document_mask(sequences, config["document_separator"]) if "document_separator" in config else None
+    residual = stages[0]["embedding"][sequences]
     for weights in stages:
         if "entry" in weights and config["boundary_kind"] != "skip":
             residual = residual @ weights["entry"]
@@ -83,7 +93,7 @@ def compute_logits(
             residual = residual + features @ weights["token_entry"]
         block_indices = sorted({int(name.split(".")[1]) for name in weights if name.startswith("blocks.")})
         for block_index in block_indices:
-            residual = apply_block(residual, weights, f"blocks.{block_index}.", config)
+            residual = apply_block(residual, weights, f"blocks.{block_index}.", config, mask)
         if "exit" in weights and (not block_indices or residual.shape[-1] == config["width"]):
             residual = residual @ weights["exit"]
     return (normalize_rows(residual, config) @ stages[-1]["head"].T).flatten(0, 1)

@@ -47,6 +47,16 @@ SHAPES: dict[str, dict[str, Any]] = {
     "narrow_embedding": {"embedding_width": 50, "sequence_length": 32},
     "narrow_embedding_and_boundary": {"block_count": 6, "embedding_width": 50, "boundary_width": 21},
     "token_features": {"block_count": 4, "boundary_width": 21, "boundary_kind": "token_features"},
+    "qk_norm": {"qk_norm": True, "key_value_head_count": 2},
+    # With 7 distinct tokens, `export_passes` has 3 separators in a row in every 21 tokens.
+    "documents": {"document_separator": 0, "vocabulary_size": 7, "key_value_head_count": 2},
+    "documents_with_token_features": {
+        "document_separator": 7,
+        "vocabulary_size": 29,
+        "boundary_width": 21,
+        "boundary_kind": "token_features",
+        "qk_norm": True,
+    },
     "stages_without_blocks": {"stage_count": 5, "block_count": 2, "width": 8, "head_count": 2, "sequence_length": 4},
     "single_stage": {"stage_count": 1, "width": 96, "head_count": 1, "ffn_width": 1100, "sequence_length": 70},
 }

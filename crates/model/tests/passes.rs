@@ -138,6 +138,20 @@ fn evaluation_has_the_bits_of_decoding_in_any_training_precision() {
 }
 
 #[test]
+fn evaluation_has_the_bits_of_decoding_up_to_the_first_separator_and_ignores_earlier_documents() {
+    let model = TwoStageModel::new(&ModelConfig { qk_norm: true, document_separator: Some(2), ..create_config() });
+    let [first, last] = model.get_stages();
+    let documents = [0, 1].map(|salt| Vec::from_iter(generate_tokens(22, salt).into_iter().map(|token| token | 1)));
+    let [logits, other_logits] = documents.each_ref().map(|first_document| {
+        let activations = first.evaluate(StageInput::Tokens(&[first_document, &[2][..], &documents[0]].concat()));
+        get_bits(&last.evaluate(StageInput::Activations(&activations.unwrap())).unwrap())
+    });
+    assert_eq!(logits[..22 * 53], model.decode_tokens(&documents[0]));
+    assert_ne!(logits[..22 * 53], other_logits[..22 * 53]);
+    assert_eq!(logits[22 * 53..], other_logits[22 * 53..]);
+}
+
+#[test]
 fn logits_do_not_depend_on_batching_or_chunking() {
     let narrow_shapes =
         [BoundaryKind::Trained, BoundaryKind::Skip, BoundaryKind::TokenFeatures].map(|kind| (128, Some(24), kind));
@@ -268,6 +282,7 @@ fn invalid_configurations_name_the_parameter() {
     let boundary_kind = BoundaryKind::TokenFeatures;
     assert_error(ModelConfig { boundary_kind, ..config.clone() }.validate(), "must be below width 72");
     assert_error(ModelConfig { boundary_width: Some(73), ..config }.validate(), "boundary_width = 73");
+    assert_error(ModelConfig { document_separator: Some(53), ..config }.validate(), "document_separator = 53");
     assert_error(ModelConfig { rope_theta: f32::NAN, ..config }.validate(), "rope_theta = NaN");
 }
 

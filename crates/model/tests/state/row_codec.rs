@@ -4,8 +4,8 @@ use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::{
-    BoundaryKind, ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, RowCodec, RowCoding,
-    compute_squared_norm,
+    BoundaryKind, Buffer, ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, RowCodec,
+    RowCoding, compute_squared_norm,
 };
 
 use crate::fixtures::{create_narrow_config, run_steps};
@@ -99,6 +99,24 @@ fn transmit_token_ids_exactly_and_refuse_unknown_ones() {
         values[25] += 1.0;
         let error = codec.decode(&codec.encode(&values), 2).unwrap_err();
         assert!(error.to_string().contains("1048576"), "{error}");
+    }
+}
+
+#[test]
+fn transmit_only_the_positions_of_separators_in_one_bit_a_row() {
+    let (tokens, channels) = ([5, 0, 1, 5, 5, 9, 0, 2, 7, 0, 5], sample_values(1, 11 * 12));
+    for separator in [0, 5] {
+        let plain_model = create_narrow_config(BoundaryKind::Skip);
+        let model = ModelConfig { document_separator: Some(separator), ..plain_model.clone() };
+        let values = model.append_token_column(Buffer::copy_from(&channels), &tokens);
+        let list_tokens = |rows: &[f32]| Vec::from_iter(model.split_token_column(rows).filter_map(|row| row.1));
+        let placeholder = u32::from(separator == 0);
+        assert_eq!(list_tokens(&values), tokens.map(|token| if token == separator { token } else { placeholder }));
+        let codec = create_codec(&model, RowCoding::Fixed, 8);
+        let bytes = codec.encode(&values);
+        assert_eq!(bytes.len(), create_codec(&plain_model, RowCoding::Fixed, 8).encode(&channels).len() + 2);
+        assert_eq!(list_tokens(&codec.decode(&bytes, 11).unwrap()), list_tokens(&values));
+        assert!((0..bytes.len()).all(|length| codec.decode(&bytes[..length], 11).is_err()));
     }
 }
 
