@@ -88,6 +88,10 @@ pub struct ModelConfig {
     /// (`journal/recipe.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub qk_norm: bool,
+    /// Takes half of each key's channels from the preceding position, so that one attention layer can find what
+    /// followed an earlier occurrence of a token.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub key_shift: bool,
     /// In training and validation, attention does not reach back past this token. Inference treats a request as one
     /// document. Every stage learns the token's positions.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -96,6 +100,10 @@ pub struct ModelConfig {
     pub boundary_width: Option<usize>,
     /// Has no effect without `boundary_width`.
     pub boundary_kind: BoundaryKind,
+    /// The number of preceding positions whose boundary rows a stage reads beside a position's own, in the channels
+    /// that a [`BoundaryKind::Skip`] boundary leaves empty.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub token_shift_count: usize,
     /// The width of the embedding and of the head. The first attention reads that many channels, and the last
     /// feed-forward network writes that many, as at a narrow boundary. `None` means the width of the residual stream.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -106,6 +114,10 @@ pub struct ModelConfig {
     pub max_haar_width: usize,
     /// The operand type of the products in forward and backward passes.
     pub training_precision: TrainingPrecision,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 impl Default for ModelConfig {
@@ -125,9 +137,11 @@ impl Default for ModelConfig {
             rope_scaling: None,
             norm_epsilon: 1e-5,
             qk_norm: false,
+            key_shift: false,
             document_separator: None,
             boundary_width: None,
             boundary_kind: BoundaryKind::default(),
+            token_shift_count: 0,
             embedding_width: None,
             max_haar_width: 256,
             training_precision: TrainingPrecision::default(),
@@ -193,6 +207,18 @@ impl ModelConfig {
                 "needs a first and a last stage with at least one block each, and a boundary_kind other than \"trained\"",
             )?;
         }
+        ModelError::check_config(
+            self.token_shift_count == 0
+                || self.get_boundary_kind() == Some(BoundaryKind::Skip)
+                    && self.token_shift_count < self.width / self.get_boundary_width(),
+            "model.token_shift_count",
+            self.token_shift_count,
+            format!(
+                "needs boundary_kind \"skip\", and must be below width {} / boundary_width {}",
+                self.width,
+                self.get_boundary_width()
+            ),
+        )?;
         if let Some(token) = self.document_separator {
             ModelError::check_config(
                 self.vocabulary_size > (token as usize).max(1),
@@ -287,6 +313,16 @@ impl ModelConfig {
     /// Returns the kind of the boundaries, if they are narrow.
     pub fn get_boundary_kind(&self) -> Option<BoundaryKind> {
         self.boundary_width.map(|_| self.boundary_kind)
+    }
+
+    /// Returns the number of preceding positions whose input rows a stage reads. Only blocks have channels for them, and
+    /// a narrow embedding has as many as fit.
+    pub fn get_token_shift_count(&self, stage_index: usize) -> usize {
+        match stage_index {
+            _ if self.token_shift_count == 0 || self.get_stage_blocks(stage_index).is_empty() => 0,
+            0 => self.token_shift_count.min(self.width / self.embedding_width.unwrap_or(self.width) - 1),
+            _ => self.token_shift_count,
+        }
     }
 
     /// Returns whether token IDs cross the boundaries.

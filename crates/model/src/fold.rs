@@ -165,7 +165,9 @@ impl StageTransforms {
                 return;
             }
             if let Some(transform) = self.get_transform(matrix.row_basis) {
-                transform.multiply_left_transposed(values);
+                // With token shift, each position has its own rows.
+                let parts = values.chunks_exact_mut(transform.get_width() * matrix.column_count);
+                parts.for_each(|part| transform.multiply_left_transposed(part));
             }
             if let Some(transform) = self.get_transform(matrix.column_basis) {
                 transform.multiply_right(values);

@@ -11,7 +11,8 @@ use crate::{BoundaryKind, ModelConfig};
 
 /// The function of a matrix. A block's variants are in buffer order. A matrix that reads or writes a narrow boundary
 /// directly has `boundary_width` instead of `width` on that side. A narrow embedding is the first stage's incoming
-/// boundary in this sense, and a narrow head the last stage's outgoing one.
+/// boundary in this sense, and a narrow head the last stage's outgoing one. With token shift, a matrix that reads
+/// the incoming boundary has that many rows for each position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MatrixRole {
     /// `vocabulary_size x width`, at stage 0.
@@ -114,6 +115,8 @@ impl Layout {
         let embedding = config.embedding_width.map(|width| (width, Basis::Embedding));
         let [narrow_input, narrow_output] = [(stage_index == 0, incoming), (is_last_stage, outgoing)]
             .map(|(is_end, boundary)| if is_end { embedding } else { has_skip_path.then_some(boundary) });
+        let narrow_input =
+            narrow_input.map(|(width, basis)| (width * (config.get_token_shift_count(stage_index) + 1), basis));
         let (tokens, token_channels) = (fixed(config.vocabulary_size), embedding.unwrap_or(residual));
         let has_token_entry = config.has_token_features() && stage_index > 0;
         let mut matrices: Vec<MatrixLayout> = Vec::new();

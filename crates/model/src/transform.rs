@@ -124,6 +124,10 @@ impl Transform {
         Self { width, factors }
     }
 
+    pub(crate) fn get_width(&self) -> usize {
+        self.width
+    }
+
     /// Replaces the row-major `matrix`, which has `width` columns, by `matrix T`.
     pub(crate) fn multiply_right<T: Element>(&self, matrix: &mut [T]) {
         let task_length = TASK_VECTOR_COUNT * self.width;

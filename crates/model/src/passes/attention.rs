@@ -1,4 +1,4 @@
-//! The CPU's attention over training sequences, with QK-norm and masks between documents.
+//! The CPU's attention over training sequences, with key shift, QK-norm and masks between documents.
 
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use shapeshift_kernels::{
 
 use super::NormalizedRows;
 use super::projection::Projector;
+use super::shift::shift_document_rows;
 use crate::ModelConfig;
 
 impl ModelConfig {
@@ -76,7 +77,9 @@ impl<'a> Projector<'a> {
         AttentionOperands { config, projections, normalized_heads: config.qk_norm.then(|| [0, 1].map(normalize_heads)) }
     }
 
-    pub(super) fn compute_attention(&self, projections: &[Buffer; 3], documents: &[Range<usize>]) -> Buffer {
+    /// Shifts the keys in place, and returns the attention's output.
+    pub(super) fn compute_attention(&self, projections: &mut [Buffer; 3], documents: &[Range<usize>]) -> Buffer {
+        self.weights.get_config().shift_keys(&mut projections[1], |keys| shift_document_rows(keys, documents, false));
         let mut output = (self.allocate_buffer)(projections[0].len());
         for (inputs, [range, ..]) in self.create_attention_operands(projections).list_inputs(documents) {
             compute_attention(&mut output[range], inputs);
@@ -84,7 +87,7 @@ impl<'a> Projector<'a> {
         output
     }
 
-    /// Returns the gradients of `projections`, from that of the output of [`Self::compute_attention`].
+    /// Returns the gradients of the arguments of [`Self::compute_attention`], from the `projections` that it left.
     pub(super) fn backpropagate_attention(
         &self,
         projections: &[Buffer; 3],
@@ -101,6 +104,7 @@ impl<'a> Projector<'a> {
         for (gradient, heads) in gradients.iter_mut().zip(operands.normalized_heads.iter().flatten()) {
             backpropagate_rms_norm(gradient, &heads.values, &heads.scales, operands.config.get_head_width());
         }
+        operands.config.shift_keys(&mut gradients[1], |gradient| shift_document_rows(gradient, documents, true));
         gradients
     }
 }

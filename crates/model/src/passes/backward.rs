@@ -7,6 +7,7 @@ use shapeshift_kernels::{Buffer, FusedWeightTape, Precision, compute_cross_entro
 
 use super::head_loss::HeadTerm;
 use super::projection::Projector;
+use super::shift::backpropagate_token_shift;
 use super::{BlockKernels, ProductRecord};
 use crate::{Direction, ModelError, Side, StageInput, StageWeights, Tape};
 
@@ -49,6 +50,7 @@ impl BackwardPass<'_> {
         let fused_blocks = (self.projector.weights.list_blocks().rev().zip(tape.fused_blocks.into_iter().rev()))
             .map(|(block, block_tape)| self.projector.backpropagate_fused_block(block, block_tape, &mut gradient))
             .collect();
+        let gradient = backpropagate_token_shift(gradient, weights.get_token_shift_count(), &documents);
         let (input_gradient, embedding) = match self.projector.weights.find_entry_before_blocks() {
             Some(entry) => {
                 let input_gradient = self.projector.backpropagate_rows(&[(entry, &gradient)]);

@@ -29,7 +29,7 @@ pub struct NormalizedRows<Values = Buffer, Scales = Values> {
 #[derive(Clone)]
 pub struct BlockTape<Values = Buffer, Scales = Values> {
     pub attention_input: NormalizedRows<Values, Scales>,
-    /// The rotated queries and keys, and the values.
+    /// The rotated queries, the rotated and shifted keys, and the values.
     pub projections: [Values; 3],
     pub attention_output: Values,
     pub ffn_input: NormalizedRows<Values, Scales>,
@@ -84,19 +84,20 @@ pub trait BlockKernels {
         residual_gradient: Option<&Self::Rows>,
     ) -> Self::Rows;
 
-    /// Adds one block's output to `residual`. `attend` returns the attention output for queries, keys and values.
+    /// Adds one block's output to `residual`. `attend` returns the attention output for queries, keys and values,
+    /// after it has applied key shift to them.
     fn apply_block(
         &self,
         block: BlockIndices,
         residual: &mut Self::Rows,
         rope_table: &Self::RopeTable,
-        attend: impl FnOnce(&[Self::Rows; 3]) -> Self::Rows,
+        attend: impl FnOnce(&mut [Self::Rows; 3]) -> Self::Rows,
     ) -> BlockTape<Self::Rows> {
         let attention_input = self.normalize_rows(residual);
         let mut projections =
             [block.query, block.key, block.value].map(|index| self.apply_matrix(index, &attention_input.values));
         projections[..2].iter_mut().for_each(|rows| self.rotate_rows(rope_table, rows, false));
-        let attention_output = attend(&projections);
+        let attention_output = attend(&mut projections);
         if let Some(entry) = block.entry {
             *residual = self.apply_matrix(entry, residual);
         }

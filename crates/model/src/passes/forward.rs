@@ -3,6 +3,7 @@
 use shapeshift_kernels::{Buffer, FusedTape, Precision, StoredValues};
 
 use super::projection::Projector;
+use super::shift::{append_preceding_rows, shift_document_rows};
 use super::{BlockKernels, BlockTape, BoundaryRows, NormalizedRows};
 use crate::{Direction, MatrixRole, ModelError, Side, StageWeights};
 
@@ -69,19 +70,24 @@ impl Tape {
 }
 
 impl Projector<'_> {
-    /// Returns the input of the first block and the known token IDs, for validated `inputs` of `row_count` rows in total.
-    pub(super) fn read_inputs(&self, inputs: &[StageInput]) -> (Buffer, Vec<u32>) {
+    /// Returns the input of the first block. See [`append_preceding_rows`] for `shift_rows`.
+    pub(super) fn create_residual(
+        &self,
+        channels: Buffer,
+        tokens: &[u32],
+        shift_rows: impl FnMut(usize, &[f32]) -> Buffer,
+    ) -> Buffer {
         let (weights, layout) = (self.weights, self.weights.get_layout());
-        let BoundaryRows { channels, tokens } = weights.gather_inputs(inputs, self.row_count, self.allocate_buffer);
         let channels = self.change_basis(Side::Incoming, Direction::ToInterior, &channels).unwrap_or(channels);
+        let channels = append_preceding_rows(channels, self.row_count, weights.get_token_shift_count(), shift_rows);
         let mut residual = match weights.find_entry_before_blocks() {
             Some(entry) => self.project_rows(entry, &channels),
             None => channels,
         };
         if let Some(index) = layout.find_matrix(MatrixRole::TokenEntry) {
-            self.add_projection(&mut residual, index, &weights.get_config().compute_token_features(&tokens));
+            self.add_projection(&mut residual, index, &weights.get_config().compute_token_features(tokens));
         }
-        (residual, tokens)
+        residual
     }
 
     /// Returns the logits at the last stage, and the outgoing activations at the others.
@@ -99,9 +105,11 @@ impl Projector<'_> {
     /// Runs the stage's blocks on whole sequences. Returns the residual stream and the tape.
     pub(super) fn apply_blocks(&self, input: StageInput, tape_precision: Precision) -> (Buffer, Tape) {
         let weights = self.weights;
-        let (mut residual, tokens) = self.read_inputs(&[input]);
+        let BoundaryRows { channels, tokens } = weights.gather_inputs(&[input], self.row_count, self.allocate_buffer);
         let documents = weights.get_config().list_documents(&tokens, self.row_count);
-        let attend = |projections: &[Buffer; 3]| self.compute_attention(projections, &documents);
+        let mut residual =
+            self.create_residual(channels, &tokens, |_, rows| shift_document_rows(rows, &documents, false));
+        let attend = |projections: &mut [Buffer; 3]| self.compute_attention(projections, &documents);
         let (mut blocks, mut fused_blocks) = (Vec::new(), Vec::new());
         for block in weights.list_blocks() {
             if let Some(fused) = self.select_fused_block() {

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use shapeshift_kernels::{AttentionCache, Buffer, TreeMask};
 
-use super::BlockKernels;
+use super::shift::ShiftHistory;
+use super::{BlockKernels, BoundaryRows};
 use crate::{ModelConfig, ModelError, StageInput, StageWeights};
 
 /// One block's keys and values, in a device's memory.
@@ -27,6 +28,8 @@ impl BlockCache for AttentionCache {
 pub struct KeyValueCache<Block = AttentionCache> {
     stage_index: usize,
     blocks: Vec<Block>,
+    /// One for each position that token shift reads, then one for each block's key shift.
+    shift_histories: Vec<ShiftHistory>,
     /// The number of positions before the latest call's rows.
     prefix_length: usize,
     /// The number of rows in the latest call, until [`Self::retain_path`] selects among them.
@@ -50,7 +53,7 @@ impl KeyValueCache {
 
     /// Returns the allocated size.
     pub fn get_byte_count(&self) -> usize {
-        self.blocks.iter().map(AttentionCache::get_byte_count).sum()
+        self.blocks.iter().map(AttentionCache::get_byte_count).sum::<usize>() + self.get_shift_byte_count()
     }
 }
 
@@ -60,6 +63,10 @@ impl<Block: BlockCache> KeyValueCache<Block> {
         Self {
             stage_index: weights.get_stage_index(),
             blocks: weights.list_blocks().map(|_| create_block()).collect(),
+            shift_histories: vec![
+                ShiftHistory::default();
+                weights.get_token_shift_count() + weights.list_blocks().count()
+            ],
             prefix_length: 0,
             latest_row_count: 0,
             latest_tree: None,
@@ -76,6 +83,11 @@ impl<Block: BlockCache> KeyValueCache<Block> {
         self.prefix_length..self.get_position_count()
     }
 
+    /// Returns the size of the rows that the shifts keep, which are in host memory on every device.
+    pub fn get_shift_byte_count(&self) -> usize {
+        self.shift_histories.iter().map(ShiftHistory::get_byte_count).sum()
+    }
+
     pub fn get_blocks(&self) -> &[Block] {
         &self.blocks
     }
@@ -90,8 +102,7 @@ impl<Block: BlockCache> KeyValueCache<Block> {
     pub fn retain_path(&mut self, rows: &[u32]) -> Result<(), ModelError> {
         let mut previous_row = None;
         for row in rows.iter().map(|&row| row as usize) {
-            let get_parent = || self.latest_tree.as_ref().map_or(row.checked_sub(1), |tree| tree.get_parent(row));
-            if row >= self.latest_row_count || get_parent() != previous_row {
+            if row >= self.latest_row_count || get_parent(self.latest_tree.as_ref(), row) != previous_row {
                 let reason = format!(
                     "row {row} does not follow {previous_row:?} among the latest {} rows",
                     self.latest_row_count
@@ -101,9 +112,32 @@ impl<Block: BlockCache> KeyValueCache<Block> {
             previous_row = Some(row);
         }
         self.blocks.iter_mut().for_each(|block| block.retain_positions(self.prefix_length, rows));
+        self.shift_histories.iter_mut().for_each(|history| history.retain_row(previous_row));
         (self.prefix_length, self.latest_row_count, self.latest_tree) = (self.prefix_length + rows.len(), 0, None);
         Ok(())
     }
+}
+
+/// Returns the parent of `row` among the rows of one call, which form a chain if there is no `tree`.
+fn get_parent(tree: Option<&TreeMask>, row: usize) -> Option<usize> {
+    tree.map_or(row.checked_sub(1), |tree| tree.get_parent(row))
+}
+
+/// Returns the predecessor of each of `rows`, which belong to the latest calls of `requests`. A call uses each
+/// `shift_index` once: first those of token shift, then one for each block.
+pub fn shift_request_rows<Block>(
+    requests: &mut [InferenceRequest<KeyValueCache<Block>>],
+    shift_index: usize,
+    rows: &[f32],
+) -> Buffer {
+    let width = rows.len() / requests.iter().map(|request| request.cache.latest_row_count).sum::<usize>();
+    let (mut shifted, mut range) = (Buffer::allocate_zeroed(rows.len()), 0..0);
+    for InferenceRequest { cache, .. } in requests {
+        range = range.end..range.end + cache.latest_row_count * width;
+        let (history, tree) = (&mut cache.shift_histories[shift_index], cache.latest_tree.as_ref());
+        history.shift_rows(&mut shifted[range.clone()], &rows[range.clone()], width, |row| get_parent(tree, row));
+    }
+    shifted
 }
 
 /// One request's new rows in a batch.
@@ -147,6 +181,8 @@ impl StageWeights {
         let mut positions = Vec::new();
         for (InferenceRequest { cache, .. }, (row_count, tree)) in requests.iter_mut().zip(shapes) {
             let depths = tree.as_ref().map_or_else(|| (0..row_count).collect(), TreeMask::compute_depths);
+            let last_row = cache.latest_row_count.checked_sub(1);
+            cache.shift_histories.iter_mut().for_each(|history| history.retain_row(last_row));
             (cache.prefix_length, cache.latest_row_count, cache.latest_tree) =
                 (cache.get_position_count(), row_count, tree);
             positions.extend(depths.into_iter().map(|depth| cache.prefix_length + depth));
@@ -163,10 +199,14 @@ impl StageWeights {
         let (config, positions) = (self.get_config(), self.start_requests(requests)?);
         let projector = self.create_exact_projector(positions.len());
         let rope_table = config.create_rope_table(positions);
-        let (mut residual, tokens) =
-            projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
+        let inputs = Vec::from_iter(requests.iter().map(|request| request.input));
+        let BoundaryRows { channels, tokens } = self.gather_inputs(&inputs, projector.row_count, Buffer::allocate);
+        let mut residual =
+            projector.create_residual(channels, &tokens, |index, rows| shift_request_rows(requests, index, rows));
         for (block_index, block) in self.list_blocks().enumerate() {
             projector.apply_block(block, &mut residual, &rope_table, |projections| {
+                let shift_index = self.get_token_shift_count() + block_index;
+                config.shift_keys(&mut projections[1], |keys| shift_request_rows(requests, shift_index, keys));
                 let operands = projector.create_attention_operands(projections);
                 let (mut output, mut rows) = (Buffer::allocate(projections[0].len()), 0..0);
                 for InferenceRequest { cache, .. } in requests.iter_mut() {

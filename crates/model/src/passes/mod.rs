@@ -10,13 +10,14 @@ mod head_loss;
 mod host_kernels;
 mod inference;
 mod projection;
+pub mod shift;
 mod token_features;
 mod weight_gradient;
 
 pub use backward::WeightTape;
 pub use block::{BlockIndices, BlockKernels, BlockTape, NormalizedRows, ProductRecord};
 pub use forward::{StageInput, Tape};
-pub use inference::{BlockCache, InferenceRequest, KeyValueCache};
+pub use inference::{BlockCache, InferenceRequest, KeyValueCache, shift_request_rows};
 pub(crate) use projection::PassCache;
 pub use token_features::BoundaryRows;
 pub(crate) use token_features::select_token;

@@ -87,6 +87,11 @@ impl StageWeights {
             && has_quantized_products()
     }
 
+    /// See [`ModelConfig::get_token_shift_count`].
+    pub fn get_token_shift_count(&self) -> usize {
+        self.get_config().get_token_shift_count(self.get_stage_index())
+    }
+
     /// Returns the layout index of the head or the exit.
     pub fn get_output_index(&self) -> usize {
         let role = if self.is_last_stage() { MatrixRole::Head } else { MatrixRole::Exit };
