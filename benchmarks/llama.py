@@ -60,16 +60,29 @@ def compute_document_mask(sequences: Tensor, separator: int) -> Tensor:
     return (document_indices[:, None, :, None] == document_indices[:, None, None, :]).tril()
 
 
-def apply_block(residual: Tensor, weights: Weights, prefix: str, config: Config, mask: Tensor | None = None) -> Tensor:
+def shift_rows(rows: Tensor, distance: int, mask: Tensor) -> Tensor:
+    """Returns the rows of [sequence, head, position, element] from `distance` positions earlier in their documents."""
+    return (mask.triu(-distance).tril(-distance)).to(rows.dtype) @ rows
+
+
+def apply_block(
+    residual: Tensor, weights: Weights, prefix: str, config: Config, mask: Tensor | None = None, is_entry: bool = False
+) -> Tensor:
     head_width = config.get("head_width", config["width"] // config["head_count"])
     projections = project_rows(normalize_rows(residual, config), weights, prefix, "query", "key", "value")
     queries, keys, values = (torch.unflatten(rows, -1, (-1, head_width)).transpose(1, 2) for rows in projections)
+    queries, keys = apply_rope(queries, config), apply_rope(keys, config)
+    if config.get("key_shift") and mask is not None:
+        keys = torch.where(
+            torch.arange(head_width) % (head_width // 2) < head_width // 4, keys, shift_rows(keys, 1, mask)
+        )
     if config.get("qk_norm"):
         queries, keys = normalize_rows(queries, config), normalize_rows(keys, config)
-    queries, keys = apply_rope(queries, config), apply_rope(keys, config)
     is_grouped = keys.shape != queries.shape
-    attention = functional.scaled_dot_product_attention(queries, keys, values, mask, is_causal=mask is None, enable_gqa=is_grouped)
-    if residual.shape[-1] < config["width"]:
+    attention = functional.scaled_dot_product_attention(
+        queries, keys, values, mask, is_causal=mask is None, enable_gqa=is_grouped
+    )
+    if is_entry:
         residual = residual @ weights["entry"]
     residual = residual + attention.transpose(1, 2).flatten(2) @ weights[prefix + "attention_output"]
     gate, up = project_rows(normalize_rows(residual, config), weights, prefix, "gate", "up")
@@ -83,7 +96,7 @@ def compute_logits(
 ) -> Tensor:
     """Returns one row for each of `tokens`, which are whole sequences or one shorter sequence."""
     sequences = torch.tensor(tokens).view(-1, min(len(tokens), config["sequence_length"]))
-    mask = compute_document_mask(sequences, config["document_separator"]) if "document_separator" in config else None
+    mask = compute_document_mask(sequences, config.get("document_separator", -1))
     residual = stages[0]["embedding"][sequences]
     for weights in stages:
         if "entry" in weights and config["boundary_kind"] != "skip":
@@ -92,8 +105,14 @@ def compute_logits(
             features = torch.tensor(token_features).double().view(*residual.shape[:2], -1)
             residual = residual + features @ weights["token_entry"]
         block_indices = sorted({int(name.split(".")[1]) for name in weights if name.startswith("blocks.")})
+        has_skip_path = "entry" in weights and config["boundary_kind"] == "skip"
+        if has_skip_path and "embedding" not in weights:
+            distances = range(1, config.get("token_shift_count", 0) + 1)
+            earlier_rows = [0.25 * shift_rows(residual[:, None], distance, mask)[:, 0] for distance in distances]
+            residual = torch.cat([residual, *earlier_rows], dim=-1)
         for block_index in block_indices:
-            residual = apply_block(residual, weights, f"blocks.{block_index}.", config, mask)
+            is_entry = has_skip_path and block_index == block_indices[0]
+            residual = apply_block(residual, weights, f"blocks.{block_index}.", config, mask, is_entry)
         if "exit" in weights and (not block_indices or residual.shape[-1] == config["width"]):
             residual = residual @ weights["exit"]
     return (normalize_rows(residual, config) @ stages[-1]["head"].T).flatten(0, 1)

@@ -1,6 +1,9 @@
 //! Inference on the device, with the bits of [`shapeshift_model::StageWeights::infer`].
 
-use shapeshift_model::{BlockCache, BlockKernels, Buffer, InferenceRequest, KeyValueCache, ModelError, StageInput};
+use shapeshift_model::shift::append_preceding_rows;
+use shapeshift_model::{
+    BlockCache, BlockKernels, Buffer, InferenceRequest, KeyValueCache, ModelError, StageInput, shift_request_rows,
+};
 
 use crate::ElementType::F32;
 use crate::context::Context;
@@ -72,9 +75,16 @@ impl Stage<'_> {
             }
         }
         let input = if tokens.is_empty() { StageInput::Activations(&activations) } else { StageInput::Tokens(&tokens) };
-        let StageRows { mut residual, tokens, .. } = self.read_input(input);
+        let StageRows { mut residual, tokens, .. } = self.read_input(input, |rows, _| {
+            let (rows, shift_count) =
+                (Buffer::copy_from(&self.context.download_tensor(&rows)), self.weights.get_token_shift_count());
+            let rows = append_preceding_rows(rows, row_count, shift_count, |index, rows| {
+                shift_request_rows(requests, index, rows)
+            });
+            self.context.upload_values(&rows, rows.len() / row_count, F32)
+        });
         for (block_index, block) in self.weights.list_blocks().enumerate() {
-            let attend = |projections: &[Rows; 3]| self.attend_to_caches(requests, block_index, projections).into();
+            let attend = |projections: &mut [Rows; 3]| self.attend_to_caches(requests, block_index, projections).into();
             self.apply_block(block, &mut residual, &rope_table, attend);
         }
         Ok(self.compute_request_outputs(requests, &residual.tensor, &tokens))
@@ -84,15 +94,22 @@ impl Stage<'_> {
         &self,
         requests: &mut [InferenceRequest<DeviceCache>],
         block_index: usize,
-        projections: &[Rows; 3],
+        projections: &mut [Rows; 3],
     ) -> Tensor {
-        let (context, shape) = (self.context, self.weights.get_config().get_attention_shape());
+        let (context, config) = (self.context, self.weights.get_config());
+        if config.key_shift {
+            // The caches keep the rows that shifts read in host memory.
+            let (mut keys, index) =
+                (context.download_tensor(&projections[1].tensor), self.weights.get_token_shift_count() + block_index);
+            config.shift_keys(&mut keys, |keys| shift_request_rows(requests, index, keys));
+            projections[1] = context.upload_values(&keys, config.get_key_value_width(), F32).into();
+        }
+        let (shape, (operands, _)) = (config.get_attention_shape(), self.create_attention_operands(projections));
         let (output, mut rows) = (context.allocate_tensor(F32, projections[0].tensor.get_shape()), 0..0);
         for InferenceRequest { cache, .. } in requests {
             let positions = cache.get_latest_positions();
             rows = rows.end..rows.end + positions.len();
-            let [queries, keys, values] =
-                projections.each_ref().map(|all_rows| all_rows.tensor.select_rows(rows.clone()));
+            let [queries, keys, values] = operands.each_ref().map(|all_rows| all_rows.select_rows(rows.clone()));
             let (block_cache, tree) = cache.get_block(block_index);
             let [keys, values] = block_cache.append_rows(context, positions.start, [keys, values]);
             context.attend_to_cache(shape, [&output.select_rows(rows.clone()), &queries, &keys, &values], tree);

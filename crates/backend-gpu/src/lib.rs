@@ -4,6 +4,7 @@
 //! the files in `shaders/`; `stage`, `training`, `passes`, `inference` and `update` compute with them; `session` and
 //! `recovery` keep a tested device open; and `placement` and `device` choose between it and the CPU.
 
+mod attention;
 mod bases;
 mod busy_time;
 mod context;

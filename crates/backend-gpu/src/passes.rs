@@ -67,7 +67,7 @@ impl Stage<'_> {
     }
 
     fn record_forward(&self, input: StageInput) -> (Tensor, DeviceTape) {
-        let (residual, mut tape) = self.apply_blocks(self.read_input(input));
+        let (residual, mut tape) = self.apply_blocks(self.read_sequences(input));
         (self.apply_exit(&residual, &mut tape), tape)
     }
 
@@ -123,7 +123,7 @@ impl Stage<'_> {
         token_weight: f32,
         dynamic_scale: f32,
     ) -> Result<(f64, Buffer, DeviceWeightTape), DeviceError> {
-        let (residual, tape) = self.apply_blocks(self.read_input(input));
+        let (residual, tape) = self.apply_blocks(self.read_sequences(input));
         let (losses, gradients) = self.backpropagate_loss(&residual, tape, targets, token_weight, dynamic_scale);
         let losses = self.download_result(&losses, ActivationOverflow)?;
         let (input_gradient, weight_tape) = self.download_gradients(gradients)?;

@@ -52,17 +52,15 @@ fn find_exceeded_limit(weights: &StageWeights) -> Option<String> {
         rope_theta: _,
         rope_scaling: _,
         norm_epsilon: _,
-        qk_norm,
-        document_separator,
+        qk_norm: _,
+        key_shift: _,
+        document_separator: _,
+        token_shift_count: _,
         boundary_width: _,
         boundary_kind: _,
         max_haar_width: _,
         training_precision: _,
     } = weights.get_config();
-    let settings = [("model.qk_norm", *qk_norm), ("model.document_separator", document_separator.is_some())];
-    if let Some((setting, _)) = settings.into_iter().find(|(_, is_set)| *is_set) {
-        return Some(format!("the GPU backend does not implement {setting}"));
-    }
     if config.get_head_width() > MAX_HEAD_WIDTH {
         return Some(format!("the head width {} exceeds {MAX_HEAD_WIDTH}", config.get_head_width()));
     }

@@ -57,7 +57,7 @@ pub struct StageRows {
     pub residual: Rows,
     /// Present if the entry is trainable.
     pub entry_input: Option<Rows>,
-    /// Empty after stage 0, unless the model has token features.
+    /// Empty after stage 0, unless the activations have a token column.
     pub tokens: Vec<u32>,
 }
 
@@ -84,7 +84,12 @@ impl<'a> Stage<'a> {
         Rows { rounded: Some(self.get_operand(&rows)), ..rows }
     }
 
-    pub fn read_input(&self, input: StageInput) -> StageRows {
+    /// `append_preceding_rows` applies token shift to the input's channels, and also receives the known token IDs.
+    pub fn read_input(
+        &self,
+        input: StageInput,
+        append_preceding_rows: impl FnOnce(Tensor, &[u32]) -> Tensor,
+    ) -> StageRows {
         let (weights, config) = (self.weights, self.weights.get_config());
         let upload_rows =
             |values: &[f32], width| Rows::from(self.context.upload_values(values, width, ElementType::F32));
@@ -99,7 +104,10 @@ impl<'a> Stage<'a> {
             }
             StageInput::Activations(values) => (upload_rows(values, config.get_boundary_width()), Vec::new()),
         };
-        let channels = self.change_basis(Side::Incoming, Direction::ToInterior, channels);
+        let mut channels = self.change_basis(Side::Incoming, Direction::ToInterior, channels);
+        if weights.get_token_shift_count() > 0 {
+            channels = append_preceding_rows(channels.tensor, &tokens).into();
+        }
         let entry_input = weights.has_entry().then(|| channels.clone());
         let mut residual =
             weights.find_entry_before_blocks().map(|entry| self.apply_matrix(entry, &channels)).unwrap_or(channels);

@@ -89,8 +89,18 @@ impl Tensor {
 
     /// Views a contiguous matrix as one column.
     pub fn flatten(&self) -> Self {
+        self.reshape(1)
+    }
+
+    /// Views a contiguous matrix as rows of `column_count` elements.
+    pub fn reshape(&self, column_count: usize) -> Self {
         assert_eq!([self.row_stride, self.column_stride], [self.column_count, 1], "the tensor is not contiguous");
-        Self { row_count: self.get_element_count(), column_count: 1, row_stride: 1, ..self.clone() }
+        Self {
+            row_count: self.get_element_count() / column_count,
+            column_count,
+            row_stride: column_count,
+            ..self.clone()
+        }
     }
 
     /// Returns whether the matrix is stored column by column.

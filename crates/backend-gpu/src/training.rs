@@ -1,6 +1,6 @@
 //! A stage's training passes on the device. Inputs must be validated.
 
-use shapeshift_model::{BlockKernels, BlockTape, Direction, ProductRecord, Side};
+use shapeshift_model::{BlockKernels, BlockTape, Direction, ProductRecord, Side, StageInput};
 
 use crate::ElementType::{self, F32};
 use crate::stage::{Rows, Stage, StageRows};
@@ -34,17 +34,21 @@ pub struct DeviceWeightTape {
 /// The gradient of a stage's input, times the tape's `gradient_scale` and absent at stage 0, and that tape.
 pub type Gradients = (Option<Tensor>, DeviceWeightTape);
 
-fn get_tensors(projections: &[Rows; 3]) -> [&Tensor; 3] {
-    projections.each_ref().map(|rows| &rows.tensor)
-}
-
 impl Stage<'_> {
+    pub fn read_sequences(&self, input: StageInput) -> StageRows {
+        self.read_input(input, |rows, tokens| {
+            let documents = self.weights.get_config().list_documents(tokens, rows.row_count);
+            self.append_preceding_rows(rows, &documents)
+        })
+    }
+
     pub fn apply_blocks(&self, StageRows { mut residual, entry_input, tokens }: StageRows) -> (Rows, DeviceTape) {
         let (config, rope_table) = (self.weights.get_config(), &self.tensors.rope_table);
+        let documents = config.list_documents(&tokens, residual.tensor.row_count);
         let apply_block = |block| {
             let mut statistics = None;
             let tape = self.apply_block(block, &mut residual, rope_table, |projections| {
-                let [output, block_statistics] = self.context.compute_attention(config, get_tensors(projections));
+                let [output, block_statistics] = self.compute_attention(projections, &documents);
                 statistics = Some(block_statistics);
                 output.into()
             });
@@ -107,15 +111,21 @@ impl Stage<'_> {
         mut records: Vec<ProductRecord<Rows>>,
         gradient_scale: f32,
     ) -> Gradients {
-        let (context, config, rope_table) = (self.context, self.weights.get_config(), &self.tensors.rope_table);
+        let (config, rope_table) = (self.weights.get_config(), &self.tensors.rope_table);
+        let documents = config.list_documents(&tape.tokens, gradient.tensor.row_count);
         let mut gradient = self.round_rows(gradient);
         for (block, (block_tape, statistics)) in self.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
             let backpropagate = |projections: [Rows; 3], output: &Rows, output_gradient: Rows| {
-                let (projections, results) = (get_tensors(&projections), [&output.tensor, &statistics]);
-                context.backpropagate_attention(config, projections, results, &output_gradient.tensor).map(Rows::from)
+                self.backpropagate_attention(
+                    &projections,
+                    &documents,
+                    [&output.tensor, &statistics],
+                    &output_gradient.tensor,
+                )
             };
             gradient = self.backpropagate_block(block, block_tape, gradient, rope_table, &mut records, backpropagate);
         }
+        let gradient = self.backpropagate_token_shift(gradient, &documents);
         let (input_gradient, embedding) = match self.weights.find_entry_before_blocks() {
             Some(entry) => {
                 records.extend(tape.entry_input.map(|input| ProductRecord::new(entry, input, gradient.clone())));

@@ -315,14 +315,9 @@ impl ModelConfig {
         self.boundary_width.map(|_| self.boundary_kind)
     }
 
-    /// Returns the number of preceding positions whose input rows a stage reads. Only blocks have channels for them, and
-    /// a narrow embedding has as many as fit.
+    /// Returns the number of preceding positions whose boundary rows a stage reads. Only blocks have channels for them.
     pub fn get_token_shift_count(&self, stage_index: usize) -> usize {
-        match stage_index {
-            _ if self.token_shift_count == 0 || self.get_stage_blocks(stage_index).is_empty() => 0,
-            0 => self.token_shift_count.min(self.width / self.embedding_width.unwrap_or(self.width) - 1),
-            _ => self.token_shift_count,
-        }
+        if stage_index == 0 || self.get_stage_blocks(stage_index).is_empty() { 0 } else { self.token_shift_count }
     }
 
     /// Returns whether token IDs cross the boundaries.

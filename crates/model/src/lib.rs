@@ -45,7 +45,8 @@ pub use numeric::compute_squared_norm;
 pub use optimizer::{MatrixRegion, MatrixUpdate, MuonKernels, OptimizerConfig};
 pub use passes::{
     BlockCache, BlockIndices, BlockKernels, BlockTape, BoundaryRows, GradientAccumulator, InferenceRequest,
-    KeyValueCache, NormalizedRows, ProductRecord, StageInput, Tape, WeightTape, shift, shift_request_rows,
+    KeyValueCache, NormalizedRows, ProductRecord, StageInput, Tape, WeightTape, group_documents, shift,
+    shift_request_rows,
 };
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
 pub use rope::RopeScaling;

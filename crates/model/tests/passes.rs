@@ -22,6 +22,11 @@ fn create_config() -> ModelConfig {
     }
 }
 
+fn create_shift_config() -> ModelConfig {
+    let config = ModelConfig { qk_norm: true, key_shift: true, token_shift_count: 2, ..create_config() };
+    ModelConfig { boundary_width: Some(19), embedding_width: Some(24), ..config }
+}
+
 fn generate_tokens(count: usize, salt: usize) -> Vec<u32> {
     (0..count).map(|index| ((index * index + 11 * salt) % 53) as u32).collect()
 }
@@ -93,7 +98,7 @@ impl TwoStageModel {
 fn passes_have_the_same_bits_on_every_instruction_set_and_thread_count() {
     // The second shape has an inner dimension above 1,024, and is large enough for threads in products and attention.
     let long_config = ModelConfig { block_count: Some(1), ffn_width: 1350, sequence_length: 700, ..create_config() };
-    for config in [ModelConfig { boundary_width: Some(19), ..create_config() }, long_config] {
+    for config in [ModelConfig { boundary_width: Some(19), ..create_config() }, create_shift_config(), long_config] {
         let tokens = generate_tokens(config.sequence_length, 0);
         let compute_results = || {
             let model = TwoStageModel::new(&config);
@@ -139,7 +144,7 @@ fn evaluation_has_the_bits_of_decoding_in_any_training_precision() {
 
 #[test]
 fn evaluation_has_the_bits_of_decoding_up_to_the_first_separator_and_ignores_earlier_documents() {
-    let model = TwoStageModel::new(&ModelConfig { qk_norm: true, document_separator: Some(2), ..create_config() });
+    let model = TwoStageModel::new(&ModelConfig { document_separator: Some(2), ..create_shift_config() });
     let [first, last] = model.get_stages();
     let documents = [0, 1].map(|salt| Vec::from_iter(generate_tokens(22, salt).into_iter().map(|token| token | 1)));
     let [logits, other_logits] = documents.each_ref().map(|first_document| {
@@ -155,8 +160,14 @@ fn evaluation_has_the_bits_of_decoding_up_to_the_first_separator_and_ignores_ear
 fn logits_do_not_depend_on_batching_or_chunking() {
     let narrow_shapes =
         [BoundaryKind::Trained, BoundaryKind::Skip, BoundaryKind::TokenFeatures].map(|kind| (128, Some(24), kind));
-    for (width, boundary_width, boundary_kind) in narrow_shapes.into_iter().chain([(72, None, BoundaryKind::Skip)]) {
-        let model = TwoStageModel::new(&ModelConfig { width, boundary_width, boundary_kind, ..create_config() });
+    let narrow_configs = narrow_shapes.map(|(width, boundary_width, boundary_kind)| ModelConfig {
+        width,
+        boundary_width,
+        boundary_kind,
+        ..create_config()
+    });
+    for config in narrow_configs.into_iter().chain([create_config(), create_shift_config()]) {
+        let model = TwoStageModel::new(&config);
         // Three calls each, so that two of the contexts exceed sequence_length.
         let prompts = [3, 51, 600].map(|length| generate_tokens(length, length));
         let mut caches = [(); 3].map(|()| model.create_caches());
@@ -181,7 +192,23 @@ fn first_output_row_skips_only_earlier_logits() {
 
 #[test]
 fn tree_rows_and_retained_paths_have_the_bits_of_plain_decoding() {
-    let model = TwoStageModel::new(&create_config());
+    [create_config(), create_shift_config()].iter().for_each(compare_trees_with_plain_decoding);
+}
+
+#[test]
+fn shifts_follow_a_partly_retained_or_undone_chain() {
+    let (model, tokens) = (TwoStageModel::new(&create_shift_config()), generate_tokens(6, 0));
+    let mut caches = [model.create_caches()];
+    model.infer_batch(&mut caches, &[(&tokens[..3], None)], 0);
+    for (rows, path) in [([7, 8], &[][..]), ([tokens[3], 9], &[0])] {
+        model.infer_batch(&mut caches, &[(&rows, None)], 0);
+        caches[0].iter_mut().for_each(|cache| cache.retain_path(path).unwrap());
+    }
+    assert_eq!(model.infer_batch(&mut caches, &[(&tokens[4..], None)], 0), [&model.decode_tokens(&tokens)[4 * 53..]]);
+}
+
+fn compare_trees_with_plain_decoding(config: &ModelConfig) {
+    let model = TwoStageModel::new(config);
     let (mut context, mut caches) = (Vec::new(), [model.create_caches()]);
     // Two roots and interleaved branches, over several query blocks.
     let parents: Vec<Option<u32>> = (0..37u32).map(|row| row.checked_sub(2 + row % 3)).collect();
@@ -283,6 +310,8 @@ fn invalid_configurations_name_the_parameter() {
     assert_error(ModelConfig { boundary_kind, ..config.clone() }.validate(), "must be below width 72");
     assert_error(ModelConfig { boundary_width: Some(73), ..config }.validate(), "boundary_width = 73");
     assert_error(ModelConfig { document_separator: Some(53), ..config }.validate(), "document_separator = 53");
+    assert_error(ModelConfig { token_shift_count: 1, ..config }.validate(), "token_shift_count = 1");
+    assert_error(ModelConfig { token_shift_count: 3, ..create_shift_config() }.validate(), "token_shift_count = 3");
     assert_error(ModelConfig { rope_theta: f32::NAN, ..config }.validate(), "rope_theta = NaN");
 }
 

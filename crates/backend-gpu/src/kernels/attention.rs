@@ -1,6 +1,8 @@
 //! Fused attention over whole sequences, for training.
 
-use shapeshift_model::ModelConfig;
+use std::ops::Range;
+
+use shapeshift_model::{ModelConfig, group_documents};
 
 use super::count_block_vectors;
 use crate::context::{Arguments, Context};
@@ -13,14 +15,19 @@ const POSITION_TABLE_BYTE_COUNT: usize = 1024;
 
 impl Context {
     /// Returns the output for the queries, keys and values, and the statistics that the backward pass needs.
-    pub fn compute_attention(&self, config: &ModelConfig, [queries, keys, values]: [&Tensor; 3]) -> [Tensor; 2] {
+    pub fn compute_attention(
+        &self,
+        config: &ModelConfig,
+        documents: &[Range<usize>],
+        [queries, keys, values]: [&Tensor; 3],
+    ) -> [Tensor; 2] {
         let output = self.allocate_tensor(queries.element_type, queries.get_shape());
         let statistics = self.allocate_tensor(ElementType::F32, [queries.row_count * config.head_count, 2]);
         if queries.element_type == ElementType::F32 {
-            self.compute_unfused_attention(config, [queries, keys, values], &output);
+            self.compute_unfused_attention(config, documents, [queries, keys, values], &output);
         } else {
             let tensors = [queries, keys, values, &output, &statistics];
-            self.launch_attention(&ATTENTION_FORWARD, config, &tensors, config.head_count, 4);
+            self.launch_attention(&ATTENTION_FORWARD, config, documents, &tensors, config.head_count, 4);
         }
         [output, statistics]
     }
@@ -29,19 +36,27 @@ impl Context {
     pub fn backpropagate_attention(
         &self,
         config: &ModelConfig,
+        documents: &[Range<usize>],
         projections: [&Tensor; 3],
         results: [&Tensor; 2],
         output_gradient: &Tensor,
     ) -> [Tensor; 3] {
         assert_eq!(output_gradient.get_shape(), projections[0].get_shape());
         if output_gradient.element_type == ElementType::F32 {
-            return self.backpropagate_unfused_attention(config, projections, output_gradient);
+            return self.backpropagate_unfused_attention(config, documents, projections, output_gradient);
         }
         let gradients = projections.map(|tensor| self.allocate_tensor(tensor.element_type, tensor.get_shape()));
         let tensors = [&projections[..], &results, &[output_gradient], &gradients.each_ref()].concat();
-        self.launch_attention(&ATTENTION_QUERY_GRADIENT, config, &tensors, config.head_count, 4);
+        self.launch_attention(&ATTENTION_QUERY_GRADIENT, config, documents, &tensors, config.head_count, 4);
         // This kernel holds twice the sums, which leaves fewer registers for the streamed rows.
-        self.launch_attention(&ATTENTION_KEY_GRADIENT, config, &tensors, config.get_key_value_head_count(), 2);
+        self.launch_attention(
+            &ATTENTION_KEY_GRADIENT,
+            config,
+            documents,
+            &tensors,
+            config.get_key_value_head_count(),
+            2,
+        );
         gradients
     }
 
@@ -50,12 +65,13 @@ impl Context {
         &self,
         kernel: &'static Kernel,
         config: &ModelConfig,
+        documents: &[Range<usize>],
         tensors: &[&Tensor],
         owned_head_count: usize,
         max_stream_tile_count: usize,
     ) {
         let (&Tensor { element_type, row_count, .. }, shape) = (tensors[0], config.get_attention_shape());
-        let (length, key_shape) = (config.sequence_length, [row_count, config.get_key_value_width()]);
+        let key_shape = [row_count, config.get_key_value_width()];
         assert_eq!(
             [0, 1, 2].map(|index| tensors[index].get_shape()),
             [[row_count, config.get_query_width()], key_shape, key_shape]
@@ -82,26 +98,33 @@ impl Context {
         }
         let (owned_row_count, stream_row_count) = (group_count * tile_size, stream_tile_count * tile_size);
         let is_aligned = shape.head_width.is_multiple_of(element_type.get_vector_length());
-        let has_whole_blocks = padded_width == shape.head_width && length.is_multiple_of(owned_row_count);
-        let flags = [is_aligned, has_whole_blocks].map(usize::from);
-        let program = Program {
-            workgroup_size: group_count * group_size,
-            shared_vector_count: count_shared_vectors(stream_row_count),
-            constants: [[tile_size, group_size], flags, [padded_width / tile_size, stream_row_count]].concat(),
-            uses_warpgroups,
-            // A kernel has up to four products, of which causality leaves half.
-            operation_count: element_type.count_f32_operations(2 * row_count * length * config.get_query_width()),
-            ..Program::new(kernel, element_type)
-        };
-        let arguments = Arguments {
-            tensors: &std::array::from_fn::<_, 9, _>(|index| tensors.get(index).copied()),
-            integers: &[length, shape.head_count, shape.get_group_size(), shape.head_width],
-            float: shape.get_score_scale(),
-        };
-        self.launch_grid(
-            &program,
-            [row_count / length * owned_head_count, length.div_ceil(owned_row_count)],
-            arguments,
-        );
+        for (rows, length) in group_documents(documents) {
+            let has_whole_blocks = padded_width == shape.head_width && length.is_multiple_of(owned_row_count);
+            let flags = [is_aligned, has_whole_blocks].map(usize::from);
+            let program = Program {
+                workgroup_size: group_count * group_size,
+                shared_vector_count: count_shared_vectors(stream_row_count),
+                constants: [[tile_size, group_size], flags, [padded_width / tile_size, stream_row_count]].concat(),
+                uses_warpgroups,
+                // A kernel has up to four products, of which causality leaves half.
+                operation_count: element_type.count_f32_operations(2 * rows.len() * length * config.get_query_width()),
+                ..Program::new(kernel, element_type)
+            };
+            let tensors = Vec::from_iter(
+                tensors
+                    .iter()
+                    .map(|tensor| tensor.reshape(tensor.get_element_count() / row_count).select_rows(rows.clone())),
+            );
+            let arguments = Arguments {
+                tensors: &std::array::from_fn::<_, 9, _>(|index| tensors.get(index)),
+                integers: &[length, shape.head_count, shape.get_group_size(), shape.head_width],
+                float: shape.get_score_scale(),
+            };
+            self.launch_grid(
+                &program,
+                [rows.len() / length * owned_head_count, length.div_ceil(owned_row_count)],
+                arguments,
+            );
+        }
     }
 }

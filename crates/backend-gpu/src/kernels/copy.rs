@@ -7,16 +7,18 @@ use crate::tensor::Tensor;
 
 impl Context {
     fn launch_copy(&self, output: &Tensor, source: Option<&Tensor>, row_indices: Option<&Tensor>, is_mirror: bool) {
-        assert!(source.is_none_or(|source| source.element_type == ElementType::F32));
+        let is_f32 = |tensor: &Tensor| tensor.element_type == ElementType::F32;
+        let element_type = source.filter(|source| !is_f32(source)).unwrap_or(output).element_type;
+        assert!(is_f32(output) || output.element_type == element_type);
         let source_strides = source.map_or([0; 2], |source| [source.row_stride, source.column_stride]);
-        let integers =
-            [output.get_shape(), source_strides, [output.row_stride, output.column_stride], [is_mirror.into(), 0]];
+        let flags = [is_mirror, source.is_some_and(is_f32), is_f32(output)].map(usize::from);
+        let integers = [&output.get_shape()[..], &source_strides, &[output.row_stride, output.column_stride], &flags];
         let arguments =
-            Arguments { tensors: &[source, Some(output), row_indices], integers: integers.as_flattened(), float: 0.0 };
-        self.launch_invocations(&Program::new(&COPY, output.element_type), output.get_element_count(), arguments);
+            Arguments { tensors: &[source, Some(output), row_indices], integers: &integers.concat(), float: 0.0 };
+        self.launch_invocations(&Program::new(&COPY, element_type), output.get_element_count(), arguments);
     }
 
-    /// Copies an f32 `source`, rounding it to the type of `destination`.
+    /// Copies `source`, and converts it to the type of `destination`.
     pub fn copy_tensor(&self, destination: &Tensor, source: &Tensor) {
         assert_eq!(destination.get_shape(), source.get_shape());
         self.launch_copy(destination, Some(source), None, false);

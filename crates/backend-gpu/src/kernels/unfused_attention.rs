@@ -1,6 +1,8 @@
 //! Training attention in f32, as products with each head's matrix of scores. One invocation holds a whole f32 tile, so
 //! the fused kernels would need thousands of registers (`journal/gpu-backend.md`).
 
+use std::ops::Range;
+
 use shapeshift_model::ModelConfig;
 
 use super::OutputMode;
@@ -16,14 +18,15 @@ const MAX_SCORE_COUNT: usize = 16 << 20;
 /// `key_tensors` that it sees.
 fn visit_chunks<const QUERY_COUNT: usize, const KEY_COUNT: usize>(
     config: &ModelConfig,
+    documents: &[Range<usize>],
     query_tensors: [&Tensor; QUERY_COUNT],
     key_tensors: [&Tensor; KEY_COUNT],
     visit: impl Fn([Tensor; QUERY_COUNT], [Tensor; KEY_COUNT]),
 ) {
-    let (length, shape) = (config.sequence_length, config.get_attention_shape());
+    let shape = config.get_attention_shape();
     let select_head =
         |tensor: &Tensor, index| tensor.select_columns(index * shape.head_width..(index + 1) * shape.head_width);
-    for start in (0..query_tensors[0].row_count).step_by(length) {
+    for (start, length) in documents.iter().map(|document| (document.start, document.len())) {
         for rows in list_chunks(length, (MAX_SCORE_COUNT / length).max(1)) {
             for head_index in 0..shape.head_count {
                 let (key_index, end) = (head_index / shape.get_group_size(), start + rows.end);
@@ -54,10 +57,11 @@ impl Context {
     pub(super) fn compute_unfused_attention(
         &self,
         config: &ModelConfig,
+        documents: &[Range<usize>],
         [queries, keys, values]: [&Tensor; 3],
         output: &Tensor,
     ) {
-        visit_chunks(config, [queries, output], [keys, values], |[queries, output], [keys, values]| {
+        visit_chunks(config, documents, [queries, output], [keys, values], |[queries, output], [keys, values]| {
             let probabilities = self.compute_probabilities(config, [&queries, &keys], None);
             self.multiply_tensors(&output, &probabilities, &values, OutputMode::Overwrite);
         });
@@ -66,12 +70,14 @@ impl Context {
     pub(super) fn backpropagate_unfused_attention(
         &self,
         config: &ModelConfig,
+        documents: &[Range<usize>],
         projections @ [queries, keys, values]: [&Tensor; 3],
         output_gradient: &Tensor,
     ) -> [Tensor; 3] {
         let gradients = projections.map(|tensor| self.allocate_zeros(tensor.get_shape()));
         visit_chunks(
             config,
+            documents,
             [queries, output_gradient, &gradients[0]],
             [keys, values, &gradients[1], &gradients[2]],
             |[queries, output_gradient, query_gradient], [keys, values, key_gradient, value_gradient]| {

@@ -255,15 +255,3 @@ fn stored_id_selects_no_other_device() {
     let status = GpuDevice::new("vulkan:1".parse().unwrap()).get_status();
     assert!(status.gpu_name.is_none() && status.fallback.unwrap().contains("there is no GPU vulkan:0"));
 }
-
-#[test]
-fn compute_on_the_cpu_and_name_a_setting_that_the_kernels_lack() {
-    for (setting, config) in [
-        ("model.qk_norm", ModelConfig { qk_norm: true, ..create_irregular_config() }),
-        ("model.document_separator", ModelConfig { document_separator: Some(1), ..create_irregular_config() }),
-    ] {
-        let (device, state) = (GpuDevice::open(get_test_adapter()).unwrap(), create_state(&config, 0));
-        assert_results_match(&run_training(&device, &state).unwrap(), &run_training(&CpuDevice, &state).unwrap(), 1e-9);
-        assert!(device.get_status().fallback.unwrap().contains(setting));
-    }
-}

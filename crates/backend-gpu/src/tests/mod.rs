@@ -41,12 +41,16 @@ fn create_irregular_config() -> ModelConfig {
     }
 }
 
-/// Every kind of narrow boundary, stages without blocks between them, a narrow embedding, and other head widths.
+/// Every kind of narrow boundary, stages without blocks between them, a narrow embedding, the options of attention
+/// with the shifts, and other head widths.
 fn list_irregular_configs() -> Vec<ModelConfig> {
     let kinds = [BoundaryKind::Skip, BoundaryKind::TokenFeatures, BoundaryKind::Trained];
     let mut configs = kinds.map(|boundary_kind| ModelConfig { boundary_kind, ..create_irregular_config() }).to_vec();
     configs.push(ModelConfig { stage_count: 4, block_count: Some(1), ..create_irregular_config() });
     configs.push(ModelConfig { embedding_width: Some(11), ..create_irregular_config() });
+    let options =
+        ModelConfig { qk_norm: true, key_shift: true, document_separator: Some(3), ..create_irregular_config() };
+    configs.push(ModelConfig { boundary_width: Some(5), embedding_width: Some(8), token_shift_count: 2, ..options });
     let rope_scaling = Some(shapeshift_model::RopeScaling {
         factor: 8.0,
         low_frequency_factor: 1.0,

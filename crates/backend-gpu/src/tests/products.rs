@@ -84,8 +84,10 @@ fn match_cpu_attention_in_hardware_blocks() {
 
         let upload = |index: usize| context.upload_values(&inputs[index], widths[index], operand_type);
         let [queries, keys, values, gradient] = &std::array::from_fn(upload);
-        let results = context.compute_attention(&config, [queries, keys, values]);
-        let gradients = context.backpropagate_attention(&config, [queries, keys, values], results.each_ref(), gradient);
+        let documents = config.list_documents(&[], queries.row_count);
+        let results = context.compute_attention(&config, &documents, [queries, keys, values]);
+        let gradients =
+            context.backpropagate_attention(&config, &documents, [queries, keys, values], results.each_ref(), gradient);
         let errors =
             Vec::from_iter(gradients.iter().chain(&results).zip(&expected).map(|(actual, expected)| {
                 compute_relative_error(&download_rounded_tensor(&context, actual), expected)

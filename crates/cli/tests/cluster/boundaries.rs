@@ -45,8 +45,11 @@ fn token_features_train_like_the_reference() {
 }
 
 #[test]
-fn qk_norm_and_document_masks_train_like_the_reference() {
-    train_and_serve("boundary_width = 8\nqk_norm = true\ndocument_separator = 10", "");
+fn shifts_qk_norm_and_document_masks_train_like_the_reference() {
+    train_and_serve(
+        "boundary_width = 8\ntoken_shift_count = 1\nkey_shift = true\nqk_norm = true\ndocument_separator = 10",
+        "",
+    );
 }
 
 #[test]

@@ -24,6 +24,12 @@ impl ModelConfig {
     }
 }
 
+/// Lists the rows and the document length of each run of equally long `documents`, which kernels process in parallel.
+pub fn group_documents(documents: &[Range<usize>]) -> impl Iterator<Item = (Range<usize>, usize)> {
+    let groups = documents.chunk_by(|first, second| first.len() == second.len());
+    groups.map(|group| (group[0].start..group[group.len() - 1].end, group[0].len()))
+}
+
 /// The queries, keys and values that attention reads.
 pub(super) struct AttentionOperands<'a> {
     config: &'a ModelConfig,
@@ -48,16 +54,14 @@ impl AttentionOperands<'_> {
         })
     }
 
-    /// Lists the kernels' inputs and their ranges in the queries, keys and values. Consecutive documents of one length
-    /// share an entry, so that the kernels run them in parallel.
+    /// Lists the kernels' inputs and their ranges in the queries, keys and values.
     fn list_inputs(
         &self,
         documents: &[Range<usize>],
     ) -> impl Iterator<Item = (AttentionInputs<'_>, [Range<usize>; 3])> {
-        documents.chunk_by(|first, second| first.len() == second.len()).map(|group| {
-            let rows = group[0].start..group[group.len() - 1].end;
+        group_documents(documents).map(|(rows, sequence_length)| {
             let ([queries, keys, values], shape) = (self.select_rows(&rows), self.config.get_attention_shape());
-            let inputs = AttentionInputs { shape, sequence_length: group[0].len(), queries, keys, values };
+            let inputs = AttentionInputs { shape, sequence_length, queries, keys, values };
             (inputs, self.get_value_ranges(&rows))
         })
     }

@@ -14,6 +14,7 @@ pub mod shift;
 mod token_features;
 mod weight_gradient;
 
+pub use attention::group_documents;
 pub use backward::WeightTape;
 pub use block::{BlockIndices, BlockKernels, BlockTape, NormalizedRows, ProductRecord};
 pub use forward::{StageInput, Tape};

@@ -9,7 +9,12 @@ use crate::ModelConfig;
 use crate::numeric::add_multiple;
 
 /// The factor on the preceding positions' rows. With 1, they outweigh the position's own row in the first norms.
-pub const TOKEN_SHIFT_GAIN: f32 = 0.25;
+const TOKEN_SHIFT_GAIN: f32 = 0.25;
+
+/// Returns the factor on the row from `distance` positions earlier.
+pub fn get_shift_gain(distance: usize) -> f32 {
+    if distance == 0 { 1.0 } else { TOKEN_SHIFT_GAIN }
+}
 
 /// Returns the rows that have a successor in `document`, and those successors. `is_backward` swaps the two.
 pub fn get_shift_ranges(document: &Range<usize>, is_backward: bool) -> [Range<usize>; 2] {
@@ -44,9 +49,8 @@ pub fn append_preceding_rows(
     let width = rows.len() / row_count;
     let (mut output, mut rows) = (Buffer::allocate_zeroed((shift_count + 1) * rows.len()), rows);
     for distance in 0..=shift_count {
-        let gain = if distance == 0 { 1.0 } else { TOKEN_SHIFT_GAIN };
         for (output, row) in output.chunks_exact_mut((shift_count + 1) * width).zip(rows.chunks_exact(width)) {
-            add_multiple(&mut output[distance * width..][..width], gain, row);
+            add_multiple(&mut output[distance * width..][..width], get_shift_gain(distance), row);
         }
         if distance < shift_count {
             rows = shift_rows(distance, &rows);
@@ -63,9 +67,8 @@ pub(super) fn backpropagate_token_shift(gradient: Buffer, shift_count: usize, do
     let mut sums = Buffer::allocate_zeroed(gradient.len() / (shift_count + 1));
     let width = sums.len() / documents.last().map_or(1, |document| document.end);
     for distance in (0..=shift_count).rev() {
-        let gain = if distance == 0 { 1.0 } else { TOKEN_SHIFT_GAIN };
         for (sum, row) in sums.chunks_exact_mut(width).zip(gradient.chunks_exact((shift_count + 1) * width)) {
-            add_multiple(sum, gain, &row[distance * width..][..width]);
+            add_multiple(sum, get_shift_gain(distance), &row[distance * width..][..width]);
         }
         if distance > 0 {
             sums = shift_document_rows(&sums, documents, true);

@@ -29,9 +29,9 @@ pub fn create_narrow_config(boundary_kind: BoundaryKind) -> ModelConfig {
     ModelConfig { boundary_width: Some(12), boundary_kind, max_haar_width: 16, ..create_config() }
 }
 
-/// Covers both kinds of transform, each kind of boundary, narrow embeddings, the options of attention, and
-/// stages with no or several blocks.
-pub fn list_configs() -> [ModelConfig; 11] {
+/// Covers both kinds of transform, each kind of boundary, narrow embeddings, the options of attention, the
+/// shifts, and stages with no or several blocks.
+pub fn list_configs() -> [ModelConfig; 12] {
     [
         create_config(),
         ModelConfig { max_haar_width: 0, ..create_config() },
@@ -43,6 +43,7 @@ pub fn list_configs() -> [ModelConfig; 11] {
         ModelConfig { embedding_width: Some(16), ..create_config() },
         ModelConfig { embedding_width: Some(16), ..create_narrow_config(BoundaryKind::Skip) },
         ModelConfig { qk_norm: true, document_separator: Some(3), ..create_narrow_config(BoundaryKind::Skip) },
+        ModelConfig { key_shift: true, token_shift_count: 1, ..create_narrow_config(BoundaryKind::Skip) },
         ModelConfig { stage_count: 1, block_count: Some(2), ..create_config() },
     ]
 }
