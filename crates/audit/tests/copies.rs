@@ -10,18 +10,26 @@ use shapeshift_protocol::message::SeedMessage;
 use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
 use shapeshift_protocol::{Message, RunConfig};
 
-const BOUNDARY_KINDS: [Option<BoundaryKind>; 4] =
-    [None, Some(BoundaryKind::Trained), Some(BoundaryKind::Skip), Some(BoundaryKind::TokenFeatures)];
-
-fn train_model(boundary_kind: Option<BoundaryKind>) -> (ModelConfig, Benchmark, Pipeline) {
+fn create_full_width_model() -> ModelConfig {
     let (stage_count, width, ffn_width, head_count, sequence_length) = (5, 16, 32, 2, 16);
-    let shape = ModelConfig { stage_count, width, ffn_width, head_count, sequence_length, ..ModelConfig::default() };
-    let (boundary_width, boundary_kind) = (boundary_kind.map(|_| 12), boundary_kind.unwrap_or_default());
-    let embedding_width = boundary_width.filter(|_| boundary_kind == BoundaryKind::Skip).map(|_| 14);
-    let mut config = RunConfig {
-        model: ModelConfig { boundary_width, boundary_kind, embedding_width, ..shape },
-        ..RunConfig::default()
-    };
+    ModelConfig { stage_count, width, ffn_width, head_count, sequence_length, ..ModelConfig::default() }
+}
+
+/// Returns a model for each kind of narrow boundary, one with token shift, and one of full width.
+fn list_models() -> [ModelConfig; 5] {
+    let shape = create_full_width_model();
+    let narrow_shape = ModelConfig { boundary_width: Some(12), ..shape };
+    [
+        ModelConfig { boundary_kind: BoundaryKind::Trained, ..narrow_shape },
+        ModelConfig { embedding_width: Some(14), ..narrow_shape },
+        ModelConfig { boundary_kind: BoundaryKind::TokenFeatures, ..narrow_shape },
+        ModelConfig { boundary_width: Some(8), token_shift_count: 1, key_shift: true, ..shape },
+        shape,
+    ]
+}
+
+fn train_model(model: ModelConfig) -> (ModelConfig, Benchmark, Pipeline) {
+    let mut config = RunConfig { model, ..RunConfig::default() };
     (config.training.steps, config.training.batch_tokens) = (60, 256);
     let text = b"the quick brown fox jumps over the lazy dog, and then the dog jumps over the fox. ";
     let repeat_text = |token_count| text.iter().copied().map(u32::from).cycle().take(token_count).collect();
@@ -48,8 +56,8 @@ fn record_stages(config: &ModelConfig, served: &Pipeline, stage_indices: &[usize
 
 #[test]
 fn two_versions_align_stages_that_no_other_recording_connects() {
-    for boundary_kind in BOUNDARY_KINDS {
-        let (config, benchmark, served) = train_model(boundary_kind);
+    for model in list_models() {
+        let (config, benchmark, served) = train_model(model);
         let holdings = record_stages(&config, &served, &[0, 1, 2, 3, 4]);
         assert_eq!(holdings.count_epoch_stages(), 2);
         let served_loss = benchmark.compute_loss(&served).unwrap();
@@ -65,7 +73,7 @@ fn two_versions_align_stages_that_no_other_recording_connects() {
 #[test]
 #[should_panic(expected = "known issue: stages of different epochs can be aligned")]
 fn known_issue_stages_of_different_epochs_give_no_working_copy() {
-    let (config, benchmark, served) = train_model(None);
+    let (config, benchmark, served) = train_model(create_full_width_model());
     let holdings = record_stages(&config, &served, &[0, 1, 2, 3, 4]);
     let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::TwoVersions).unwrap();
     let [loss, served_loss] = [&copy, &served].map(|stages| benchmark.compute_loss(stages).unwrap());
@@ -74,7 +82,7 @@ fn known_issue_stages_of_different_epochs_give_no_working_copy() {
 
 #[test]
 fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
-    let (config, benchmark, served) = train_model(None);
+    let (config, benchmark, served) = train_model(create_full_width_model());
     let get_version = |epoch| Version { position: Position { step: 0, epoch }, digest: Digest([0; 32]) };
     let get_seed = |epoch| Seed::derive_stage_seed(epoch, 0);
     let rotated =
@@ -110,8 +118,8 @@ fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
 
 #[test]
 fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
-    for boundary_kind in BOUNDARY_KINDS {
-        let (config, benchmark, served) = train_model(boundary_kind);
+    for model in list_models() {
+        let (config, benchmark, served) = train_model(model);
         for held_stages in [[2, 3, 4], [0, 3, 4], [0, 1, 2]] {
             let holdings = record_stages(&config, &served, &held_stages);
             let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::Direct).unwrap();
@@ -125,7 +133,7 @@ fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
 
 #[test]
 fn more_held_stages_lower_the_share() {
-    let (config, benchmark, served) = train_model(None);
+    let (config, benchmark, served) = train_model(create_full_width_model());
     let served_loss = benchmark.compute_loss(&served).unwrap();
     let target_loss = 4.0 * served_loss;
     let [untuned_steps, scratch_steps] = benchmark.count_scratch_steps(target_loss).unwrap();

@@ -84,12 +84,13 @@ pub struct ModelConfig {
     pub rope_scaling: Option<RopeScaling>,
     /// The constant that RMSNorm adds to the mean square.
     pub norm_epsilon: f32,
-    /// Applies RMSNorm to each head's queries and keys. It is off because the GPU backend lacks it
-    /// (`journal/recipe.md`).
+    /// Applies RMSNorm to each head's queries and keys. It bounds the attention scores, and is off because it did not
+    /// lower the loss of scale models; turn it on if a run diverges (`journal/recipe.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub qk_norm: bool,
     /// Takes half of each key's channels from the preceding position, so that one attention layer can find what
-    /// followed an earlier occurrence of a token.
+    /// followed an earlier occurrence of a token. Scale models need far fewer tokens with it. It is off because small
+    /// stages lose their fused kernels; turn it on for every wide model (`journal/recipe.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub key_shift: bool,
     /// In training and validation, attention does not reach back past this token. Inference treats a request as one
@@ -101,7 +102,8 @@ pub struct ModelConfig {
     /// Has no effect without `boundary_width`.
     pub boundary_kind: BoundaryKind,
     /// The number of preceding positions whose boundary rows a stage reads beside a position's own, in the channels
-    /// that a [`BoundaryKind::Skip`] boundary leaves empty.
+    /// that a [`BoundaryKind::Skip`] boundary leaves empty. It lowers the loss, and is 0 because it needs a narrow
+    /// boundary; with one, set it to 2 (`journal/recipe.md`).
     #[serde(skip_serializing_if = "is_zero")]
     pub token_shift_count: usize,
     /// The width of the embedding and of the head. The first attention reads that many channels, and the last
