@@ -10,22 +10,15 @@ use shapeshift_protocol::message::SeedMessage;
 use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
 use shapeshift_protocol::{Message, RunConfig};
 
-fn create_full_width_model() -> ModelConfig {
-    let (stage_count, width, ffn_width, head_count, sequence_length) = (5, 16, 32, 2, 16);
-    ModelConfig { stage_count, width, ffn_width, head_count, sequence_length, ..ModelConfig::default() }
-}
+const BOUNDARY_KINDS: [Option<BoundaryKind>; 4] =
+    [None, Some(BoundaryKind::Trained), Some(BoundaryKind::Skip), Some(BoundaryKind::TokenFeatures)];
 
-/// Returns a model for each kind of narrow boundary, one with token shift, and one of full width.
-fn list_models() -> [ModelConfig; 5] {
-    let shape = create_full_width_model();
-    let narrow_shape = ModelConfig { boundary_width: Some(12), ..shape };
-    [
-        ModelConfig { boundary_kind: BoundaryKind::Trained, ..narrow_shape },
-        ModelConfig { embedding_width: Some(14), ..narrow_shape },
-        ModelConfig { boundary_kind: BoundaryKind::TokenFeatures, ..narrow_shape },
-        ModelConfig { boundary_width: Some(8), token_shift_count: 1, key_shift: true, ..shape },
-        shape,
-    ]
+fn create_model(boundary_kind: Option<BoundaryKind>) -> ModelConfig {
+    let (stage_count, width, ffn_width, head_count, sequence_length) = (5, 16, 32, 2, 16);
+    let shape = ModelConfig { stage_count, width, ffn_width, head_count, sequence_length, ..ModelConfig::default() };
+    let (boundary_width, boundary_kind) = (boundary_kind.map(|_| 12), boundary_kind.unwrap_or_default());
+    let embedding_width = boundary_width.filter(|_| boundary_kind == BoundaryKind::Skip).map(|_| 14);
+    ModelConfig { boundary_width, boundary_kind, embedding_width, ..shape }
 }
 
 fn train_model(model: ModelConfig) -> (ModelConfig, Benchmark, Pipeline) {
@@ -56,7 +49,9 @@ fn record_stages(config: &ModelConfig, served: &Pipeline, stage_indices: &[usize
 
 #[test]
 fn two_versions_align_stages_that_no_other_recording_connects() {
-    for model in list_models() {
+    let shift_model =
+        ModelConfig { boundary_width: Some(8), token_shift_count: 1, key_shift: true, ..create_model(None) };
+    for model in BOUNDARY_KINDS.map(create_model).into_iter().chain([shift_model]) {
         let (config, benchmark, served) = train_model(model);
         let holdings = record_stages(&config, &served, &[0, 1, 2, 3, 4]);
         assert_eq!(holdings.count_epoch_stages(), 2);
@@ -73,7 +68,7 @@ fn two_versions_align_stages_that_no_other_recording_connects() {
 #[test]
 #[should_panic(expected = "known issue: stages of different epochs can be aligned")]
 fn known_issue_stages_of_different_epochs_give_no_working_copy() {
-    let (config, benchmark, served) = train_model(create_full_width_model());
+    let (config, benchmark, served) = train_model(create_model(None));
     let holdings = record_stages(&config, &served, &[0, 1, 2, 3, 4]);
     let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::TwoVersions).unwrap();
     let [loss, served_loss] = [&copy, &served].map(|stages| benchmark.compute_loss(stages).unwrap());
@@ -82,7 +77,7 @@ fn known_issue_stages_of_different_epochs_give_no_working_copy() {
 
 #[test]
 fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
-    let (config, benchmark, served) = train_model(create_full_width_model());
+    let (config, benchmark, served) = train_model(create_model(None));
     let get_version = |epoch| Version { position: Position { step: 0, epoch }, digest: Digest([0; 32]) };
     let get_seed = |epoch| Seed::derive_stage_seed(epoch, 0);
     let rotated =
@@ -118,8 +113,8 @@ fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
 
 #[test]
 fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
-    for model in list_models() {
-        let (config, benchmark, served) = train_model(model);
+    for boundary_kind in BOUNDARY_KINDS {
+        let (config, benchmark, served) = train_model(create_model(boundary_kind));
         for held_stages in [[2, 3, 4], [0, 3, 4], [0, 1, 2]] {
             let holdings = record_stages(&config, &served, &held_stages);
             let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::Direct).unwrap();
@@ -133,7 +128,7 @@ fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
 
 #[test]
 fn more_held_stages_lower_the_share() {
-    let (config, benchmark, served) = train_model(create_full_width_model());
+    let (config, benchmark, served) = train_model(create_model(None));
     let served_loss = benchmark.compute_loss(&served).unwrap();
     let target_loss = 4.0 * served_loss;
     let [untuned_steps, scratch_steps] = benchmark.count_scratch_steps(target_loss).unwrap();
