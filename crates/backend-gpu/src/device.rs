@@ -20,15 +20,11 @@ use crate::{ElementType, GpuDevice};
 /// The sum of the microbatches that ran on the CPU, and of those on the GPU.
 pub struct SplitSum {
     state: Arc<StageState>,
+    /// Absent until a microbatch has run on the CPU.
     host: Option<GradientAccumulator>,
     device: DeviceSum,
-}
-
-impl SplitSum {
-    /// Returns both sums. The host's takes no memory until it is needed.
-    fn allocate_host_sum(&mut self) -> (&mut GradientAccumulator, &mut DeviceSum) {
-        (self.host.get_or_insert_with(|| GradientAccumulator::new(self.state.clone(), 0)), &mut self.device)
-    }
+    /// The total of both for the matrices that were last requested.
+    window: Option<GradientSum>,
 }
 
 impl Device for GpuDevice {
@@ -141,12 +137,14 @@ impl Device for GpuDevice {
     }
 
     fn create_sum(&self, state: &Self::State, _: usize) -> Result<Self::GradientSum, JobError> {
-        Ok(SplitSum { state: state.clone(), host: None, device: DeviceSum::default() })
+        Ok(SplitSum { state: state.clone(), host: None, device: DeviceSum::default(), window: None })
     }
 
     fn add_microbatch(&self, sum: &mut Self::GradientSum, tape: Self::WeightTape) -> Result<(), JobError> {
+        sum.window = None;
         match tape {
-            Placed::Host(tape) => CpuDevice.add_microbatch(sum.allocate_host_sum().0, tape),
+            Placed::Host(tape) => CpuDevice
+                .add_microbatch(sum.host.get_or_insert_with(|| GradientAccumulator::new(sum.state.clone(), 0)), tape),
             Placed::Device(tape) => self.add_to_sum(&sum.state, &mut sum.device, tape),
         }
     }
@@ -156,9 +154,21 @@ impl Device for GpuDevice {
         sum: &'a mut Self::GradientSum,
         value_indices: Range<usize>,
     ) -> Result<&'a GradientSum, JobError> {
-        let (state, (host, device)) = (sum.state.clone(), sum.allocate_host_sum());
-        self.move_sum(&state, device, value_indices.clone(), host.get_partial_sum())?;
-        CpuDevice.complete_values(host, value_indices)
+        let SplitSum { state, host, device, window } = sum;
+        if device.is_empty() {
+            let host = host.get_or_insert_with(|| GradientAccumulator::new(state.clone(), 0));
+            return CpuDevice.complete_values(host, value_indices);
+        }
+        if let Some(previous) = window.take().filter(|window| window.contains_values(&value_indices)) {
+            return Ok(window.insert(previous));
+        }
+        let indices = state.get_weights().get_layout().extend_to_matrices(&value_indices);
+        let mut values = GradientSum::create_window(indices.clone());
+        if let Some(host) = host {
+            values.as_mut_slice().copy_from_slice(host.complete_values(indices.clone()).get_values(indices.clone()));
+        }
+        self.download_sum(state, device, indices, &mut values)?;
+        Ok(window.insert(values))
     }
 
     fn create_cache(&self, state: &Self::State) -> Self::Cache {

@@ -11,8 +11,8 @@ use rand::Rng;
 use rayon::prelude::*;
 use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
-    Buffer, FoldKind, GradientSum, InferenceRequest, KeyValueCache, MatrixUpdate, PartialUpdate, Seed, StageInput,
-    StageSizes, StageState,
+    Buffer, FoldKind, GradientSum, InferenceRequest, KeyValueCache, MatrixLayout, MatrixUpdate, PartialUpdate, Seed,
+    StageInput, StageSizes, StageState, compute_squared_norm,
 };
 
 use crate::busy_time::record_busy_duration;
@@ -22,6 +22,10 @@ use crate::{DeviceWorkload, GpuProfile, generate_values};
 const NOISE_LENGTH: usize = 4_194_301;
 const ACTIVATION_GRADIENT_RMS: f32 = 1e-9;
 const WEIGHT_GRADIENT_RMS: f32 = 1e-6;
+/// Over the gradient's RMS.
+const DITHER_RMS: f32 = 0.7;
+/// The weights and the momentum in both directions, the gradient, and the weights for the next passes.
+const UPDATE_TRANSFER_BYTES_PER_VALUE: usize = 2 * (4 + 2) + 4 + 4;
 
 pub struct EmulatedGpu {
     profile: GpuProfile,
@@ -41,9 +45,8 @@ pub struct EmulatedTape {
 
 pub struct EmulatedSum {
     state: Arc<StageState>,
-    values: Option<GradientSum>,
-    /// The number of leading values that hold noise. A GPU also copies a matrix only when it is encoded.
-    filled_count: usize,
+    /// The matrices that were last requested, which a GPU would have copied to the host.
+    window: Option<GradientSum>,
 }
 
 fn get_sizes(state: &StageState, row_count: usize) -> StageSizes {
@@ -77,15 +80,32 @@ impl EmulatedGpu {
         rows
     }
 
-    /// Changes every weight and momentum as a function of the gradient, so that digests and snapshots stay realistic.
+    /// Moves the weights along the gradient by the size of a Muon update, and replaces the momentum with it. Weights that
+    /// start near zero get the size of the others at once, so that snapshots have the entropy of a trained stage.
     fn update_matrix(&self, update: MatrixUpdate) -> Result<(), JobError> {
         if !update.is_muon() {
             update.apply_on_host();
             return Ok(());
         }
-        self.occupy_gpu(self.profile.estimate_muon_seconds(StageSizes::count_muon_operations(update.matrix)));
-        for ((weight, momentum), gradient) in update.weights.iter_mut().zip(update.momentum).zip(update.gradient) {
-            (*weight, *momentum) = (*weight - *gradient, (gradient.to_bits() >> 16) as u16);
+        let MatrixLayout { row_count, column_count, full_column_count, .. } = *update.matrix;
+        let value_count = update.weights.len();
+        self.occupy_gpu(
+            self.profile.estimate_muon_seconds(StageSizes::count_muon_operations(update.matrix))
+                + self.profile.estimate_transfer_seconds(UPDATE_TRANSFER_BYTES_PER_VALUE * value_count),
+        );
+        let compute_rms = |values: &[f32]| (compute_squared_norm(values) / value_count as f64).sqrt() as f32;
+        let trained_rms = column_count as f32 / full_column_count as f32 / (row_count as f32).sqrt();
+        let is_untrained = compute_rms(update.weights) < trained_rms / 2.0;
+        let step_size = if is_untrained { trained_rms } else { update.get_muon_step_size() };
+        let gradient_rms = compute_rms(update.gradient).max(f32::MIN_POSITIVE);
+        let factor = step_size / gradient_rms / (1.0 + DITHER_RMS * DITHER_RMS).sqrt();
+        // A reduced gradient has few distinct values, unlike a sum of many.
+        let (noise, dither) = (self.noise.iter().cycle(), DITHER_RMS * gradient_rms);
+        for (((weight, momentum), gradient), noise) in
+            update.weights.iter_mut().zip(update.momentum).zip(update.gradient).zip(noise)
+        {
+            let direction = *gradient + dither * noise;
+            (*weight, *momentum) = (*weight - factor * direction, (direction.to_bits() >> 16) as u16);
         }
         Ok(())
     }
@@ -180,7 +200,7 @@ impl Device for EmulatedGpu {
     }
 
     fn create_sum(&self, state: &Self::State, _: usize) -> Result<EmulatedSum, JobError> {
-        Ok(EmulatedSum { state: state.clone(), values: None, filled_count: 0 })
+        Ok(EmulatedSum { state: state.clone(), window: None })
     }
 
     fn add_microbatch(&self, sum: &mut EmulatedSum, row_count: usize) -> Result<(), JobError> {
@@ -195,12 +215,15 @@ impl Device for EmulatedGpu {
         sum: &'a mut EmulatedSum,
         value_indices: Range<usize>,
     ) -> Result<&'a GradientSum, JobError> {
-        let values = sum.values.get_or_insert_with(|| GradientSum::new(sum.state.get_weights()));
-        let new_indices = sum.filled_count..sum.filled_count.max(value_indices.end);
-        sum.filled_count = new_indices.end;
-        let chunks = values.as_mut_slice()[new_indices].par_chunks_mut(NOISE_LENGTH / 2);
-        chunks.for_each(|chunk| self.fill_with_noise(chunk, WEIGHT_GRADIENT_RMS));
-        Ok(values)
+        let window = sum.window.take().filter(|window| window.contains_values(&value_indices));
+        Ok(sum.window.insert(window.unwrap_or_else(|| {
+            let indices = sum.state.get_weights().get_layout().extend_to_matrices(&value_indices);
+            self.occupy_gpu(self.profile.estimate_transfer_seconds(size_of::<f32>() * indices.len()));
+            let mut window = GradientSum::create_window(indices);
+            let chunks = window.as_mut_slice().par_chunks_mut(NOISE_LENGTH / 2);
+            chunks.for_each(|chunk| self.fill_with_noise(chunk, WEIGHT_GRADIENT_RMS));
+            window
+        })))
     }
 
     fn create_cache(&self, state: &Self::State) -> KeyValueCache {

@@ -1,4 +1,4 @@
-//! Sums weight gradients on the device, until the reduction needs them.
+//! Sums weight gradients on the device. The host copies only the matrices that it is encoding.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -44,9 +44,9 @@ impl DeviceSum {
         }
     }
 
-    /// Adds the matrices that overlap `value_indices` to `host_sum`, and frees them.
-    pub fn move_to_host(
-        &mut self,
+    /// Adds the matrices that overlap `value_indices` to `host_sum`.
+    pub fn add_to_host(
+        &self,
         context: &Context,
         layout: &Layout,
         value_indices: Range<usize>,
@@ -55,10 +55,10 @@ impl DeviceSum {
         for (index, range) in layout.get_matrices().iter().map(|matrix| matrix.get_range()).enumerate() {
             if range.start < value_indices.end
                 && value_indices.start < range.end
-                && let Some(sum) = self.sums.remove(&index)
+                && let Some(sum) = self.sums.get(&index)
             {
-                let values = &mut host_sum.as_mut_slice()[range];
-                context.merge_values(&sum, values, add_values);
+                let values = host_sum.get_values_mut(range);
+                context.merge_values(sum, values, add_values);
                 check_range(self.has_f16_terms, values, DeviceError::GradientOverflow)?;
             }
         }

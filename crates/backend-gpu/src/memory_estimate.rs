@@ -17,8 +17,11 @@ pub struct DeviceWorkload<'a> {
 }
 
 impl DeviceWorkload<'_> {
-    /// The weight tapes of a step. With two, the codecs of one backward pass overlap the kernels of another.
-    pub const WEIGHT_TAPE_COUNT: usize = 2;
+    /// Returns the weight tapes of each of `step_count` steps, which pool them. With two in all, the codecs of one
+    /// backward pass overlap the kernels of another.
+    pub fn count_weight_tapes(step_count: usize) -> usize {
+        2_usize.div_ceil(step_count)
+    }
 
     /// Returns the bytes on a device whose fastest operands have `operand_type`.
     pub fn estimate_memory_bytes(&self, operand_type: ElementType) -> usize {
@@ -28,7 +31,8 @@ impl DeviceWorkload<'_> {
         let operand_size = if is_f32 { ElementType::F32 } else { operand_type }.get_byte_count();
         let weight_bytes = operand_size * sizes.operand_count + 4 * (sizes.parameter_count - sizes.operand_count);
         let weight_tape_bytes = operand_size * sizes.weight_tape_value_count;
-        let step_bytes = weight_bytes + 4 * sizes.trainable_count + Self::WEIGHT_TAPE_COUNT * weight_tape_bytes;
+        let step_bytes =
+            weight_bytes + 4 * sizes.trainable_count + Self::count_weight_tapes(step_count) * weight_tape_bytes;
         let pass_bytes = match stage_index + 1 == model.stage_count {
             true => 4 * LOSS_CHUNK_ROW_COUNT.min(microbatch_tokens) * model.vocabulary_size,
             false => weight_tape_bytes / 2,

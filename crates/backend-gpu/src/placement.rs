@@ -119,7 +119,7 @@ impl GpuDevice {
         state: &StageState,
         job: impl FnOnce(&mut Session) -> Result<T, DeviceError>,
     ) -> Result<T, DeviceError> {
-        if !self.selection.permits_gpu(state.get_weights().as_slice().len()) {
+        if !self.selection.permits_gpu(state.get_weights().get_layout().get_value_count()) {
             return Err(DeviceError::Unavailable);
         }
         self.session.lock().run_job(|session| {
@@ -181,11 +181,11 @@ impl GpuDevice {
         })?)
     }
 
-    /// See [`DeviceSum::move_to_host`].
-    pub(crate) fn move_sum(
+    /// See [`DeviceSum::add_to_host`].
+    pub(crate) fn download_sum(
         &self,
         state: &StageState,
-        sum: &mut DeviceSum,
+        sum: &DeviceSum,
         value_indices: Range<usize>,
         host_sum: &mut GradientSum,
     ) -> Result<(), JobError> {
@@ -193,7 +193,7 @@ impl GpuDevice {
             let layout = state.get_weights().get_layout();
             self.run_job(state, |session| {
                 session.context.allow_rounding_differences();
-                let result = sum.move_to_host(&session.context, layout, value_indices, host_sum);
+                let result = sum.add_to_host(&session.context, layout, value_indices, host_sum);
                 result.inspect_err(|error| _ = session.scaling.record_error(error))
             })?;
         }

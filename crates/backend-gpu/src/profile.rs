@@ -7,6 +7,8 @@ use crate::{DeviceWorkload, ElementType};
 
 /// How much slower the exact f32 products of Muon are assumed to be than the passes.
 const F32_SLOWDOWN: f64 = 4.0;
+/// About what 16 lanes of PCIe 3 sustain.
+const TRANSFER_BYTES_PER_SECOND: f64 = 12e9;
 
 /// A card with 16-bit matrix units.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,11 @@ impl GpuProfile {
 
     pub fn estimate_muon_seconds(&self, operation_count: f64) -> f64 {
         F32_SLOWDOWN * self.estimate_pass_seconds(operation_count)
+    }
+
+    /// Returns the time for copying `byte_count` between the host and the card.
+    pub fn estimate_transfer_seconds(&self, byte_count: usize) -> f64 {
+        byte_count as f64 / TRANSFER_BYTES_PER_SECOND
     }
 
     /// Returns how many tapes fit beside the memory that `workload` requires.

@@ -100,7 +100,7 @@ pub fn check_passes(
     let result =
         Stage::new(context, weights, operand_type).compute_loss(input, tokens, 1.0, 1.0).and_then(|(_, _, tape)| {
             sum.add_microbatch(context, layout, tape);
-            sum.move_to_host(context, layout, 0..usize::MAX, &mut actual)
+            sum.add_to_host(context, layout, 0..usize::MAX, &mut actual)
         });
     context.finish_work().and(result)?;
     let max_error = if operand_type == ElementType::F32 { MAX_F32_RELATIVE_ERROR } else { MAX_RELATIVE_ERROR };

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use shapeshift_model::{StageState, StageWeights, TrainingPrecision};
+use shapeshift_model::{StageState, StageWeights, TrainingPrecision, WeightValues};
 
 use crate::bases::ResidentBases;
 use crate::context::Context;
@@ -17,7 +17,7 @@ use crate::{Adapter, DeviceError, ElementType};
 const MAX_VERSION_COUNT: usize = 3;
 
 struct ResidentWeights {
-    values: Weak<Vec<f32>>,
+    values: Weak<WeightValues>,
     stage_index: usize,
     operand_type: ElementType,
     tensors: DeviceWeights,

@@ -41,10 +41,9 @@ pub struct DeviceWeights {
 impl DeviceWeights {
     /// The embedding is not an operand of a product, and stays in f32.
     pub fn new(context: &Context, weights: &StageWeights, operand_type: ElementType) -> Self {
-        let matrices = weights.get_layout().get_matrices().iter().map(|matrix| {
+        let matrices = weights.get_layout().get_matrices().iter().enumerate().map(|(index, matrix)| {
             let element_type = if matrix.role == MatrixRole::Embedding { ElementType::F32 } else { operand_type };
-            let values = &weights.as_slice()[matrix.get_range()];
-            let tensor = context.upload_values(values, matrix.column_count, element_type);
+            let tensor = context.upload_values(&weights.read_matrix(index), matrix.column_count, element_type);
             if matrix.role == MatrixRole::Head { tensor.transpose() } else { tensor }
         });
         let rope_table = upload_rope_table(context, weights.get_rope_table(), weights.get_config().sequence_length);

@@ -14,13 +14,18 @@ use shapeshift_node::{get_memory_budget_bytes, read_resident_bytes};
 const MIN_COUNTED_BYTES: usize = 32 << 10;
 /// The least that is allocated between two checks, and the part of the budget that is left for it.
 const MIN_CHECK_INTERVAL_BYTES: u64 = 16 << 20;
+/// What may be resident beyond the most that a large node has needed.
+const PEAK_SLACK_BYTES: u64 = 128 << 20;
 
+/// The resident set size above which freed memory is returned, even within the budget. It starts above that of a small
+/// node, and rises only with what remains after a purge.
+static MAX_RESIDENT_BYTES: AtomicU64 = AtomicU64::new(2 << 30);
 /// What can be allocated before the next check.
 static REMAINING_BYTES: AtomicU64 = AtomicU64::new(0);
 
 pub struct BudgetedAllocator;
 
-/// Returns freed memory to the kernel if `byte_count` more could exceed the budget.
+/// Returns freed memory to the kernel if `byte_count` more could exceed the budget, or raise a large peak.
 #[inline]
 fn reserve_bytes(byte_count: usize) {
     let subtract_bytes = |remaining_bytes: u64| remaining_bytes.checked_sub(byte_count as u64);
@@ -38,10 +43,13 @@ fn check_budget(byte_count: u64) {
     };
     // Other threads' new allocations are not resident until they are written.
     let margin_bytes = MIN_CHECK_INTERVAL_BYTES + budget_bytes / 4;
-    let unused_bytes = budget_bytes.saturating_sub(read_resident_bytes().unwrap_or(0) + byte_count + margin_bytes);
+    let max_bytes = budget_bytes.saturating_sub(margin_bytes).min(MAX_RESIDENT_BYTES.load(Ordering::Relaxed));
+    let count_needed_bytes = || read_resident_bytes().unwrap_or(0) + byte_count;
+    let unused_bytes = max_bytes.saturating_sub(count_needed_bytes());
     REMAINING_BYTES.store((unused_bytes / 2).max(MIN_CHECK_INTERVAL_BYTES), Ordering::Relaxed);
     if unused_bytes == 0 {
         purge_freed_memory();
+        MAX_RESIDENT_BYTES.fetch_max(count_needed_bytes() + PEAK_SLACK_BYTES, Ordering::Relaxed);
     }
 }
 

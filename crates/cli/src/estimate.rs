@@ -6,7 +6,6 @@ use serde::Serialize;
 use shapeshift_backend_gpu::{DeviceWorkload, GpuProfile};
 use shapeshift_model::{BoundaryBases, StageSizes};
 use shapeshift_node::{MemoryModel, Processor, estimate_disk_bytes};
-use shapeshift_protocol::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
 use shapeshift_protocol::{MachineSpeed, RunConfig, UploadSizes, project_step_seconds};
 use shapeshift_testbed::scenario::{NodeProfile, Scenario};
 
@@ -95,7 +94,7 @@ fn estimate_speed(config: &RunConfig, stage_index: usize, profile: &NodeProfile)
 
 /// Returns the bytes a second of logged updates, of the snapshots between them, and of folds.
 fn estimate_write_rate(config: &RunConfig, stage_index: usize, step_seconds: f64) -> f64 {
-    let snapshot_bytes = (SNAPSHOT_BYTES_PER_PARAMETER * config.count_stage_parameters(stage_index)) as f64;
+    let snapshot_bytes = config.estimate_snapshot_bytes(stage_index) as f64;
     let step_bytes = UploadSizes::new(config, stage_index).gradient_bytes
         + snapshot_bytes / config.compute_segment_update_count(stage_index) as f64;
     let fold_bytes = BoundaryBases::get_byte_count(&config.model, stage_index) as f64;

@@ -31,6 +31,31 @@ impl RunConfig {
         (0..self.model.stage_count).map(|stage_index| self.count_stage_parameters(stage_index)).max().unwrap_or(0)
     }
 
+    /// Returns whether every version of the stage is rounded. An import's first ones are not, and its spacing is finer.
+    pub fn has_compact_state(&self, stage_index: usize) -> bool {
+        self.imported_digests.is_empty() && self.codec.rounds_state(&Layout::new(&self.model, stage_index))
+    }
+
+    /// Returns the size of a snapshot of the stage after its first update.
+    pub fn estimate_snapshot_bytes(&self, stage_index: usize) -> u64 {
+        match self.has_compact_state(stage_index) {
+            true => Layout::new(&self.model, stage_index).estimate_rounded_bytes(&self.optimizer),
+            false => SNAPSHOT_BYTES_PER_PARAMETER * self.count_stage_parameters(stage_index),
+        }
+    }
+
+    /// Returns the size of the largest snapshot for which a replica of the stage keeps disk space.
+    pub fn estimate_max_snapshot_bytes(&self, stage_index: usize) -> u64 {
+        self.estimate_snapshot_bytes(stage_index) * MAX_SNAPSHOT_BYTES_PER_PARAMETER / SNAPSHOT_BYTES_PER_PARAMETER
+    }
+
+    /// Returns the disk space of a snapshot, its full log and the next snapshot.
+    pub fn estimate_segment_bytes(&self, stage_index: usize) -> u64 {
+        self.estimate_snapshot_bytes(stage_index)
+            + LOG_BYTES_PER_PARAMETER * self.count_stage_parameters(stage_index)
+            + self.estimate_max_snapshot_bytes(stage_index)
+    }
+
     /// Returns the number of logged updates after which a replica of the stage writes a new snapshot.
     pub fn compute_segment_update_count(&self, stage_index: usize) -> usize {
         let parameter_count = self.count_stage_parameters(stage_index);

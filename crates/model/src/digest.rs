@@ -1,6 +1,5 @@
 //! The digest of a stage state. Each matrix is hashed by itself, so that an update can hash it as soon as it is done.
 
-use crate::MatrixLayout;
 use crate::numeric::Element;
 use crate::optimizer::OptimizerState;
 
@@ -13,21 +12,11 @@ const PARALLEL_HASH_BYTE_COUNT: usize = 1 << 22;
 pub(crate) type MatrixDigest = [[u8; 32]; 2];
 
 /// Hashing each buffer from offset 0 keeps BLAKE3's widest SIMD path available.
-fn hash_values<T: Element>(values: &[T]) -> [u8; 32] {
+pub(crate) fn hash_values<T: Element>(values: &[T]) -> [u8; 32] {
     let (mut hasher, bytes) = (blake3::Hasher::new(), bytemuck::cast_slice(values));
     if bytes.len() < PARALLEL_HASH_BYTE_COUNT { hasher.update(bytes) } else { hasher.update_rayon(bytes) }
         .finalize()
         .into()
-}
-
-/// `weights` is the stage's whole buffer.
-pub(crate) fn compute_matrix_digest<T: Element>(
-    matrix: &MatrixLayout,
-    weights: &[T],
-    optimizer: &OptimizerState,
-) -> MatrixDigest {
-    let momentum = optimizer.momentum.get(matrix.get_range()).unwrap_or_default();
-    [hash_values(&weights[matrix.get_range()]), hash_values(momentum)]
 }
 
 pub(crate) fn compute_state_digest(

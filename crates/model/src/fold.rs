@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use crate::codec::whitened::Subspace;
 use crate::numeric::{Element, get_min_task_length, split_buffer};
+use crate::rounding::MatrixValues;
 use crate::state::convert_values;
 use crate::transform::Transform;
 use crate::{Basis, BoundaryBases, MatrixLayout, MatrixRole, ModelConfig, Seed, Side, StageState};
@@ -45,11 +46,18 @@ impl StageState {
             return self.with_bases(fold_bases(bases));
         }
         weights.release_packed_matrices();
-        let transforms = self.create_interior_transforms(incoming, outgoing, kind);
         // A single stage has no boundary, and therefore no bases.
         if kind != FoldKind::Boundary || config.stage_count == 1 {
+            let transforms = self.create_interior_transforms(incoming, outgoing, kind);
             return self.fold_interior(&transforms, kind == FoldKind::FullWithMasterCopy, self.get_data_seed());
         }
+        self.move_to_private_basis(incoming, outgoing).fold(incoming, outgoing, kind)
+    }
+
+    /// Returns the same function between the same boundaries, with the interior in a basis that the seeds and the data
+    /// seed determine. The state must have a boundary, and no [`BoundaryBases`].
+    pub(crate) fn move_to_private_basis(&self, incoming: &Seed, outgoing: Option<&Seed>) -> Self {
+        let (config, stage_index) = (self.get_weights().get_config(), self.get_weights().get_stage_index());
         let private_seed = self.derive_private_seed(incoming, outgoing);
         // A later copy of the stage must not contain an input of `private_seed`. Stage 0 has a private seed instead.
         let data_seed = if stage_index == 0 {
@@ -58,13 +66,18 @@ impl StageState {
             *private_seed.derive_child("data order", 0).as_bytes()
         };
         let bases = BoundaryBases::create_inverse(config, stage_index, &self.derive_side_seeds(&private_seed));
-        self.fold_interior(&transforms, false, data_seed).with_bases(fold_bases(&bases))
+        let transforms = self.create_interior_transforms(incoming, outgoing, FoldKind::Boundary);
+        self.fold_interior(&transforms, false, data_seed).with_bases(bases.into())
     }
 
-    /// Returns the same function between the same boundaries, with the [`BoundaryBases`] multiplied into the matrices.
+    /// Returns the same function between the same boundaries, with the [`BoundaryBases`] multiplied into the matrices,
+    /// which are not rounded.
     pub fn merge_bases(self: Arc<Self>) -> Arc<Self> {
-        let Some(bases) = self.get_weights().get_bases() else { return self };
-        let [incoming, outgoing] = Side::ALL.map(|side| bases.create_transform(side));
+        let bases = self.get_weights().get_bases();
+        if bases.is_none() && !self.get_weights().is_rounded() {
+            return self;
+        }
+        let [incoming, outgoing] = Side::ALL.map(|side| bases?.create_transform(side));
         let transforms = StageTransforms::new(self.get_weights().get_config(), incoming, outgoing, || None);
         Arc::new(self.fold_interior(&transforms, false, self.get_data_seed()))
     }
@@ -102,26 +115,30 @@ impl StageState {
         StageTransforms { keeps_exit: self.get_weights().has_identity_exit(), ..transforms }
     }
 
-    /// Returns a state without [`BoundaryBases`].
+    /// Returns a state without [`BoundaryBases`]. It is not rounded, because that would change its function.
     fn fold_interior(&self, transforms: &StageTransforms, keep_master_copy: bool, data_seed: [u8; 32]) -> Self {
         let weights = self.get_weights().with_bases(None);
         let (layout, mut optimizer) = (weights.get_layout(), (*self.optimizer).clone());
-        if !optimizer.momentum.is_empty() {
-            transforms.fold_matrices(layout.get_trainable_matrices(), &mut optimizer.momentum);
+        let mut momentum = match std::mem::take(&mut optimizer.momentum) {
+            MatrixValues::Dense(values) => values,
+            rounded => rounded.to_vec(layout.get_trainable_matrices()),
+        };
+        if !momentum.is_empty() {
+            transforms.fold_matrices(layout.get_trainable_matrices(), &mut momentum);
         }
+        optimizer.momentum = MatrixValues::Dense(momentum);
         Subspace::fold_all(&mut optimizer.subspaces, layout, transforms);
         if keep_master_copy {
-            let mut master_copy = self.master_copy.clone().unwrap_or_else(|| convert_values(weights.as_slice()));
+            let mut master_copy = self.master_copy.clone().unwrap_or_else(|| convert_values(&weights.to_vec()));
             transforms.fold_matrices(layout.get_matrices(), &mut master_copy);
             let weights = weights.with_values(convert_values(&master_copy));
             return Self::from_parts(weights, Some(master_copy), optimizer, data_seed);
         }
-        let mut values = weights.as_slice().to_vec();
+        let mut values = weights.to_vec();
         transforms.fold_matrices(layout.get_matrices(), &mut values);
         let state = Self::from_parts(weights.with_values(values), None, optimizer, data_seed);
-        state
-            .residual
-            .get_or_init(|| self.residual.get().map(|residual| residual.fold(transforms)).unwrap_or_default());
+        let residual = self.residual.lock().clone();
+        *state.residual.lock() = residual.fold(transforms);
         state
     }
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use shapeshift_kernels::{MatrixView, MatrixViewMut};
 
+use crate::numeric::join_ranges;
 use crate::{BoundaryKind, ModelConfig};
 
 /// The function of a matrix. A block's variants are in buffer order. A matrix that reads or writes a narrow boundary
@@ -188,6 +189,12 @@ impl Layout {
     /// Returns the trainable matrices in buffer order.
     pub fn get_trainable_matrices(&self) -> &[MatrixLayout] {
         &self.matrices[..self.matrices.partition_point(|matrix| matrix.is_trainable)]
+    }
+
+    /// Returns the index range of the whole matrices that overlap `value_indices`.
+    pub fn extend_to_matrices(&self, value_indices: &Range<usize>) -> Range<usize> {
+        let ranges = self.matrices.iter().map(MatrixLayout::get_range);
+        join_ranges(ranges.filter(|range| range.start.max(value_indices.start) < range.end.min(value_indices.end)))
     }
 
     /// Returns the length of the weight buffer.

@@ -34,7 +34,8 @@ impl StageSizes {
         let query_width = model.get_query_width();
         let tape_width =
             block_count * (2 * (model.width + query_width) + 2 * model.get_key_value_width() + 2 * model.ffn_width);
-        let block_width = block_count * (4 * (model.width + query_width) + 3 * model.ffn_width);
+        let block_width =
+            block_count * (4 * model.width + 2 * (query_width + model.get_key_value_width()) + 3 * model.ffn_width);
         let logit_width = if stage_index + 1 == model.stage_count { model.vocabulary_size } else { 0 };
         let operand_count: usize = operands.clone().map(|matrix| matrix.get_range().len()).sum();
         let trainable_operands = operands.filter(|matrix| matrix.is_trainable);

@@ -17,10 +17,13 @@ impl StageState {
     /// result is for passes only: it has no optimizer state.
     pub fn extrapolate_weights(&self, previous: &Self, factor: f32) -> Self {
         let weights = self.get_weights();
-        let mut values = weights.as_slice().to_vec();
-        let previous_values = &previous.get_weights().as_slice()[..weights.get_layout().get_trainable_value_count()];
-        for (value, previous_value) in values.iter_mut().zip(previous_values) {
-            *value += factor * (*value - previous_value);
+        let mut values = weights.to_vec();
+        for (index, matrix) in weights.get_layout().get_trainable_matrices().iter().enumerate() {
+            for (value, previous_value) in
+                values[matrix.get_range()].iter_mut().zip(&*previous.get_weights().read_matrix(index))
+            {
+                *value += factor * (*value - previous_value);
+            }
         }
         Self::from_parts(weights.with_values(values), None, OptimizerState::default(), self.get_data_seed())
     }

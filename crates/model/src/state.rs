@@ -1,9 +1,11 @@
 //! A stage's replicated state.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
 
 use crate::codec::whitened::Residual;
-use crate::digest::{MatrixDigest, combine_digests, compute_matrix_digest, compute_state_digest};
+use crate::digest::{MatrixDigest, combine_digests, compute_state_digest, hash_values};
 use crate::initialization::create_initial_weights;
 use crate::numeric::Element;
 use crate::optimizer::OptimizerState;
@@ -25,7 +27,10 @@ pub struct StageState {
     /// Covers everything but the [`BoundaryBases`].
     interior_digest: [u8; 32],
     /// This replica's rounding errors from the update that led to this version. It is in no digest and no snapshot.
-    pub(crate) residual: OnceLock<Residual>,
+    /// The versions before and after a boundary fold share it.
+    pub(crate) residual: Arc<Mutex<Residual>>,
+    /// Present in a rounded state, whose parent's residual would be a third of the parent's memory.
+    pub(crate) parent_residual: Weak<Mutex<Residual>>,
     /// The L2 norm, before clipping, of the gradient in the last update. It is in no digest and no snapshot.
     pub gradient_norm: Option<f32>,
 }
@@ -59,11 +64,12 @@ impl StageState {
         data_seed: [u8; 32],
         mut matrix_digests: Vec<MatrixDigest>,
     ) -> Self {
-        for matrix in &weights.get_layout().get_matrices()[matrix_digests.len()..] {
-            matrix_digests.push(match &master_copy {
-                Some(values) => compute_matrix_digest(matrix, values, &optimizer),
-                None => compute_matrix_digest(matrix, weights.as_slice(), &optimizer),
-            });
+        for (index, matrix) in weights.get_layout().get_matrices().iter().enumerate().skip(matrix_digests.len()) {
+            let weight_digest = match &master_copy {
+                Some(values) => hash_values(&values[matrix.get_range()]),
+                None => weights.get_stored_values().hash_matrix(index, matrix),
+            };
+            matrix_digests.push([weight_digest, optimizer.momentum.hash_matrix(index, matrix)]);
         }
         let interior_digest = compute_state_digest(weights.get_stage_index(), &data_seed, &optimizer, &matrix_digests);
         Self {
@@ -72,14 +78,15 @@ impl StageState {
             optimizer: optimizer.into(),
             data_seed,
             interior_digest,
-            residual: OnceLock::new(),
+            residual: Arc::default(),
+            parent_residual: Weak::new(),
             gradient_norm: None,
         }
     }
 
     /// Returns Muon's momentum or Adam's first moment for each trainable value. It is empty before the first update.
     pub fn get_momentum(&self) -> Vec<f32> {
-        convert_values(&self.optimizer.momentum)
+        convert_values(&self.optimizer.momentum.to_vec(self.weights.get_layout().get_trainable_matrices()))
     }
 
     /// Returns the weights.
@@ -111,14 +118,25 @@ impl StageState {
 
     /// Returns the version that has this interior and `bases`, without copying or hashing the interior.
     pub(crate) fn with_bases(&self, bases: Arc<BoundaryBases>) -> Self {
-        let (weights, optimizer) = (self.weights.with_bases(Some(bases)), self.optimizer.clone());
-        Self { weights, master_copy: None, optimizer, residual: self.residual.clone(), ..*self }
+        let weights = self.weights.with_bases(Some(bases));
+        self.with_parts(weights, None)
     }
 
     /// Returns the same version for passes over sequences of `sequence_length` tokens.
     pub fn with_sequence_length(&self, sequence_length: usize) -> Self {
-        let (weights, optimizer) = (self.weights.with_sequence_length(sequence_length), self.optimizer.clone());
-        Self { weights, master_copy: self.master_copy.clone(), optimizer, residual: self.residual.clone(), ..*self }
+        self.with_parts(self.weights.with_sequence_length(sequence_length), self.master_copy.clone())
+    }
+
+    fn with_parts(&self, weights: StageWeights, master_copy: Option<Vec<f64>>) -> Self {
+        let (residual, parent_residual) = (self.residual.clone(), self.parent_residual.clone());
+        Self { weights, master_copy, optimizer: self.optimizer.clone(), residual, parent_residual, ..*self }
+    }
+
+    /// Returns the residual for a contribution to this version's update, and frees the parent's. Only an abort of this
+    /// version would use that again.
+    pub(crate) fn acquire_residual(&self) -> Residual {
+        self.parent_residual.upgrade().inspect(|residual| *residual.lock() = Residual::default());
+        self.residual.lock().clone()
     }
 
     /// Returns the stored form of the [`BoundaryBases`], if the state has any.

@@ -1,25 +1,54 @@
 //! One optimizer step, applied matrix by matrix while the rest of its gradient is still in transit.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::digest::{MatrixDigest, compute_matrix_digest};
-use crate::numeric::{copy_in_parallel, get_min_task_length, split_buffer};
+use crate::codec::whitened::Subspace;
+use crate::digest::{MatrixDigest, hash_values};
+use crate::numeric::{Bf16, get_min_task_length, split_buffer};
 use crate::optimizer::{MatrixUpdate, OptimizerState, Step, get_second_moment_count};
-use crate::{CodecConfig, ModelError, OptimizerConfig, ReductionCodec, StageState, StageWeights};
+use crate::rounding::{MatrixValues, RoundedMatrix, StateRounding};
+use crate::{CodecConfig, Layout, ModelError, OptimizerConfig, ReductionCodec, Residual, StageState, StageWeights};
 
 /// The largest factor on the configured peak learning rates.
 pub const MAX_LEARNING_RATE_SCALE: f32 = 10.0;
 
-/// A copy of a state in which the leading matrices are updated. The result does not depend on how the gradient was
+/// Matrices are updated in parallel only while their unrounded copies have this many values together.
+const MAX_DECODED_VALUE_COUNT: usize = 1 << 25;
+
+impl CodecConfig {
+    /// Returns how many matrices of the stage with `layout` may be updated at the same time.
+    pub fn count_parallel_matrices(&self, layout: &Layout) -> usize {
+        let max_length = layout.get_trainable_matrices().iter().map(|matrix| matrix.get_range().len()).max();
+        max_length
+            .filter(|_| self.rounds_state(layout))
+            .map_or(usize::MAX, |length| (MAX_DECODED_VALUE_COUNT / length).max(1))
+    }
+}
+
+/// The weights and the momentum of the new state.
+enum UpdatedValues {
+    /// Copies of the parent's, which are updated in place.
+    Dense(Vec<f32>, Vec<Bf16>),
+    /// Those of the updated matrices.
+    Rounded(Vec<(RoundedMatrix, RoundedMatrix)>),
+}
+
+/// A state in which the leading matrices are updated. The result does not depend on how the gradient was
 /// divided among the calls. After an error it must be discarded.
 pub struct PartialUpdate {
     config: OptimizerConfig,
     codec: ReductionCodec,
     learning_rate_scale: f32,
-    weights: StageWeights,
+    parent_weights: StageWeights,
+    parent_optimizer: Arc<OptimizerState>,
+    parent_residual: Weak<Mutex<Residual>>,
+    values: UpdatedValues,
+    parallel_matrix_count: usize,
+    /// Without the momentum.
     optimizer: OptimizerState,
     data_seed: [u8; 32],
     /// One for each matrix that is updated.
@@ -28,7 +57,7 @@ pub struct PartialUpdate {
 }
 
 impl PartialUpdate {
-    /// Copies `parent`, whose master copy is dropped.
+    /// Starts from `parent`, whose master copy is dropped.
     pub fn new(
         parent: &StageState,
         optimizer_config: &OptimizerConfig,
@@ -52,11 +81,23 @@ impl PartialUpdate {
         {
             optimizer.subspaces = codec.create_subspaces();
         }
+        let layout = weights.get_layout();
+        let values = if codec_config.rounds_state(layout) {
+            UpdatedValues::Rounded(Vec::new())
+        } else {
+            let mut momentum = parent.optimizer.momentum.to_vec(layout.get_trainable_matrices());
+            momentum.resize(layout.get_trainable_value_count(), Bf16::default());
+            UpdatedValues::Dense(weights.to_vec(), momentum)
+        };
         Ok(Self {
             config: optimizer_config.clone(),
             codec,
             learning_rate_scale,
-            weights: weights.with_values(copy_in_parallel(weights.as_slice())),
+            parent_weights: weights.clone(),
+            parent_optimizer: parent.optimizer.clone(),
+            parent_residual: Arc::downgrade(&parent.residual),
+            values,
+            parallel_matrix_count: codec_config.count_parallel_matrices(layout),
             optimizer,
             data_seed: parent.get_data_seed(),
             matrix_digests: Vec::new(),
@@ -79,57 +120,117 @@ impl PartialUpdate {
         encoded_prefix: &[u8],
         apply_update: impl Fn(MatrixUpdate) -> Result<(), E> + Sync,
     ) -> Result<(), E> {
-        let Self { config, codec, learning_rate_scale, weights, optimizer, matrix_digests, gradient_norms, .. } = self;
-        let (layout, values) = weights.split_mut();
-        let block_count = codec.count_blocks(encoded_prefix);
-        let covered_count = codec.list_matrix_ends(layout).partition_point(|end| *end <= block_count);
-        let (matrices, finished_count) = (&layout.get_trainable_matrices()[..covered_count], matrix_digests.len());
-        let mut subspaces = optimizer.subspaces.iter_mut();
-        let step = Step {
-            config,
-            learning_rate_scale: *learning_rate_scale,
-            gradient_norms,
-            update_count: optimizer.update_count,
-        };
+        let layout = self.parent_weights.get_layout();
+        let block_count = self.codec.count_blocks(encoded_prefix);
+        let covered_count = self.codec.list_matrix_ends(layout).partition_point(|end| *end <= block_count);
+        while self.matrix_digests.len() < covered_count {
+            let end = covered_count.min(self.parallel_matrix_count.saturating_add(self.matrix_digests.len()));
+            self.update_matrices(end, encoded_prefix, &apply_update)?;
+        }
+        Ok(())
+    }
+
+    /// Updates the remaining ones of the first `matrix_count` matrices in parallel.
+    fn update_matrices<E: From<ModelError> + Send>(
+        &mut self,
+        matrix_count: usize,
+        encoded_prefix: &[u8],
+        apply_update: &(impl Fn(MatrixUpdate) -> Result<(), E> + Sync),
+    ) -> Result<(), E> {
+        let Self { config, codec, parent_weights, parent_optimizer, values, optimizer, gradient_norms, .. } = self;
+        let (matrices, stage_index) =
+            (&parent_weights.get_layout().get_matrices()[..matrix_count], parent_weights.get_stage_index());
+        let (learning_rate_scale, update_count) = (self.learning_rate_scale, optimizer.update_count);
+        let step = &Step { config, learning_rate_scale, gradient_norms, update_count };
         let get_lengths = || matrices.iter().map(|matrix| matrix.get_range().len());
-        (
+        let mut dense_slices = match values {
+            UpdatedValues::Dense(weights, momentum) => Vec::from_iter(
+                split_buffer(weights, get_lengths()).into_iter().zip(split_buffer(momentum, get_lengths())),
+            ),
+            UpdatedValues::Rounded(_) => Vec::new(),
+        }
+        .into_iter();
+        let mut subspaces = optimizer.subspaces.iter_mut();
+        let results = (
             matrices,
-            split_buffer(values, get_lengths()),
-            split_buffer(&mut optimizer.momentum, get_lengths()),
             split_buffer(&mut optimizer.second_moments, matrices.iter().map(get_second_moment_count)),
-            Vec::from_iter((0..matrices.len()).map(|index| (index, subspaces.next()))),
+            Vec::from_iter((0..matrix_count).map(|index| (index, dense_slices.next(), subspaces.next()))),
         )
             .into_par_iter()
-            .skip(finished_count)
-            .with_min_len(get_min_task_length(get_lengths().sum::<usize>() / matrices.len().max(1)))
-            .try_for_each(|(matrix, weights, momentum, second_moments, (index, subspace))| {
-                let (mut gradient, offset) = match &*codec {
-                    ReductionCodec::FixedWidth(codec) => {
-                        let blocks = codec.get_covering_blocks(matrix.get_range());
-                        let offset = matrix.offset - codec.get_value_indices(blocks.clone()).start;
-                        (codec.decode_blocks(encoded_prefix, blocks)?, offset)
-                    }
-                    ReductionCodec::Whitened(codec) => {
-                        let subspace = subspace.expect("PartialUpdate::new creates the subspaces");
-                        (codec.decode_matrix(encoded_prefix, index, subspace, config.max_gradient_norm)?, 0)
-                    }
+            .skip(self.matrix_digests.len())
+            .with_min_len(get_min_task_length(get_lengths().sum::<usize>() / matrix_count))
+            .map(|(matrix, second_moments, (index, dense_slices, mut subspace))| {
+                let mut update_values = |weights: &mut [f32], momentum: &mut [Bf16]| {
+                    let (mut gradient, offset) = match &*codec {
+                        ReductionCodec::FixedWidth(codec) => {
+                            let blocks = codec.get_covering_blocks(matrix.get_range());
+                            let offset = matrix.offset - codec.get_value_indices(blocks.clone()).start;
+                            (codec.decode_blocks(encoded_prefix, blocks)?, offset)
+                        }
+                        ReductionCodec::Whitened(codec) => {
+                            let subspace = subspace.as_mut().expect("PartialUpdate::new creates the subspaces");
+                            (codec.decode_matrix(encoded_prefix, index, subspace, config.max_gradient_norm)?, 0)
+                        }
+                    };
+                    let (gradient, momentum) =
+                        (&mut gradient[offset..][..weights.len()], bytemuck::cast_slice_mut(momentum));
+                    apply_update(MatrixUpdate { step, matrix, weights, gradient, momentum, second_moments })
                 };
-                let gradient = &mut gradient[offset..][..weights.len()];
-                let momentum = bytemuck::cast_slice_mut(momentum);
-                apply_update(MatrixUpdate { step: &step, matrix, weights, gradient, momentum, second_moments })
-            })?;
-        let updated_matrices = matrices.iter().skip(finished_count);
-        matrix_digests.extend(updated_matrices.map(|matrix| compute_matrix_digest(matrix, values, optimizer)));
+                if let Some((weights, momentum)) = dense_slices {
+                    update_values(weights, momentum)?;
+                    return Ok(([hash_values(weights), hash_values(momentum)], None));
+                }
+                let mut weights = parent_weights.get_stored_values().copy_matrix(index, matrix);
+                let mut momentum = parent_optimizer.momentum.copy_matrix(index, matrix);
+                update_values(&mut weights, &mut momentum)?;
+                subspace.into_iter().for_each(Subspace::round_directions);
+                let rounding = StateRounding { config, learning_rate_scale, update_count, stage_index };
+                let (weights, momentum) = rayon::join(
+                    || rounding.round_weights(matrix, &weights),
+                    || rounding.round_momentum(matrix, &momentum),
+                );
+                Ok(([weights.get_digest(), momentum.get_digest()], Some((weights, momentum))))
+            });
+        for (digest, rounded) in results.collect::<Result<Vec<_>, E>>()? {
+            self.matrix_digests.push(digest);
+            if let UpdatedValues::Rounded(matrices) = values {
+                matrices.extend(rounded);
+            }
+        }
         Ok(())
+    }
+
+    /// Returns the frozen matrix at `index`, which only the first rounding update changes.
+    fn round_frozen_matrix(&self, index: usize) -> RoundedMatrix {
+        let Self { ref config, learning_rate_scale, parent_weights: ref weights, .. } = *self;
+        if let MatrixValues::Rounded(matrices) = weights.get_stored_values() {
+            return matrices[index].clone();
+        }
+        let (update_count, stage_index) = (self.optimizer.update_count, weights.get_stage_index());
+        let rounding = StateRounding { config, learning_rate_scale, update_count, stage_index };
+        rounding.round_weights(&weights.get_layout().get_matrices()[index], &weights.read_matrix(index))
     }
 
     /// Updates the remaining matrices from the whole `encoded_gradient`.
     pub fn finish(mut self, encoded_gradient: &[u8]) -> Result<StageState, ModelError> {
         self.codec.check_whole_length(encoded_gradient)?;
         self.apply_prefix(encoded_gradient)?;
-        let mut state =
-            StageState::from_hashed_parts(self.weights, None, self.optimizer, self.data_seed, self.matrix_digests);
+        let (weights, momentum) = match std::mem::replace(&mut self.values, UpdatedValues::Rounded(Vec::new())) {
+            UpdatedValues::Dense(weights, momentum) => (MatrixValues::Dense(weights), MatrixValues::Dense(momentum)),
+            UpdatedValues::Rounded(matrices) => {
+                let (mut weights, momentum): (Vec<_>, _) = matrices.into_iter().unzip();
+                let frozen_indices = weights.len()..self.parent_weights.get_layout().get_matrices().len();
+                weights.extend(frozen_indices.map(|index| self.round_frozen_matrix(index)));
+                (MatrixValues::Rounded(weights), MatrixValues::Rounded(momentum))
+            }
+        };
+        let (weights, optimizer) =
+            (self.parent_weights.with_stored_values(weights), OptimizerState { momentum, ..self.optimizer });
+        let mut state = StageState::from_hashed_parts(weights, None, optimizer, self.data_seed, self.matrix_digests);
         state.gradient_norm = Some(self.gradient_norms.into_inner().into_values().fold(0.0, f64::hypot) as f32);
+        if state.get_weights().is_rounded() {
+            state.parent_residual = self.parent_residual;
+        }
         Ok(state)
     }
 }

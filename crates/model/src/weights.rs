@@ -1,14 +1,30 @@
 //! A stage's weights and the sum of their gradients.
 
-use std::sync::{Arc, Weak};
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock, Weak};
 
 use shapeshift_kernels::{Allocator, Buffer};
 
 use crate::passes::PassCache;
+use crate::rounding::MatrixValues;
 use crate::{BoundaryBases, Layout, ModelConfig, ModelError};
 
 /// The most weights in a stage whose per-step buffers are never freed. In larger stages, products outweigh page faults.
 const MAX_SMALL_STAGE_VALUE_COUNT: usize = 4 << 20;
+
+/// The matrices of [`StageWeights`].
+pub struct WeightValues {
+    stored: MatrixValues<f32>,
+    /// See [`StageWeights::as_slice`].
+    decoded: OnceLock<Vec<f32>>,
+}
+
+impl From<MatrixValues<f32>> for Arc<WeightValues> {
+    fn from(stored: MatrixValues<f32>) -> Self {
+        Self::new(WeightValues { stored, decoded: OnceLock::new() })
+    }
+}
 
 /// The immutable weights of one stage. Clones share their memory.
 #[derive(Clone)]
@@ -16,7 +32,7 @@ pub struct StageWeights {
     config: ModelConfig,
     stage_index: usize,
     layout: Layout,
-    values: Arc<Vec<f32>>,
+    values: Arc<WeightValues>,
     pub(crate) pass_cache: Arc<PassCache>,
     /// `None` if the matrices are in the bases of the boundaries, as before the first rotation.
     bases: Option<Arc<BoundaryBases>>,
@@ -31,16 +47,24 @@ impl StageWeights {
             stage_index,
             format!("must be below stage_count {}", config.stage_count),
         )?;
-        let layout = Layout::new(config, stage_index);
-        ModelError::check_length("weight buffer", values.len(), layout.get_value_count())?;
-        let (config, values) = (config.clone(), Arc::new(values));
-        Ok(Self { config, stage_index, layout, values, pass_cache: Arc::default(), bases: None })
+        ModelError::check_length("weight buffer", values.len(), Layout::new(config, stage_index).get_value_count())?;
+        Ok(Self::from_stored_values(config, stage_index, MatrixValues::Dense(values)))
+    }
+
+    /// `values` must have all matrices of the stage's layout.
+    pub(crate) fn from_stored_values(config: &ModelConfig, stage_index: usize, values: MatrixValues<f32>) -> Self {
+        let (layout, config) = (Layout::new(config, stage_index), config.clone());
+        Self { config, stage_index, layout, values: values.into(), pass_cache: Arc::default(), bases: None }
     }
 
     /// Returns the weights with another flat buffer and the same bases. Panics if `values` has another length.
     pub fn with_values(&self, values: Vec<f32>) -> Self {
-        assert_eq!(values.len(), self.values.len(), "the length of values differs from the layout's");
-        Self { values: Arc::new(values), pass_cache: Arc::default(), ..self.clone() }
+        assert_eq!(values.len(), self.layout.get_value_count(), "the length of values differs from the layout's");
+        self.with_stored_values(MatrixValues::Dense(values))
+    }
+
+    pub(crate) fn with_stored_values(&self, values: MatrixValues<f32>) -> Self {
+        Self { values: values.into(), pass_cache: Arc::default(), ..self.clone() }
     }
 
     pub(crate) fn with_sequence_length(&self, sequence_length: usize) -> Self {
@@ -57,8 +81,8 @@ impl StageWeights {
         self.bases.as_ref()
     }
 
-    /// Identifies the flat buffer, which the versions before and after a boundary fold share.
-    pub fn downgrade_values(&self) -> Weak<Vec<f32>> {
+    /// Identifies the matrices, which the versions before and after a boundary fold share.
+    pub fn downgrade_values(&self) -> Weak<WeightValues> {
         Arc::downgrade(&self.values)
     }
 
@@ -84,7 +108,7 @@ impl StageWeights {
 
     /// Returns whether the process keeps the memory of this stage's tapes and gradient sums for later steps.
     pub fn retains_step_memory(&self) -> bool {
-        self.values.len() <= MAX_SMALL_STAGE_VALUE_COUNT
+        self.layout.get_value_count() <= MAX_SMALL_STAGE_VALUE_COUNT
     }
 
     /// Returns the allocator for buffers that last up to a step and recur in the next one.
@@ -92,14 +116,35 @@ impl StageWeights {
         if self.retains_step_memory() { Buffer::allocate_retained } else { Buffer::allocate }
     }
 
-    /// Returns the flat buffer.
-    pub fn as_slice(&self) -> &[f32] {
-        &self.values
+    pub(crate) fn get_stored_values(&self) -> &MatrixValues<f32> {
+        &self.values.stored
     }
 
-    /// Returns the layout and the flat buffer of weights that no pass has used yet.
-    pub(crate) fn split_mut(&mut self) -> (&Layout, &mut [f32]) {
-        (&self.layout, Arc::make_mut(&mut self.values).as_mut_slice())
+    /// Returns whether the matrices are held entropy-coded, as [`crate::CodecConfig::rounds_state`] selects.
+    pub fn is_rounded(&self) -> bool {
+        matches!(self.values.stored, MatrixValues::Rounded(_))
+    }
+
+    /// Returns the matrix at `index` in the layout. Rounded weights decode it, without Rayon.
+    pub fn read_matrix(&self, index: usize) -> Cow<'_, [f32]> {
+        self.values.stored.read_matrix(index, &self.layout.get_matrices()[index]).expect("weights have every matrix")
+    }
+
+    /// Returns a copy of the flat buffer.
+    pub fn to_vec(&self) -> Vec<f32> {
+        self.values.stored.to_vec(self.layout.get_matrices())
+    }
+
+    /// Returns the flat buffer. Rounded weights keep it from then on, so a node's jobs use [`Self::read_matrix`] instead.
+    pub fn as_slice(&self) -> &[f32] {
+        match (&self.values.stored, self.values.decoded.get()) {
+            (MatrixValues::Dense(values), _) | (_, Some(values)) => values,
+            (MatrixValues::Rounded(_), None) => {
+                // Decoding may run other Rayon tasks on this thread, so it must precede the initialization.
+                let values = self.to_vec();
+                self.values.decoded.get_or_init(|| values)
+            }
+        }
     }
 }
 
@@ -113,6 +158,8 @@ impl std::fmt::Debug for StageWeights {
 /// The sum of microbatch gradients, in the layout of the stage's trainable matrices.
 #[derive(Clone, Debug, PartialEq)]
 pub struct GradientSum {
+    /// The index of the first value in the flat buffer. It is 0 unless this is a copy of some matrices of a device's sum.
+    offset: usize,
     values: Buffer,
 }
 
@@ -121,14 +168,39 @@ impl GradientSum {
     pub fn new(weights: &StageWeights) -> Self {
         let value_count = weights.layout.get_trainable_value_count();
         if !weights.retains_step_memory() {
-            return Self { values: Buffer::allocate_zeroed_in_parallel(value_count) };
+            return Self::create_window(0..value_count);
         }
         let mut values = Buffer::allocate_retained(value_count);
         values.fill(0.0);
-        Self { values }
+        Self { offset: 0, values }
     }
 
-    /// Returns the flat buffer.
+    /// Returns zeros for only the `value_indices` of a gradient.
+    pub fn create_window(value_indices: Range<usize>) -> Self {
+        Self { offset: value_indices.start, values: Buffer::allocate_zeroed_in_parallel(value_indices.len()) }
+    }
+
+    pub fn contains_values(&self, value_indices: &Range<usize>) -> bool {
+        value_indices.is_empty()
+            || (self.offset <= value_indices.start && value_indices.end <= self.offset + self.values.len())
+    }
+
+    fn convert_indices(&self, value_indices: Range<usize>) -> Range<usize> {
+        if value_indices.is_empty() { 0..0 } else { value_indices.start - self.offset..value_indices.end - self.offset }
+    }
+
+    /// Panics unless [`Self::contains_values`].
+    pub fn get_values(&self, value_indices: Range<usize>) -> &[f32] {
+        &self.values[self.convert_indices(value_indices)]
+    }
+
+    /// Panics unless [`Self::contains_values`].
+    pub fn get_values_mut(&mut self, value_indices: Range<usize>) -> &mut [f32] {
+        let indices = self.convert_indices(value_indices);
+        &mut self.values[indices]
+    }
+
+    /// Returns the flat buffer, or the window of it.
     pub fn as_slice(&self) -> &[f32] {
         &self.values
     }

@@ -3,17 +3,12 @@
 use std::path::Path;
 
 use shapeshift_protocol::RunConfig;
-use shapeshift_protocol::ledger::disk_budget::{
-    LOG_BYTES_PER_PARAMETER, MAX_SNAPSHOT_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER,
-};
 
 use crate::error::NodeError;
 use crate::memory::{MemoryModel, Processor};
 use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get_cgroup_memory_limit};
 use crate::settings::{Limits, NodeSettings};
 
-/// A snapshot, its full log, and the next snapshot with an f64 master copy.
-pub(crate) const DISK_BYTES_PER_PARAMETER: u64 = 6 + LOG_BYTES_PER_PARAMETER + MAX_SNAPSHOT_BYTES_PER_PARAMETER;
 /// The ledger, the history and the log on disk.
 const BASE_BYTES: u64 = 64 << 20;
 
@@ -61,18 +56,18 @@ pub fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
     // the middle one, half as many successors are complete before any checkpoint expires.
     // The best checkpoint stays beside the newest one.
     let periodic_count = config.checkpoints.periodic_count.max(2) as u64;
-    let archive_bytes = (periodic_count + (periodic_count / 2).max(1) + 1) * SNAPSHOT_BYTES_PER_PARAMETER;
-    estimate_working_bytes(config, stage_index) + config.count_stage_parameters(stage_index) * archive_bytes
+    let archive_count = periodic_count + (periodic_count / 2).max(1) + 1;
+    estimate_working_bytes(config, stage_index) + archive_count * config.estimate_snapshot_bytes(stage_index)
 }
 
 /// Returns the disk space that a replica of the stage needs without any checkpoint.
 pub(crate) fn estimate_working_bytes(config: &RunConfig, stage_index: usize) -> u64 {
-    BASE_BYTES + config.count_stage_parameters(stage_index) * DISK_BYTES_PER_PARAMETER
+    BASE_BYTES + config.estimate_segment_bytes(stage_index)
 }
 
 /// Returns the free disk space without which a replica of the stage cannot write its next snapshot and ledger entries.
 pub(crate) fn estimate_min_free_bytes(config: &RunConfig, stage_index: usize) -> u64 {
-    BASE_BYTES / 4 + config.count_stage_parameters(stage_index) * MAX_SNAPSHOT_BYTES_PER_PARAMETER
+    BASE_BYTES / 4 + config.estimate_max_snapshot_bytes(stage_index)
 }
 
 fn check_resource(

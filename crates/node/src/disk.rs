@@ -6,10 +6,8 @@ use std::sync::mpsc;
 
 use shapeshift_protocol::feed::LEDGER_LOG_NAME;
 use shapeshift_protocol::io::{Input, StorageRequest, StoredContents};
-use shapeshift_protocol::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
 use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
 
-use crate::capacity::DISK_BYTES_PER_PARAMETER;
 use crate::handle::NodeHandle;
 use crate::resources::get_available_disk_bytes;
 
@@ -18,6 +16,7 @@ pub(crate) struct StorageThread(mpsc::Sender<DiskRequest>);
 
 enum DiskRequest {
     Store(u64, StorageRequest),
+    ReserveSegmentBytes(u64),
     ReadFile(String),
     ReadContents,
 }
@@ -46,6 +45,10 @@ impl StorageThread {
                         }
                         Input::StorageFinished { request_id, result }
                     }
+                    DiskRequest::ReserveSegmentBytes(byte_count) => {
+                        store.segment_bytes = byte_count;
+                        continue;
+                    }
                     DiskRequest::ReadFile(name) => {
                         Input::FileRead(store.store.read_file(&name).map_err(|error| error.to_string()))
                     }
@@ -62,6 +65,11 @@ impl StorageThread {
 
     pub fn submit_request(&self, request_id: u64, request: StorageRequest) {
         let _ = self.0.send(DiskRequest::Store(request_id, request));
+    }
+
+    /// Makes later checkpoints leave `byte_count` for the stage's segments.
+    pub fn reserve_segment_bytes(&self, byte_count: u64) {
+        let _ = self.0.send(DiskRequest::ReserveSegmentBytes(byte_count));
     }
 
     pub fn read_file(&self, name: String) {
@@ -85,6 +93,8 @@ struct LimitedStore<F> {
     store: Store<F>,
     byte_counts: BTreeMap<String, u64>,
     byte_limit: u64,
+    /// The space in which the stage's segments are written.
+    segment_bytes: u64,
 }
 
 fn count_bytes(records: &[bytes::Bytes]) -> u64 {
@@ -95,7 +105,12 @@ impl<F: FileSystem> LimitedStore<F> {
     fn new(store: Store<F>, contents: &StoredContents, byte_limit: u64) -> Self {
         let files = contents.files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
         let logs = contents.logs.iter().map(|(name, records)| (name.clone(), count_bytes(records)));
-        Self { store, byte_counts: files.chain(logs).chain(contents.archives.clone()).collect(), byte_limit }
+        Self {
+            store,
+            byte_counts: files.chain(logs).chain(contents.archives.clone()).collect(),
+            byte_limit,
+            segment_bytes: 0,
+        }
     }
 
     fn execute_request(&mut self, request: StorageRequest) -> Result<(), String> {
@@ -129,8 +144,7 @@ impl<F: FileSystem> LimitedStore<F> {
         reserved_snapshot_count: u64,
     ) -> Result<(), String> {
         let working_files = self.byte_counts.iter().filter(|(name, _)| !name.ends_with(ARCHIVE_SUFFIX));
-        let reserved_bytes = (checkpoint_bytes / SNAPSHOT_BYTES_PER_PARAMETER * DISK_BYTES_PER_PARAMETER)
-            .saturating_sub(working_files.map(|(_, byte_count)| byte_count).sum())
+        let reserved_bytes = self.segment_bytes.saturating_sub(working_files.map(|(_, byte_count)| byte_count).sum())
             + reserved_snapshot_count * checkpoint_bytes;
         let free_bytes = self.count_free_bytes();
         if checkpoint_bytes + reserved_bytes <= free_bytes {
@@ -182,6 +196,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
         let mut store = LimitedStore::new(store, &contents.into(), 500);
+        store.segment_bytes = 320;
         let mut write_file = |name: String, byte_count| {
             let (parts, reserved_snapshot_count) =
                 (vec![vec![0; byte_count].into()], name.starts_with("checkpoint").then_some(0));

@@ -34,7 +34,7 @@ use crate::resources::get_peak_memory_bytes;
 use crate::run_log::{RunLog, log_event};
 use crate::serving::{ChargeSubmission, Inference};
 use crate::settings::NodeSettings;
-use crate::spool::{LimitedSpool, TRANSFER_MEMORY_BYTES};
+use crate::spool::{LimitedSpool, compute_transfer_memory_bytes};
 use crate::stage_zero::StageZero;
 use crate::tensorboard::TensorBoardLog;
 use crate::transport::{Transport, decode_protocol_message};
@@ -328,7 +328,9 @@ impl Driver {
         }
         let reserved_bytes = estimate_disk_bytes(&genesis.config, stage_index);
         let files = Arc::new(LimitedSpool::open(&self.directory.0, reserved_bytes, self.settings.limits.disk_bytes)?);
-        self.handle_input(Input::Spool(TransferSpool { files, memory_byte_limit: TRANSFER_MEMORY_BYTES }));
+        self.storage.reserve_segment_bytes(genesis.config.estimate_segment_bytes(stage_index));
+        let memory_byte_limit = compute_transfer_memory_bytes(&genesis.config, stage_index);
+        self.handle_input(Input::Spool(TransferSpool { files, memory_byte_limit }));
         if stage_index == 0 {
             self.state.stage_zero = Some(StageZero::start(self, genesis)?);
         }

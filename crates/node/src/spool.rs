@@ -4,13 +4,22 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use shapeshift_protocol::RunConfig;
 use shapeshift_storage::{DirectorySpool, Spool, SpooledFile};
 
 use crate::error::NodeError;
 use crate::resources::get_available_disk_bytes;
 
 /// The snapshots and updates for learners that stay in memory.
-pub(crate) const TRANSFER_MEMORY_BYTES: usize = 64 << 20;
+const TRANSFER_MEMORY_BYTES: usize = 64 << 20;
+
+/// Returns the memory for the blobs that learners have pinned. A compact stage also holds a snapshot and a few updates,
+/// because every replica supplies each joiner, and would otherwise write that snapshot to its disk.
+pub(crate) fn compute_transfer_memory_bytes(config: &RunConfig, stage_index: usize) -> usize {
+    let compact_bytes =
+        config.has_compact_state(stage_index).then(|| config.estimate_snapshot_bytes(stage_index) * 5 / 4);
+    TRANSFER_MEMORY_BYTES + compact_bytes.unwrap_or(0) as usize
+}
 
 /// Refuses a file that would take disk space which the stage's own versions need.
 pub(crate) struct LimitedSpool {

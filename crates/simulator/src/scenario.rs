@@ -31,7 +31,12 @@ fn draw_large_model_codec(rng: &mut impl Rng, overlaps_steps: bool) -> CodecConf
     let model = ModelConfig { width: 4096, stage_count: 1 << rng.random_range(1..=5), ..ModelConfig::default() };
     let step_count = [10, 300, 1000, 10_000][rng.random_range(0..=3_u32) as usize];
     let codec = CodecConfig::create_for_model(&model).fit_to_length(step_count);
-    CodecConfig { whitening_threshold: Some(0), ..if overlaps_steps { codec.fit_to_overlap() } else { codec } }
+    let state_rounding_threshold = (step_count >= 1000).then_some(0);
+    CodecConfig {
+        whitening_threshold: Some(0),
+        state_rounding_threshold,
+        ..if overlaps_steps { codec.fit_to_overlap() } else { codec }
+    }
 }
 
 pub(crate) struct Scenario {

@@ -11,11 +11,21 @@ use crate::context::Context;
 /// Returns the digests after updates whose gradients are subnormal, zero, ordinary, of mixed scales and of rank 1.
 pub fn run_updates(
     device: &impl Device<State = Arc<StageState>>,
-    mut state: Arc<StageState>,
+    state: Arc<StageState>,
     optimizer: &OptimizerConfig,
 ) -> Result<Vec<[u8; 32]>, JobError> {
+    run_coded_updates(device, state, optimizer, &CodecConfig::UNCOMPRESSED).map(|(digests, _)| digests)
+}
+
+/// Like [`run_updates`], and returns the last state too.
+fn run_coded_updates(
+    device: &impl Device<State = Arc<StageState>>,
+    mut state: Arc<StageState>,
+    optimizer: &OptimizerConfig,
+    codec: &CodecConfig,
+) -> Result<(Vec<[u8; 32]>, Arc<StageState>), JobError> {
     let (model, stage_index) = (&state.get_weights().get_config().clone(), state.get_weights().get_stage_index());
-    let (codec, containment) = (&CodecConfig::UNCOMPRESSED, &Default::default());
+    let containment = &Default::default();
     let config =
         StageConfig { model, optimizer, codec, containment, batch_tokens: 1, stage_index, is_stale: stage_index == 0 };
     let patterns: [fn(usize, f32) -> f32; 5] = [
@@ -37,7 +47,21 @@ pub fn run_updates(
         state = device.finish_update(update, &gradient)?;
         Ok(state.get_digest())
     };
-    patterns.into_iter().map(apply_update).collect()
+    Ok((patterns.into_iter().map(apply_update).collect::<Result<_, JobError>>()?, state))
+}
+
+#[test]
+fn update_and_serve_a_rounded_state_with_cpu_bits() {
+    let codec = CodecConfig { state_rounding_threshold: Some(0), ..CodecConfig::UNCOMPRESSED };
+    for stage_index in 0..3 {
+        let (state, optimizer) = (create_state(&create_irregular_config(), stage_index), OptimizerConfig::default());
+        let (expected, _) = run_coded_updates(&CpuDevice, state.clone(), &optimizer, &codec).unwrap();
+        let (actual, state) = run_coded_updates(&*SHARED_DEVICE, state, &optimizer, &codec).unwrap();
+        assert!(state.get_weights().is_rounded());
+        assert_eq!(actual, expected);
+        assert_eq!(run_requests(&*SHARED_DEVICE, &state).unwrap(), run_requests(&CpuDevice, &state).unwrap());
+        assert_no_fallback(&SHARED_DEVICE);
+    }
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn run_overlapped_steps(device: &GpuDevice, config: StageConfig, step_count: usi
         let mut sum = device.create_sum(state, 0)?;
         device.add_microbatch(&mut sum, run_microbatch()?)?;
         sums.push(sum);
-        for _ in 0..DeviceWorkload::WEIGHT_TAPE_COUNT {
+        for _ in 0..DeviceWorkload::count_weight_tapes(step_count) {
             weight_tapes.push(run_microbatch()?);
         }
     }
@@ -127,6 +127,7 @@ fn every_stage_of_the_8b_model_fits_its_estimate_and_a_12_gigabyte_card() {
         let workload = DeviceWorkload { model, stage_index, microbatch_tokens: model.sequence_length, step_count };
         let byte_count = workload.estimate_memory_bytes(ElementType::Bf16);
         assert!(byte_count <= 12_000_000_000, "stage {stage_index} needs {byte_count} bytes");
+        assert!(stage_index != 1 || byte_count <= 6_500_000_000, "a middle stage needs {byte_count} bytes");
         let adapter = CappedDriver::wrap_adapter(create_idle_adapter(Arc::new(|_| Ok(()))), byte_count);
         let device = GpuDevice::from_source(adapter.properties.get_id(), Box::new(|| Ok(Vec::new())));
         device.session.lock().session = Some(Session::new(Context::open(&adapter).unwrap(), Ok(())));

@@ -143,7 +143,7 @@ fn run_training(
         (weights.get_layout().get_trainable_value_count(), weights.get_layout().get_trainable_matrices());
     let mut gradient = Vec::new();
     for value_indices in [0..value_count / 2, value_count / 2..value_count] {
-        gradient.extend_from_slice(&device.complete_values(&mut sum, value_indices.clone())?.as_slice()[value_indices]);
+        gradient.extend_from_slice(device.complete_values(&mut sum, value_indices.clone())?.get_values(value_indices));
     }
     results.extend(matrices.iter().map(|matrix| (matrix.name.clone(), gradient[matrix.get_range()].to_vec())));
     Ok(results)

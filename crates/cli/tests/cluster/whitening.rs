@@ -35,8 +35,26 @@ const FIXED_WIDTH_BYTES_PER_TOKEN: f64 = 155_648.0 * 4.0 / 256.0;
 
 #[test]
 fn trains_like_one_process_despite_a_crash_a_join_and_a_restart() {
+    check_training_under_faults(CONFIG);
+}
+
+#[test]
+fn rounded_state_trains_like_one_process_despite_a_crash_a_join_and_a_restart() {
+    let workspace = check_training_under_faults(&CONFIG.replace("[codec]", "[codec]\nstate_rounding_threshold = 0"));
+    workspace.run_successfully("export-stage --data-dir joiner --output stage.safetensors");
+    let files = std::fs::read_dir(workspace.get_path("joiner/state")).unwrap().map(|entry| entry.unwrap().path());
+    let snapshot = files.into_iter().find(|path| path.extension().is_some_and(|it| it == "safetensors")).unwrap();
+    let [snapshot_bytes, export_bytes] =
+        [snapshot, workspace.get_path("stage.safetensors")].map(|path| path.metadata().unwrap().len());
+    assert!(
+        2 * snapshot_bytes < export_bytes,
+        "the snapshot has {snapshot_bytes} bytes, and the export {export_bytes}"
+    );
+}
+
+fn check_training_under_faults(config_text: &str) -> Workspace {
     let workspace = Workspace::new();
-    workspace.write_file("config.toml", CONFIG);
+    workspace.write_file("config.toml", config_text);
     let options = format!("{OPTIONS} --seed {SEED}");
     let mut local = workspace.spawn_local(&options);
     local.wait_for_step(5);
@@ -69,6 +87,7 @@ fn trains_like_one_process_despite_a_crash_a_join_and_a_restart() {
     let mut events = workspace.read_histories().into_iter().flatten().map(|record| record.event);
     assert_eq!(events.find(|event| matches!(event, Event::Quarantined { .. })), None);
     workspace.check_history();
+    workspace
 }
 
 #[test]

@@ -11,6 +11,7 @@ fn get_later_settings() -> Value {
             "optimizer": { "stale_gradient_weight": 1.0, "extrapolation_gain": 0.0 },
             "codec": {
                 "row_coding": "fixed", "whitening_threshold": null, "whitening_step": 1.0, "whitening_feedback": 0.0,
+                "state_rounding_threshold": null,
             },
             "training": {
                 "stale_stage_fraction": 0.5, "min_steps_in_flight": 2, "max_steps_in_flight": 2,

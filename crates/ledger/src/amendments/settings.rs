@@ -27,8 +27,9 @@ const POLICY_SETTINGS: [&str; 10] = [
     "optimizer.warmup_fraction",
 ];
 /// The result of an update depends on these, so its log record and its offer carry their changes.
-const UPDATE_SETTINGS: [&str; 14] = [
+const UPDATE_SETTINGS: [&str; 15] = [
     "codec.reduction_bits",
+    "codec.state_rounding_threshold",
     "codec.whitening_feedback",
     "codec.whitening_step",
     "codec.whitening_threshold",

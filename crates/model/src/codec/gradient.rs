@@ -46,7 +46,7 @@ impl GradientCodec {
         let mut bytes = vec![0; self.get_byte_count(blocks.clone())];
         self.split_batches(&mut bytes).for_each(|(batch_index, batch)| {
             let length = self.get_batch_length(batch);
-            let values = &gradient.as_slice()[blocks.start * BLOCK_LENGTH + batch_index * BATCH_LENGTH..];
+            let values = &gradient.get_values(self.get_value_indices(blocks.clone()))[batch_index * BATCH_LENGTH..];
             match values.get(..length) {
                 Some(values) => quantize_rows(values, BLOCK_LENGTH, self.bits, batch),
                 None => {

@@ -12,7 +12,7 @@ use std::ops::DerefMut;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ModelConfig, ModelError};
+use crate::{Layout, ModelConfig, ModelError};
 pub use gradient::GradientCodec;
 use quantize::{UNCOMPRESSED_BITS, dequantize_rows, get_row_byte_count, is_supported, quantize_rows};
 pub use reduction::ReductionCodec;
@@ -46,6 +46,9 @@ pub struct CodecConfig {
     pub whitening_step: f32,
     /// The share of a replica's rounding errors that it adds to its next contribution.
     pub whitening_feedback: f32,
+    /// The updates of a stage with more trained values than this round its weights and momentum, to under 2 bytes a
+    /// parameter instead of 6. A smaller stage is copied in seconds anyway (`journal/compact-stage.md`).
+    pub state_rounding_threshold: Option<usize>,
 }
 
 impl Default for CodecConfig {
@@ -58,6 +61,7 @@ impl Default for CodecConfig {
             whitening_threshold: Some(1 << 20),
             whitening_step: DEFAULT_WHITENING_STEP,
             whitening_feedback: DEFAULT_WHITENING_FEEDBACK,
+            state_rounding_threshold: Some(1 << 24),
         }
     }
 }
@@ -72,7 +76,13 @@ impl CodecConfig {
         whitening_threshold: None,
         whitening_step: DEFAULT_WHITENING_STEP,
         whitening_feedback: DEFAULT_WHITENING_FEEDBACK,
+        state_rounding_threshold: None,
     };
+
+    /// Returns whether the updates of the stage with `layout` round its state.
+    pub fn rounds_state(&self, layout: &Layout) -> bool {
+        self.state_rounding_threshold.is_some_and(|count| layout.get_trainable_value_count() > count)
+    }
 
     /// Returns the defaults of a new run. Bytes limit the step of a wide model, so its rows are whitened.
     pub fn create_for_model(model: &ModelConfig) -> Self {

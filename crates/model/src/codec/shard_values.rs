@@ -8,7 +8,7 @@ impl ReductionCodec {
     /// Returns the values of `blocks` in `gradient`.
     pub(crate) fn read_values(&self, gradient: &GradientSum, blocks: Range<usize>) -> Vec<f32> {
         match self {
-            Self::FixedWidth(codec) => gradient.as_slice()[codec.get_value_indices(blocks)].to_vec(),
+            Self::FixedWidth(codec) => gradient.get_values(codec.get_value_indices(blocks)).to_vec(),
             Self::Whitened(codec) => codec.read_values(gradient, &blocks),
         }
     }

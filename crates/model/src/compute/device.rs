@@ -81,7 +81,7 @@ pub trait Device: Send + Sync {
 
     fn add_microbatch(&self, sum: &mut Self::GradientSum, tape: Self::WeightTape) -> Result<(), JobError>;
 
-    /// Returns `sum` in host memory. Only the values at `value_indices` have to be complete.
+    /// Returns the values of `sum` at `value_indices` in host memory. Other values may be incomplete or absent.
     fn complete_values<'a>(
         &self,
         sum: &'a mut Self::GradientSum,

@@ -15,6 +15,12 @@ use crate::{
 /// Creates a state. The result has the same bits on every backend, and no device failure makes the job fail.
 pub enum DeriveJob {
     Initialize(Seed),
+    /// Gives the function of `Initialize(weight_seed)`, rounded. It is in a private basis from the start, because a
+    /// later fold of the interior would give an unrounded version. `basis_seed` must stay within the stage.
+    InitializeRounded {
+        weight_seed: Seed,
+        basis_seed: Seed,
+    },
     /// Decodes a `safetensors` file.
     Import(Bytes),
     Restore(StoredState),

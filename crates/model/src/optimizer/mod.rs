@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use shapeshift_kernels::run_vectorized;
 
 use crate::codec::whitened::Subspace;
-use crate::numeric::{Bf16, compute_squared_norm, copy_in_parallel};
+use crate::numeric::{Bf16, compute_squared_norm};
+use crate::rounding::MatrixValues;
 use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
 use kernels::HostKernels;
@@ -19,6 +20,8 @@ pub use kernels::{MatrixRegion, MuonKernels};
 use orthogonalization::add_orthogonalized;
 
 const ADAM_EPSILON: f32 = 1e-10;
+/// Over the learning rate. Pure noise gives 0.23 with `adam_beta1` 0.9, and the rows of rare tokens less.
+const ADAM_UPDATE_RMS: f32 = 0.125;
 /// The Frobenius norm below which a Muon direction counts as zero; its reciprocal must fit in f32.
 const MIN_DIRECTION_NORM: f64 = 1e-30;
 
@@ -27,7 +30,7 @@ const MIN_DIRECTION_NORM: f64 = 1e-30;
 pub(crate) struct OptimizerState {
     pub(crate) update_count: u64,
     /// Muon's momentum or Adam's first moment, in the layout of the trainable matrices.
-    pub(crate) momentum: Vec<Bf16>,
+    pub(crate) momentum: MatrixValues<Bf16>,
     /// Adam's second moment for each row of the embedding, then of the head.
     pub(crate) second_moments: Vec<f32>,
     /// One for each trainable matrix, after the first update with the whitened codec.
@@ -40,15 +43,14 @@ pub(crate) fn get_second_moment_count(matrix: &MatrixLayout) -> usize {
 }
 
 impl OptimizerState {
-    /// Returns the state from which the next step starts: the same moments and a higher update count.
+    /// Returns the state from which the next step starts: a higher update count, and the same moments apart from the momentum.
     pub(crate) fn start_step(&self, layout: &Layout) -> Self {
         let mut state = Self {
             update_count: self.update_count.saturating_add(1),
-            momentum: copy_in_parallel(&self.momentum),
+            momentum: MatrixValues::default(),
             second_moments: self.second_moments.clone(),
             subspaces: self.subspaces.clone(),
         };
-        state.momentum.resize(layout.get_trainable_value_count(), Bf16::default());
         state.second_moments.resize(layout.get_matrices().iter().map(get_second_moment_count).sum(), 0.0);
         state
     }
@@ -80,6 +82,11 @@ impl MatrixUpdate<'_> {
         self.second_moments.is_empty()
     }
 
+    /// Returns the root mean square of the entries of a Muon update whose singular values are 1.
+    pub fn get_muon_step_size(&self) -> f32 {
+        self.step.config.get_muon_step_size(self.matrix, self.step.learning_rate_scale)
+    }
+
     /// Updates the weights and moments in place.
     pub fn apply_on_host(self) {
         let is_muon = self.is_muon();
@@ -102,6 +109,34 @@ impl MatrixUpdate<'_> {
         momentum: &mut K::Momentum,
     ) {
         self.step.apply_muon(kernels, self.matrix, weights, gradient, momentum);
+    }
+}
+
+impl OptimizerConfig {
+    /// Returns the root mean square of the entries of a Muon update whose singular values are 1.
+    fn get_muon_step_size(&self, matrix: &MatrixLayout, learning_rate_scale: f32) -> f32 {
+        let MatrixLayout { row_count, column_count, full_column_count, .. } = *matrix;
+        if matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {
+            return self.boundary_learning_rate * learning_rate_scale / (row_count.max(column_count) as f32).sqrt();
+        }
+        let learning_rate = self.muon_learning_rate * learning_rate_scale;
+        // Every stage writes to the same few channels of a narrow boundary (`journal/narrow-boundary.md`).
+        learning_rate / (row_count as f32).sqrt() * (column_count as f32 / full_column_count as f32)
+    }
+
+    fn get_adam_peak_rate(&self, matrix: &MatrixLayout) -> f32 {
+        match matrix.role {
+            MatrixRole::Head => self.head_learning_rate / matrix.column_count as f32,
+            _ => self.embedding_learning_rate,
+        }
+    }
+
+    /// Returns about the root mean square of an update of `matrix` at the peak rate.
+    pub(crate) fn estimate_update_rms(&self, matrix: &MatrixLayout) -> f32 {
+        match get_second_moment_count(matrix) {
+            0 => self.get_muon_step_size(matrix, 1.0),
+            _ => ADAM_UPDATE_RMS * self.get_adam_peak_rate(matrix),
+        }
     }
 }
 
@@ -134,15 +169,11 @@ impl Step<'_> {
             kernels.add_scaled(gradient, self.config.stale_gradient_weight - 1.0, &stale_gradient);
         }
         let (row_count, column_count) = (matrix.row_count, matrix.column_count);
-        // The root mean square of the update's entries.
-        let entry_step_size = if matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {
-            self.config.boundary_learning_rate * self.learning_rate_scale / (row_count.max(column_count) as f32).sqrt()
-        } else {
+        let entry_step_size = self.config.get_muon_step_size(matrix, self.learning_rate_scale);
+        if !matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {
             let learning_rate = self.config.muon_learning_rate * self.learning_rate_scale;
             kernels.scale_values(weights, 1.0 - learning_rate * self.config.weight_decay);
-            // Every stage writes to the same few channels of a narrow boundary (`journal/narrow-boundary.md`).
-            learning_rate / (row_count as f32).sqrt() * (column_count as f32 / matrix.full_column_count as f32)
-        };
+        }
         let norm = kernels.compute_squared_norm(gradient).sqrt();
         if norm < MIN_DIRECTION_NORM {
             return;
@@ -172,11 +203,7 @@ impl Step<'_> {
         momentum: &mut [Bf16],
         second_moments: &mut [f32],
     ) {
-        let width = matrix.column_count;
-        let peak_rate = match matrix.role {
-            MatrixRole::Head => self.config.head_learning_rate / width as f32,
-            _ => self.config.embedding_learning_rate,
-        };
+        let (width, peak_rate) = (matrix.column_count, self.config.get_adam_peak_rate(matrix));
         let (beta1, beta2) = (self.config.adam_beta1, self.config.adam_beta2);
         let [first_correction, second_correction] =
             [beta1, beta2].map(|beta| (1.0 - libm::pow(f64::from(beta), self.update_count as f64)) as f32);

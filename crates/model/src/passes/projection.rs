@@ -16,6 +16,8 @@ struct PackedCopies {
     /// The first index is `is_bf16`.
     floats: [[Option<Arc<PackedMatrix>>; 2]; 2],
     quantized: [Option<Arc<QuantizedMatrix>>; 2],
+    /// The values of a rounded embedding.
+    decoded: Option<Arc<Vec<f32>>>,
 }
 
 /// Data that the passes derive from a stage's weights and configuration.
@@ -119,13 +121,23 @@ impl StageWeights {
     /// Returns whether the exit to a full-width boundary is the identity, which holds unless a full fold has changed it.
     pub(crate) fn has_identity_exit(&self) -> bool {
         *self.pass_cache.has_identity_exit.get_or_init(|| {
-            let exit = &self.get_layout().get_matrices()[self.get_output_index()];
-            let mut rows = self.as_slice()[exit.get_range()].chunks_exact(exit.column_count).enumerate();
             let is_unit_row = |(index, row): (usize, &[f32])| {
                 row[index] == 1.0 && row.iter().filter(|value| **value != 0.0).count() == 1
             };
-            self.get_config().boundary_width.is_none() && !self.is_last_stage() && rows.all(is_unit_row)
+            let config = self.get_config();
+            config.boundary_width.is_none()
+                && !self.is_last_stage()
+                && self.read_matrix(self.get_output_index()).chunks_exact(config.width).enumerate().all(is_unit_row)
         })
+    }
+
+    /// Calls `read_rows` with the first matrix, which is the embedding at stage 0.
+    pub(super) fn read_embedding(&self, read_rows: impl FnOnce(&[f32])) {
+        if !self.is_rounded() {
+            return read_rows(self.as_slice());
+        }
+        let decode_matrix = |_| self.read_matrix(0).into_owned();
+        read_rows(&self.create_exact_projector(0).get_or_create_copy(0, |copies| &mut copies.decoded, decode_matrix));
     }
 
     /// Lists the stage's blocks in order. A block's matrices are consecutive, in the order of [`MatrixRole`].
@@ -168,11 +180,17 @@ impl StageWeights {
 }
 
 impl Projector<'_> {
-    /// Returns the matrix at `index` as it maps a layer's input to its output, or the transpose if `is_backward`.
-    fn get_matrix(&self, index: usize, is_backward: bool) -> MatrixView<'_, f32> {
-        let matrix = &self.weights.get_layout().get_matrices()[index];
-        let view = matrix.get_view(self.weights.as_slice());
-        if is_backward == (matrix.role == MatrixRole::Head) { view } else { view.transpose() }
+    /// Returns the input and the output width of the layer at `index`, or the reverse if `is_backward`.
+    fn get_widths(&self, index: usize, is_backward: bool) -> [usize; 2] {
+        let MatrixLayout { role, row_count, column_count, .. } = self.weights.get_layout().get_matrices()[index];
+        if is_backward == (role == MatrixRole::Head) { [row_count, column_count] } else { [column_count, row_count] }
+    }
+
+    /// Calls `pack` with the matrix at `index` as it maps a layer's input to its output, or the transpose if `is_backward`.
+    fn pack_matrix<T>(&self, index: usize, is_backward: bool, pack: impl FnOnce(MatrixView<f32>) -> T) -> T {
+        let (matrix, values) = (&self.weights.get_layout().get_matrices()[index], self.weights.read_matrix(index));
+        let view = MatrixView::new(&values, matrix.row_count, matrix.column_count);
+        pack(if is_backward == (matrix.role == MatrixRole::Head) { view } else { view.transpose() })
     }
 
     fn is_quantized(&self, matrix: &MatrixLayout) -> bool {
@@ -201,7 +219,11 @@ impl Projector<'_> {
         self.get_or_create_copy(
             index,
             |copies| &mut copies.floats[usize::from(self.precision.is_bf16())][usize::from(is_backward)],
-            |allocator| PackedMatrix::with_allocator(self.get_matrix(index, is_backward), self.precision, allocator),
+            |allocator| {
+                self.pack_matrix(index, is_backward, |view| {
+                    PackedMatrix::with_allocator(view, self.precision, allocator)
+                })
+            },
         )
     }
 
@@ -209,18 +231,20 @@ impl Projector<'_> {
         self.get_or_create_copy(
             index,
             |copies| &mut copies.quantized[usize::from(is_backward)],
-            |allocator| QuantizedMatrix::new(self.get_matrix(index, is_backward), OperandSide::Right, allocator),
+            |allocator| {
+                self.pack_matrix(index, is_backward, |view| QuantizedMatrix::new(view, OperandSide::Right, allocator))
+            },
         )
     }
 
     /// Returns the sum of the products of each input with the matrix at its index. All must have one output width.
     fn sum_products(&self, terms: &[(usize, &[f32])], is_backward: bool) -> Buffer {
-        let output_width = self.get_matrix(terms[0].0, is_backward).get_column_count();
+        let [_, output_width] = self.get_widths(terms[0].0, is_backward);
         let mut output = (self.allocate_buffer)(self.row_count * output_width);
         let mut mode = WriteMode::Overwrite;
         for &(index, input) in terms {
             let output = MatrixViewMut::new(&mut output, self.row_count, output_width);
-            let input = MatrixView::new(input, self.row_count, self.get_matrix(index, is_backward).get_row_count());
+            let input = MatrixView::new(input, self.row_count, self.get_widths(index, is_backward)[0]);
             if self.is_quantized(&self.weights.get_layout().get_matrices()[index]) {
                 let input = QuantizedMatrix::new(input, OperandSide::Left, Buffer::allocate);
                 multiply_quantized(output, &[[&input, &self.get_quantized_matrix(index, is_backward)]], mode);

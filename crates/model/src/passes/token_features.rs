@@ -81,11 +81,13 @@ impl StageWeights {
             rows.next().expect("inputs have row_count rows").copy_from_slice(values);
             tokens.extend(token);
         };
-        let embed_token = |&token: &u32| (&self.as_slice()[token as usize * width..][..width], Some(token));
         for input in inputs {
             match *input {
                 StageInput::Activations(values) => config.split_token_column(values).for_each(&mut append_row),
-                StageInput::Tokens(tokens) => tokens.iter().map(embed_token).for_each(&mut append_row),
+                StageInput::Tokens(tokens) => self.read_embedding(|embedding| {
+                    let embed_token = |&token: &u32| (&embedding[token as usize * width..][..width], Some(token));
+                    tokens.iter().map(embed_token).for_each(&mut append_row);
+                }),
             }
         }
         BoundaryRows { channels, tokens }

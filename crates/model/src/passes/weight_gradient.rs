@@ -149,11 +149,6 @@ impl GradientAccumulator {
         weights.accumulate_gradient(tape, &mut self.sum);
     }
 
-    /// Returns the sum without the deferred products, for adding terms that were computed elsewhere.
-    pub fn get_partial_sum(&mut self) -> &mut GradientSum {
-        &mut self.sum
-    }
-
     /// Returns the sum, in which the values at `value_indices` include every microbatch.
     pub fn complete_values(&mut self, value_indices: Range<usize>) -> &GradientSum {
         let weights = self.state.get_weights();

@@ -6,6 +6,7 @@ mod fixtures;
 mod pipelining;
 mod residuals;
 mod rotation;
+mod rounding;
 mod row_codec;
 mod snapshot;
 mod training;

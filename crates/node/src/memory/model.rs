@@ -2,7 +2,7 @@
 
 use shapeshift_backend_gpu::{DeviceWorkload, ElementType};
 use shapeshift_model::{Layout, MatrixLayout, MatrixRole, ReductionCodec, StageSizes, get_encoded_byte_count};
-use shapeshift_protocol::ledger::disk_budget::{LOG_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER};
+use shapeshift_protocol::ledger::disk_budget::LOG_BYTES_PER_PARAMETER;
 use shapeshift_protocol::ledger::serving::get_cache_bytes;
 use shapeshift_protocol::{MemoryLimits, RunConfig};
 
@@ -78,9 +78,16 @@ pub struct MemoryModel<'a> {
     sizes: StageSizes,
     encoded_gradient_bytes: usize,
     version_bytes: usize,
-    /// The scratch space of the matrices that are updated at the same time.
+    /// The scratch space of an update or a fold.
     update_bytes: usize,
     workload: ReplicaWorkload,
+}
+
+/// Returns the sum of the `count` largest results of `count_bytes` for the trainable matrices of `layout`.
+fn sum_largest(layout: &Layout, count: usize, count_bytes: impl Fn(&MatrixLayout) -> usize) -> usize {
+    let mut byte_counts = Vec::from_iter(layout.get_trainable_matrices().iter().map(count_bytes));
+    byte_counts.sort_unstable();
+    byte_counts.iter().rev().take(count).sum()
 }
 
 impl<'a> MemoryModel<'a> {
@@ -90,24 +97,40 @@ impl<'a> MemoryModel<'a> {
         let encoded_gradient_bytes = codec.estimate_byte_count() as usize;
         // Error feedback takes a byte for each value that the replica contributes, and one for each that it sums. The
         // whitening directions take up to a quarter.
-        let whitening_bytes = match codec {
+        let (error_bytes, direction_bytes) = match codec {
             ReductionCodec::Whitened(_) => {
                 let count = sizes.trainable_count;
-                count + count / config.placement.get_formation_size(stage_index) + count / 4
+                (count + count / config.placement.get_formation_size(stage_index), count / 4)
             }
-            ReductionCodec::FixedWidth(_) => 0,
-        };
-        let version_bytes =
-            4 * sizes.parameter_count + 2 * sizes.trainable_count + whitening_bytes + encoded_gradient_bytes;
-        let count_scratch_values = |matrix: &MatrixLayout| match matrix.role {
-            MatrixRole::Embedding | MatrixRole::Head => matrix.get_range().len(),
-            _ if processor.has_gpu => matrix.get_range().len(),
-            _ => StageSizes::count_muon_values(matrix),
+            ReductionCodec::FixedWidth(_) => (0, 0),
         };
         let layout = Layout::new(&config.model, stage_index);
-        let mut scratch_counts = Vec::from_iter(layout.get_trainable_matrices().iter().map(count_scratch_values));
-        scratch_counts.sort_unstable();
-        let update_bytes = 4 * scratch_counts.iter().rev().take(processor.thread_count).sum::<usize>();
+        let count_scratch_bytes = |matrix: &MatrixLayout| {
+            let value_count = matrix.get_range().len();
+            let is_adam = matches!(matrix.role, MatrixRole::Embedding | MatrixRole::Head);
+            let decoded_bytes = if config.codec.rounds_state(&layout) { 6 * value_count } else { 0 };
+            decoded_bytes
+                + 4 * if is_adam || processor.has_gpu { value_count } else { StageSizes::count_muon_values(matrix) }
+        };
+        let parallel_count = processor.thread_count.min(config.codec.count_parallel_matrices(&layout));
+        let mut update_bytes = sum_largest(&layout, parallel_count, count_scratch_bytes);
+        if processor.has_gpu {
+            // A stripe of the gradient sum spans two large matrices, unless the stage is small.
+            update_bytes += sum_largest(&layout, 2, |matrix| 4 * matrix.get_range().len());
+        }
+        let version_bytes = if config.has_compact_state(stage_index) {
+            // Only the newest two versions keep their errors, and a fold copies no matrix.
+            update_bytes += 2 * error_bytes;
+            config.estimate_snapshot_bytes(stage_index) as usize + direction_bytes / 2
+        } else {
+            let byte_count = 4 * sizes.parameter_count
+                + 2 * sizes.trainable_count
+                + error_bytes
+                + direction_bytes
+                + encoded_gradient_bytes;
+            update_bytes = update_bytes.max(byte_count);
+            byte_count
+        };
         let workload = ReplicaWorkload::default();
         Self { config, stage_index, processor, sizes, encoded_gradient_bytes, version_bytes, update_bytes, workload }
     }
@@ -140,8 +163,8 @@ impl<'a> MemoryModel<'a> {
 
     /// Returns the memory for reading a snapshot and a full log, and for replaying the log.
     pub fn estimate_restoration_bytes(&self) -> u64 {
-        let bytes_per_parameter = 3 * SNAPSHOT_BYTES_PER_PARAMETER + LOG_BYTES_PER_PARAMETER + 4;
-        (BASE_BYTES / 2) as u64 + bytes_per_parameter * self.sizes.parameter_count as u64
+        let log_bytes = (LOG_BYTES_PER_PARAMETER + 4) * self.sizes.parameter_count as u64;
+        (BASE_BYTES / 2) as u64 + 3 * self.config.estimate_snapshot_bytes(self.stage_index) + log_bytes
     }
 
     /// Bounds the buffer pools of two threads, and likewise the partly used pages of the allocator.
@@ -166,7 +189,8 @@ impl<'a> MemoryModel<'a> {
     pub fn limit_tapes(&self, limits: MemoryLimits, byte_count: u64) -> MemoryLimits {
         let step_bytes = byte_count as usize / self.count_computing_steps();
         let operand_bytes = step_bytes / 8;
-        let weight_tape_count = (operand_bytes / self.get_weight_tape_bytes()).max(DeviceWorkload::WEIGHT_TAPE_COUNT);
+        let weight_tape_count =
+            (operand_bytes / self.get_weight_tape_bytes()).max(DeviceWorkload::count_weight_tapes(1));
         MemoryLimits {
             tape_byte_count: limits.tape_byte_count.min(step_bytes - 2 * operand_bytes),
             weight_tape_count: limits.weight_tape_count.min(weight_tape_count),
@@ -192,7 +216,7 @@ impl<'a> MemoryModel<'a> {
             tape_byte_count: interpolate(0, tape_bytes),
             microbatch_token_count: config.get_microbatch_tokens(),
             weight_tape_count: if processor.has_gpu {
-                DeviceWorkload::WEIGHT_TAPE_COUNT
+                DeviceWorkload::count_weight_tapes(self.count_computing_steps())
             } else {
                 interpolate(1, tape_bytes / weight_tape_bytes)
             },
@@ -233,8 +257,10 @@ impl<'a> MemoryModel<'a> {
                 * self.count_closed_step_bytes(),
             limits.cache_byte_count,
             self.workload.shard_count * MANIFEST_BYTES_PER_SHARD,
-            // The file and the state of a checkpoint that is being transferred, or the gradient sums of proofs.
-            2 * SNAPSHOT_BYTES_PER_PARAMETER as usize * self.sizes.parameter_count,
+            // The file and the state of a checkpoint that is being transferred, or the perturbed weights of a check and,
+            // without a GPU, the gradient sums of a proof and a check.
+            (2 * self.config.estimate_snapshot_bytes(self.stage_index) as usize)
+                .max(if self.processor.has_gpu { 4 } else { 12 } * self.sizes.parameter_count),
         ];
         self.estimate_restoration_bytes().max(parts.iter().sum::<usize>() as u64)
     }
@@ -257,19 +283,19 @@ impl<'a> MemoryModel<'a> {
         if self.processor.has_gpu {
             return GPU_DRIVER_BYTES + step_count * tape_bytes;
         }
-        let packed_bytes = if self.processor.has_bf16 { 4 } else { 8 } * sizes.operand_count;
+        let is_compact = self.config.has_compact_state(self.stage_index);
+        let embedding_bytes = usize::from(is_compact) * 4 * (sizes.parameter_count - sizes.operand_count);
+        let packed_bytes = if self.processor.has_bf16 { 4 } else { 8 } * sizes.operand_count + embedding_bytes;
         let operand_bytes = limits.weight_tape_count * self.get_weight_tape_bytes() + limits.deferred_byte_count;
         let step_bytes = packed_bytes + 4 * sizes.trainable_count + tape_bytes + operand_bytes;
-        let inference_bytes = limits.pinned_version_count * 4 * sizes.operand_count;
+        let inference_bytes = limits.pinned_version_count * (4 * sizes.operand_count + embedding_bytes);
         step_count * step_bytes + self.get_weight_tape_bytes() + inference_bytes
     }
 
     /// An update or a fold, besides the version that an update gives.
     fn count_transition_bytes(&self) -> usize {
         // The contributions that are sent and received, the sums, a log record and the history for learners.
-        let encoded_bytes = 5 * self.encoded_gradient_bytes;
-        let downloaded_sum_bytes = if self.processor.has_gpu { 4 * self.sizes.trainable_count } else { 0 };
-        encoded_bytes + self.version_bytes.max(self.update_bytes + downloaded_sum_bytes)
+        5 * self.encoded_gradient_bytes + self.update_bytes
     }
 
     fn count_open_steps(&self, limits: &MemoryLimits) -> usize {

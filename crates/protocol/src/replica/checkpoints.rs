@@ -8,7 +8,6 @@ use super::archive::ArchiveKey;
 use crate::context::Context;
 use crate::held_copies::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
 use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand, CheckpointKind};
-use crate::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::version::{Position, Version};
 
@@ -52,7 +51,7 @@ fn count_available_holders(
 /// write it, so 1, 3, 7, ... older ones are added with each timeout since `shortage_time`.
 fn is_designated_holder(context: &Context, checkpoint: &Checkpoint, shortage_time: Instant) -> bool {
     let Context { ledger, stage_index, member_id, now, .. } = *context;
-    let snapshot_bytes = SNAPSHOT_BYTES_PER_PARAMETER * ledger.get_config().count_stage_parameters(stage_index);
+    let snapshot_bytes = ledger.get_config().estimate_snapshot_bytes(stage_index);
     let timeout_seconds = SHORTAGE_TIMEOUT.as_secs() + snapshot_bytes / DOWNLOAD_BYTES_PER_SECOND;
     let added_count = (1 << ((now - shortage_time).as_secs() / timeout_seconds).min(30)) - 1;
     ledger.is_available(member_id)

@@ -18,9 +18,7 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
-use crate::ledger::disk_budget::{
-    MAX_SEGMENT_FOLD_COUNT, MAX_SNAPSHOT_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER,
-};
+use crate::ledger::disk_budget::MAX_SEGMENT_FOLD_COUNT;
 use crate::version::{Digest, Position, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -383,9 +381,9 @@ impl Persistence {
 
 /// Whether a log record of `byte_count` would take the disk space of the next snapshot, without which the log is never deleted.
 fn takes_snapshot_space(context: &Context, byte_count: usize) -> bool {
-    let parameter_count = context.ledger.get_config().count_stage_parameters(context.stage_index);
-    let [min_bytes, max_bytes] =
-        [SNAPSHOT_BYTES_PER_PARAMETER, MAX_SNAPSHOT_BYTES_PER_PARAMETER].map(|bytes| bytes * parameter_count);
+    let (config, stage_index) = (context.ledger.get_config(), context.stage_index);
+    let (min_bytes, max_bytes) =
+        (config.estimate_snapshot_bytes(stage_index), config.estimate_max_snapshot_bytes(stage_index));
     (min_bytes..max_bytes + byte_count as u64).contains(&context.environment.free_disk_bytes)
 }
 

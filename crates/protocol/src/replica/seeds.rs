@@ -240,8 +240,11 @@ impl SeedExchange {
         }
         // The tip can only be the initial weights of an aborted attempt, which must not become an ancestor.
         chain.clear(context);
-        let weights = self.initial_weights.clone().unwrap_or(InitialWeights::Seed(seeds.remove(0)));
+        let weights = self.initial_weights.clone().unwrap_or(InitialWeights::Seed(seeds[0].clone()));
         let job = match weights {
+            InitialWeights::Seed(weight_seed) if ledger.get_config().has_compact_state(context.stage_index) => {
+                DeriveJob::InitializeRounded { weight_seed, basis_seed: seeds.remove(0) }
+            }
             InitialWeights::Seed(seed) => DeriveJob::Initialize(seed),
             InitialWeights::Imported(bytes) => DeriveJob::Import(bytes),
         };

@@ -112,7 +112,7 @@ impl WhitenedCodec {
         let precision = parent.get_weights().get_training_precision();
         let (matrix, unit_count) = (tile.matrix, tile.units.len());
         let subspace = Subspace::find_in_state(parent, tile);
-        let mut values = matrix.read_units(&gradient.as_slice()[matrix.layout.get_range()], tile.units.clone());
+        let mut values = matrix.read_units(gradient.get_values(matrix.layout.get_range()), tile.units.clone());
         add_residual_to_nonzero_units(residual, tile, self.feedback_factor * subspace.clipping_factor, &mut values);
         let mut coefficients = Buffer::allocate(unit_count * matrix.direction_count);
         multiply_with_precision(

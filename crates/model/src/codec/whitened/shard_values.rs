@@ -13,7 +13,7 @@ impl WhitenedCodec {
     pub(in crate::codec) fn read_values(&self, gradient: &GradientSum, blocks: &Range<usize>) -> Vec<f32> {
         let mut values = Vec::new();
         for tile in list_tiles(&self.matrices, blocks) {
-            let matrix = &gradient.as_slice()[tile.matrix.layout.get_range()];
+            let matrix = gradient.get_values(tile.matrix.layout.get_range());
             values.extend_from_slice(&tile.matrix.read_units(matrix, tile.units));
         }
         values

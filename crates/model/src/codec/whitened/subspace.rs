@@ -9,7 +9,7 @@ use shapeshift_kernels::{MatrixView, compute_dot_product};
 
 use super::units::{Tile, UnitMatrix};
 use crate::fold::StageTransforms;
-use crate::numeric::{add_multiple, compute_squared_norm, scale_values};
+use crate::numeric::{Bf16, add_multiple, compute_squared_norm, scale_values};
 use crate::{Layout, StageState};
 
 /// The weight of the earlier gradients in the moving average.
@@ -75,6 +75,11 @@ impl Subspace {
             }
         }
         self.directions = products;
+    }
+
+    /// Rounds the directions to bf16, in which a rounded state's snapshot holds them.
+    pub fn round_directions(&mut self) {
+        self.directions.iter_mut().for_each(|value| *value = Bf16::from_f32(*value).to_f32());
     }
 
     /// Returns all directions and all eigenvalues.

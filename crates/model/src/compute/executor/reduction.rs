@@ -53,7 +53,7 @@ impl<D: Device> Executor<D> {
 
     pub(super) fn execute_encoding(&self, config: StageConfig, job: &EncodeJob) -> Result<Vec<EncodedShard>, JobError> {
         let (codec, parent) = (config.create_gradient_codec(), self.get_host_state(&job.parent)?);
-        let residual = parent.residual.get_or_init(Residual::default);
+        let residual = &parent.acquire_residual();
         let mut sum = self.resources.take_transient(&job.sum)?;
         let shards = Vec::from_iter(job.shards.iter().map(|shard| shard.blocks.clone()));
         let value_indices = codec.get_value_indices(join_ranges(shards.iter().cloned()));

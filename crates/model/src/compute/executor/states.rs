@@ -30,6 +30,13 @@ impl<D: Device> Executor<D> {
         let mut gradient = Bytes::new();
         let state = match job {
             DeriveJob::Initialize(seed) => device.create_state(StageState::initialize(model, stage_index, &seed)),
+            DeriveJob::InitializeRounded { weight_seed, basis_seed } => {
+                let mut state = StageState::initialize(model, stage_index, &weight_seed);
+                if model.stage_count > 1 {
+                    state = state.move_to_private_basis(&basis_seed, None);
+                }
+                device.create_state(state.round_initial_weights(config.optimizer))
+            }
             DeriveJob::Import(bytes) => device.create_state(StageState::from_safetensors(model, stage_index, &bytes)?),
             DeriveJob::Restore(stored) => stored.restore_with(
                 config,
@@ -51,7 +58,7 @@ impl<D: Device> Executor<D> {
                 let parent = self.get_pass_state(config, &inputs.parent)?;
                 let state =
                     self.finish_update(config, &parent, inputs.learning_rate_scale, progress.update, &gradient)?;
-                D::get_host_state(&state).residual.get_or_init(|| inputs.residual);
+                *D::get_host_state(&state).residual.lock() = inputs.residual;
                 state
             }
             DeriveJob::Fold { parent, incoming, outgoing, kind } => {

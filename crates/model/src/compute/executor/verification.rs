@@ -16,8 +16,8 @@ use crate::compute::{
 use crate::numeric::are_all_finite;
 use crate::sampler::mix_bits;
 use crate::{
-    Buffer, GradientSum, Layout, ModelConfig, ModelError, ReductionCodec, Sketch, StageInput, StageState,
-    TrainingPrecision, compute_distance, compute_squared_norm,
+    Buffer, Layout, ModelConfig, ModelError, ReductionCodec, Sketch, StageInput, StageState, TrainingPrecision,
+    compute_distance, compute_squared_norm,
 };
 
 /// The tolerated multiple of the change that rounding the weights to the training precision causes.
@@ -104,23 +104,16 @@ fn compare_terms(
     classify_error(error, tolerance + noise, sensitivity)
 }
 
-/// Returns the median over the trainable matrices of the root mean square of their part of `gradient`.
-fn compute_typical_value(layout: &Layout, gradient: &GradientSum) -> f64 {
-    let matrices = layout.get_trainable_matrices().iter().map(|matrix| &gradient.as_slice()[matrix.get_range()]);
-    let mut mean_squares = Vec::from_iter(matrices.map(|values| compute_squared_norm(values) / values.len() as f64));
-    mean_squares.sort_by(f64::total_cmp);
-    mean_squares.get(mean_squares.len() / 2).map_or(0.0, |mean_square| mean_square.sqrt())
-}
-
 impl StageState {
     /// Returns these weights with errors of the size that the passes' rounding causes. The result is for passes only.
     fn perturb_weights(&self) -> Self {
         let weights = self.get_weights();
         let error_unit = get_rounding_errors(weights.get_config()).max_weight_error / (1 << 15) as f32;
-        let perturb_value =
-            |(index, value): (u64, &f32)| value * (1.0 + f32::from(mix_bits(index) as i16) * error_unit);
-        let weights = weights.with_values((0..).zip(weights.as_slice()).map(perturb_value).collect());
-        Self::from_parts(weights, None, Default::default(), self.get_data_seed())
+        let mut values = weights.to_vec();
+        for (index, value) in (0..).zip(&mut values) {
+            *value *= 1.0 + f32::from(mix_bits(index) as i16) * error_unit;
+        }
+        Self::from_parts(weights.with_values(values), None, Default::default(), self.get_data_seed())
     }
 }
 
@@ -148,6 +141,17 @@ impl<D: Device> Executor<D> {
                 self.device.run_backward(state, tape, &output_gradient)
             }
         }
+    }
+
+    /// Returns the median over the trainable matrices of the root mean square of their part of `sum`.
+    fn compute_typical_value(&self, layout: &Layout, sum: &mut D::GradientSum) -> Result<f64, JobError> {
+        let mut mean_squares = Vec::new();
+        for indices in layout.get_trainable_matrices().iter().map(|matrix| matrix.get_range()) {
+            let values = self.device.complete_values(sum, indices.clone())?.get_values(indices);
+            mean_squares.push(compute_squared_norm(values) / values.len() as f64);
+        }
+        mean_squares.sort_by(f64::total_cmp);
+        Ok(mean_squares.get(mean_squares.len() / 2).map_or(0.0, |mean_square| mean_square.sqrt()))
     }
 
     /// Adds the weight gradient of `microbatch` to `sum`, and returns the sketch of `sum`.
@@ -249,8 +253,7 @@ impl<D: Device> Executor<D> {
                 let recompute_term = |state: &D::State| {
                     let sum = &mut self.device.create_sum(state, 0)?;
                     let term = self.extend_sketched_sum(config, (state, sum), microbatch, projection)?;
-                    let gradient = self.device.complete_values(sum, 0..layout.get_trainable_value_count())?;
-                    let typical_norm = compute_typical_value(layout, gradient) * (values.len() as f64).sqrt();
+                    let typical_norm = self.compute_typical_value(layout, sum)? * (values.len() as f64).sqrt();
                     term_noise.set(GRADIENT_NOISE_FACTOR * get_rounding_errors(config.model).tolerance * typical_norm);
                     let sum_error = CANCELLATION_TOLERANCE * sketches.iter().map(Sketch::compute_norm).sum::<f64>();
                     Ok(Recomputation { values: term.as_slice().to_vec(), noise: term_noise.get() + sum_error })

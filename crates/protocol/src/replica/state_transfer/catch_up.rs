@@ -5,6 +5,7 @@
 //! fetches is trusted until the resulting digest equals the ledger's.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -32,7 +33,10 @@ use crate::version::{Digest, Version};
 const DOWNLOAD_LOG_NAME: &str = "download.log";
 /// Bounds what a damaged log can make the downloader allocate.
 const MAX_SNAPSHOT_BYTES: usize = 1 << 38;
-const MAX_SOURCE_COUNT: usize = 4;
+/// The sources of a small stage, and of a wide one.
+const SOURCE_COUNTS: RangeInclusive<usize> = 4..=32;
+/// Training leaves a replica only a small part of its uplink, so a snapshot has a source for each this many bytes.
+const SNAPSHOT_BYTES_PER_SOURCE: u64 = 8 << 20;
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// From this many steps in a round trip, a replica subscribes. Below it, requests are in time and share the load among
 /// the sources, whereas a subscription has only one uplink.
@@ -134,6 +138,11 @@ pub(crate) fn check_download_records(contents: &StoredContents) -> Result<(), Re
     read_download_records(contents).map(drop)
 }
 
+fn get_max_source_count(context: &Context) -> usize {
+    let count = context.ledger.get_config().estimate_snapshot_bytes(context.stage_index) / SNAPSHOT_BYTES_PER_SOURCE;
+    (count as usize).clamp(*SOURCE_COUNTS.start(), *SOURCE_COUNTS.end())
+}
+
 /// Returns the time since `start_time`, or since the last shard if that is later.
 fn get_broadcast_silence(context: &Context, trainer: &Trainer, start_time: Instant) -> Duration {
     context.now - trainer.get_last_shard_time().map_or(start_time, |time| time.max(start_time))
@@ -222,7 +231,7 @@ impl CatchUp {
         }
         let frontier = self.backlog.get_frontier(chain);
         let is_busy = match self.snapshot {
-            Some(blob_id) => self.backlog.downloader.count_sources(blob_id) >= MAX_SOURCE_COUNT,
+            Some(blob_id) => self.backlog.downloader.count_sources(blob_id) >= get_max_source_count(context),
             None => self.backlog.is_saturated(chain),
         };
         let next_step = frontier.map(|frontier| frontier.position.step + 1);
@@ -351,16 +360,16 @@ impl CatchUp {
 
     /// Keeps the present sources, which hold this learner's pins, and adds others, available and vetted ones first.
     fn send_requests(&mut self, context: &mut Context, version: Version, request: TransferMessage) {
-        let ledger = context.ledger;
+        let (ledger, max_source_count) = (context.ledger, get_max_source_count(context));
         self.sources.retain(|source| ledger.is_available(*source));
         if !self.sources.iter().any(|source| may_offer_saved_state(context, *source)) {
-            self.sources.truncate(MAX_SOURCE_COUNT - 1);
+            self.sources.truncate(max_source_count - 1);
         }
         let mut others = list_source_candidates(context);
         others.retain(|id| *id != context.member_id && !self.sources.contains(id));
         others.shuffle(&mut context.environment.rng);
         others.sort_by_key(|member_id| (!ledger.is_available(*member_id), !ledger.is_quorum_member(*member_id)));
-        self.sources.extend(others.into_iter().take(MAX_SOURCE_COUNT - self.sources.len()));
+        self.sources.extend(others.into_iter().take(max_source_count.saturating_sub(self.sources.len())));
         self.round = Some(Round { version, time: context.now, refusals: BTreeSet::new() });
         let is_serving =
             |source: &MemberId| self.snapshot.is_some_and(|id| self.backlog.downloader.has_source(id, *source));
