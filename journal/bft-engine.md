@@ -57,11 +57,28 @@ the budget of one round trip for a first token. And the proposer sends each bloc
 - Malachite ignores an equivocator's second vote, so the engine stores votes itself and passes it whole quorums.
 - A block's time is the median of its parent's precommits. It lags by one block, about 2 s when idle.
 
+## What the ledger needs from it
+
+| Need | Design | Rejected, and why |
+| --- | --- | --- |
+| [Evidence](command-evidence.md) | It travels in the proposal, and the header has its digest | Without that digest, a proposer could make one block valid for some validators only |
+| Private commands | Other nodes get a digest. The hash covers whether a command is private | A flag outside the hash would let a relay hide a public command |
+| Snapshots | Each header has the digest of the state before its block | The state after it, for which the proposer would have to copy the ledger |
+| The coordinator's decisions | `propose_commands` adds them to the node's own block only | The pool, through which any validator could abort attempts |
+| Evictions of reachable peers | A validator may object to a new block, but not to one that a quorum has prevoted | Objections to both, because a locked block could then never commit |
+| A read barrier | The signed height reports of catch-up, which now also say whether the validator has precommitted | Heights alone: a block that only one node has committed is missed. Planted, this fails seed 0 |
+| A voluntary change of proposer | A block names the next first proposer. Later rounds follow an anchor that only failed rounds move | Rounds that follow the named proposer: two censors then keep the role. Planted, this fails a scripted test |
+| The gate's two thirds | A *ratification*: signatures of a committed block and its committee, by the last ratified committee | Precommits, of which a node keeps only `q`, and which a correct validator also gives to blocks that never commit |
+| Rate limits | A peer gets 2% of the time for requests, and 2% for invalid messages | A limit on valid votes, which would cap the block rate on fast links |
+| Departed validators | After 10 minutes of block time, a conflicting certificate halts a node only if more than `f` of its signers still validate | 4,096 heights, which are over two hours of an idle chain |
+
+One further run of `measure_bft` with these gave the latencies above within 5 ms for broadcast votes, and 3.4 to 3.6% of a core at 80 validators.
+
 ## Simulation
 
 `simulate_bft FIRST_SEED SEED_COUNT` runs up to 16 validators with equivocation, duplicated keys, rolled-back logs,
-committee changes, crashes and partitions. 11,000 new seeds from 300,000 pass; the measurements and the rates of
-planted bugs predate the last fix of catch-up. One seed in 16 uses Ed25519, and the others a keyed hash. Of 200 seeds, a
+committee changes, crashes and partitions. It requests barriers, ratifications and changes of proposer, and varies
+objections. 2,500 new seeds from 500,000 pass, as 11,000 did before those additions. The rates of planted bugs predate them. One seed in 16 uses Ed25519, and the others a keyed hash. Of 200 seeds, a
 quorum of `q - 1` forked 10, a lost lock forked 5, and unchecked evidence committed a forged command in 7. The harness
 plants these through the committee, the log and the validity hook, not in the engine's source.
 
@@ -79,8 +96,6 @@ plants these through the committee, the log and the validity hook, not in the en
 2. Own one `Engine` in `protocol`, with the proposer as coordinator. The node and the simulator execute its `Outputs`,
    and the simulator's model of Raft goes. Snapshots store the `ChainTip`; a halt is stored too.
 3. Send segments to followers through the relay tree, merged where latency allows. Send proposals through it as well.
-4. Add what the engine lacks: a read barrier, a voluntary change of proposer, the gate's signatures of more than two
-   thirds, blocks with only the digests of private commands, and per-peer rate limits. Limit how long departed
-   validators can halt nodes with a conflicting certificate; today that is 4,096 heights.
+4. Use the read barrier for balances and revocations, ratifications in the gate, and private commands for accounts.
 5. Migrate the stopped ledger into a genesis state. Delete `crates/consensus`, witnesses, confirmations, pledges and fork
    surveys. Then measure training and the first token on real processes.

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT};
 use crate::error::check_limit;
-use crate::{Committee, Digest, Error, NodeId, Signer, VoteSet};
+use crate::{ChainPoint, Command, Committee, Digest, Error, NodeId, Signer, VoteSet, hash_commands};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -15,11 +14,24 @@ pub struct Header {
     pub parent_digest: Digest,
     /// The median clock of a quorum that precommitted the parent, and at least the parent's time.
     pub unix_time_ms: u64,
-    /// The validator that created the block. It is the first proposer of the next height.
-    pub author: NodeId,
+    /// The application's state before this block. A snapshot of the parent's height is verified against it.
+    pub state_digest: Digest,
+    pub proposers: ProposerOrder,
     pub commands_digest: Digest,
+    /// Without it, a proposer could make one block valid for some validators and invalid for others.
+    pub evidence_digest: Digest,
     /// The committee from the next height on, if it changes.
     pub next_committee: Option<Committee>,
+}
+
+/// Who proposes at the height after a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposerOrder {
+    /// The proposer of round 0: the block's creator, or a validator that the creator has chosen.
+    pub first: NodeId,
+    /// The last validator that has replaced a failed proposer. Later rounds go to its successors in key order. No choice
+    /// moves it, so faulty validators cannot keep the role among themselves.
+    pub anchor: NodeId,
 }
 
 impl Header {
@@ -31,22 +43,17 @@ impl Header {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     pub header: Header,
-    pub commands: Vec<Bytes>,
-}
-
-pub(crate) fn hash_command(command: &Bytes) -> Digest {
-    Digest::compute("command", command)
-}
-
-/// Hashes the digests of `commands`, so that a header can be verified without the contents of private commands.
-pub fn hash_commands(commands: &[Bytes]) -> Digest {
-    Digest::compute("commands", &commands.iter().map(hash_command).collect::<Vec<_>>())
+    pub commands: Vec<Command>,
 }
 
 impl Block {
+    pub(crate) fn is_redacted(&self) -> bool {
+        self.commands.iter().any(|command| matches!(command, Command::Redacted(_)))
+    }
+
     pub(crate) fn check_integrity(&self) -> Result<(), Error> {
         check_limit("block_command_count", self.commands.len(), MAX_BLOCK_COMMAND_COUNT)?;
-        check_limit("block_byte_count", self.commands.iter().map(Bytes::len).sum(), MAX_BLOCK_BYTE_COUNT)?;
+        check_limit("block_byte_count", self.commands.iter().map(Command::count_bytes).sum(), MAX_BLOCK_BYTE_COUNT)?;
         if hash_commands(&self.commands) != self.header.commands_digest {
             return Err(Error::CommandsMismatch { height: self.header.height });
         }
@@ -79,6 +86,17 @@ impl Segment {
         self.blocks.iter().try_for_each(|block| block.check_integrity())
     }
 
+    /// Returns the segment for a node that may not read private commands. Its certificate remains valid.
+    pub fn to_redacted(&self) -> Self {
+        let redact_block = |block: &Arc<Block>| {
+            Arc::new(Block {
+                header: block.header.clone(),
+                commands: block.commands.iter().map(Command::to_redacted).collect(),
+            })
+        };
+        Self { blocks: self.blocks.iter().map(redact_block).collect(), certificate: self.certificate.clone() }
+    }
+
     /// Concatenates consecutive `segments` up to `max_block_count` blocks each, and drops the redundant certificates.
     pub fn merge_segments(segments: impl IntoIterator<Item = Self>, max_block_count: usize) -> Vec<Self> {
         let mut merged: Vec<Self> = Vec::new();
@@ -106,7 +124,7 @@ pub struct ChainTip {
     pub height: u64,
     pub digest: Digest,
     pub unix_time_ms: u64,
-    pub author: NodeId,
+    pub proposers: ProposerOrder,
     /// The committee of `height + 1`.
     pub committee: Committee,
     /// The committee and the certificate of `height`; `None` at genesis.
@@ -120,10 +138,14 @@ impl ChainTip {
             height: 0,
             digest: chain_id,
             unix_time_ms,
-            author: first_proposer,
+            proposers: ProposerOrder { first: first_proposer, anchor: first_proposer },
             committee,
             last_commit: None,
         }
+    }
+
+    pub fn get_point(&self) -> ChainPoint {
+        ChainPoint { height: self.height, digest: self.digest, committee: self.committee.clone() }
     }
 
     /// Advances past `segment`, which must be verified and must extend this tip.
@@ -132,18 +154,22 @@ impl ChainTip {
         self.height = header.height;
         self.digest = header.compute_digest();
         self.unix_time_ms = header.unix_time_ms;
-        self.author = header.author;
+        self.proposers = header.proposers;
         self.last_commit = Some((self.committee.clone(), segment.certificate.clone()));
         if let Some(committee) = &header.next_committee {
             self.committee = committee.clone();
         }
     }
 
-    /// Returns the proposer of `round` at the next height: the last author, and then its successors in key order.
+    /// Returns the proposer of `round` at the next height.
     pub fn get_proposer(&self, round: u32) -> NodeId {
-        let validators = self.committee.get_validators();
-        let first_index = validators.partition_point(|validator| *validator < self.author);
-        validators[(first_index + round as usize) % validators.len()]
+        let (validators, ProposerOrder { first, anchor }) = (self.committee.get_validators(), self.proposers);
+        let get_validator = |index: usize| validators[index % validators.len()];
+        let first = get_validator(validators.partition_point(|validator| *validator < first));
+        let successor_index = validators.partition_point(|validator| *validator <= anchor);
+        // Round 1 does not repeat the proposer of round 0.
+        let start_index = successor_index + usize::from(get_validator(successor_index) == first);
+        (round as usize).checked_sub(1).map_or(first, |offset| get_validator(start_index + offset))
     }
 
     /// Returns the time of the next block, given a `certificate` for this tip.

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::chain::hash_command;
 use crate::error::check_limit;
-use crate::{Application, Digest, Error, MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT};
+use crate::{
+    Application, Command, Digest, Error, MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT, MAX_EVIDENCE_BYTE_COUNT,
+    Submission,
+};
 
 const CAPACITY_IN_BLOCKS: usize = 4;
 
 pub struct PendingCommand {
     digest: Digest,
-    pub command: Bytes,
+    pub submission: Submission,
     /// Whether the command was submitted on this node.
     pub is_local: bool,
     pub received_at: Duration,
@@ -23,27 +25,28 @@ pub struct PendingCommand {
 pub struct CommandPool(Vec<PendingCommand>);
 
 impl CommandPool {
-    /// Does nothing but update `is_local` if `command` is pending already.
+    /// Does nothing but update `is_local` if the command is pending already.
     pub fn insert_command(
         &mut self,
-        command: Bytes,
+        submission: Submission,
         is_local: bool,
         now: Duration,
         application: &impl Application,
     ) -> Result<(), Error> {
-        check_limit("command_byte_count", command.len(), MAX_BLOCK_BYTE_COUNT)?;
-        let digest = hash_command(&command);
+        check_limit("command_byte_count", submission.count_bytes(), MAX_BLOCK_BYTE_COUNT)?;
+        let digest = submission.command.compute_digest();
         if let Some(pending) = self.0.iter_mut().find(|pending| pending.digest == digest) {
             pending.is_local |= is_local;
             return Ok(());
         }
-        let byte_count = command.len() + self.0.iter().map(|pending| pending.command.len()).sum::<usize>();
+        let byte_count =
+            submission.count_bytes() + self.0.iter().map(|pending| pending.submission.count_bytes()).sum::<usize>();
         check_limit("pending_byte_count", byte_count, CAPACITY_IN_BLOCKS * MAX_BLOCK_BYTE_COUNT)?;
         check_limit("pending_command_count", self.0.len() + 1, CAPACITY_IN_BLOCKS * MAX_BLOCK_COMMAND_COUNT)?;
-        if !application.check_command(&[], &command) {
+        if !application.accepts_submission(&submission.command) || !submission.is_valid(&[], application) {
             return Err(Error::InvalidCommand(digest));
         }
-        self.0.push(PendingCommand { digest, command, is_local, received_at: now });
+        self.0.push(PendingCommand { digest, submission, is_local, received_at: now });
         Ok(())
     }
 
@@ -51,32 +54,44 @@ impl CommandPool {
         &self.0
     }
 
-    /// Returns the oldest commands that are valid together and fit in one block.
-    pub fn select_batch(&self, application: &impl Application) -> Vec<Bytes> {
-        let mut batch = Vec::new();
-        let mut byte_count = 0;
-        for PendingCommand { command, .. } in &self.0 {
-            if batch.len() == MAX_BLOCK_COMMAND_COUNT || byte_count + command.len() > MAX_BLOCK_BYTE_COUNT {
-                break;
-            }
-            if application.check_command(&batch, command) {
-                byte_count += command.len();
-                batch.push(command.clone());
+    /// Returns the commands that are valid together and fit in one block, with their evidence: the oldest, which
+    /// validators may await, then `own_submissions`, and then the others by age.
+    pub fn select_batch(
+        &self,
+        own_submissions: &[Submission],
+        application: &impl Application,
+    ) -> (Vec<Command>, Vec<Bytes>) {
+        let (mut commands, mut evidence) = (Vec::new(), Vec::new());
+        let (mut command_byte_count, mut evidence_byte_count) = (0, 0);
+        let pending = self.0.iter().map(|pending| &pending.submission);
+        for submission in pending.clone().take(1).chain(own_submissions).chain(pending.skip(1)) {
+            let byte_counts = (
+                command_byte_count + submission.command.count_bytes(),
+                evidence_byte_count + submission.evidence.len(),
+            );
+            if commands.len() < MAX_BLOCK_COMMAND_COUNT
+                && byte_counts.0 <= MAX_BLOCK_BYTE_COUNT
+                && byte_counts.1 <= MAX_EVIDENCE_BYTE_COUNT
+                && submission.is_valid(&commands, application)
+            {
+                (command_byte_count, evidence_byte_count) = byte_counts;
+                commands.push(submission.command.clone());
+                evidence.push(submission.evidence.clone());
             }
         }
-        batch
+        (commands, evidence)
     }
 
-    pub fn remove_committed(&mut self, commands: &[Bytes]) {
+    pub fn remove_committed(&mut self, commands: &[Command]) {
         if !self.0.is_empty() {
-            let digests: BTreeSet<_> = commands.iter().map(hash_command).collect();
+            let digests: BTreeSet<_> = commands.iter().map(Command::compute_digest).collect();
             self.0.retain(|pending| !digests.contains(&pending.digest));
         }
     }
 
     /// Removes the commands that `application` now rejects, and returns the local ones.
-    pub fn remove_invalid(&mut self, application: &impl Application) -> Vec<Bytes> {
-        let invalid = self.0.extract_if(.., |pending| !application.check_command(&[], &pending.command));
-        invalid.filter(|pending| pending.is_local).map(|pending| pending.command).collect()
+    pub fn remove_invalid(&mut self, application: &impl Application) -> Vec<Command> {
+        let invalid = self.0.extract_if(.., |pending| !pending.submission.is_valid(&[], application));
+        invalid.filter(|pending| pending.is_local).map(|pending| pending.submission.command).collect()
     }
 }

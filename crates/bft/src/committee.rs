@@ -52,6 +52,11 @@ impl Committee {
         self.quorum
     }
 
+    /// Returns the least count above two thirds of the validators.
+    pub fn get_supermajority(&self) -> usize {
+        2 * self.validators.len() / 3 + 1
+    }
+
     /// Returns `f = 2q - n - 1`, the number of validators that may equivocate or lose their logs without a fork.
     pub fn get_fault_tolerance(&self) -> usize {
         2 * self.quorum - self.validators.len() - 1

@@ -5,6 +5,8 @@ use std::time::Duration;
 pub const MAX_VALIDATOR_COUNT: usize = 1024;
 /// The limit for the sum of a block's commands, and so for one command.
 pub const MAX_BLOCK_BYTE_COUNT: usize = 1 << 20;
+/// The limit for the sum of a proposal's evidence.
+pub const MAX_EVIDENCE_BYTE_COUNT: usize = 3 << 20;
 pub const MAX_BLOCK_COMMAND_COUNT: usize = 1024;
 /// Proposals and votes more than this many rounds ahead are ignored, which bounds a faulty validator's use of memory.
 pub(crate) const ROUND_WINDOW: u32 = 8;

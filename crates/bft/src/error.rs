@@ -18,8 +18,18 @@ pub enum Error {
     InvalidHeightReport { nonce: u64 },
     #[error("the certificate does not have {quorum} precommits for block {digest} at height {height}")]
     InvalidCertificate { height: u64, digest: Digest, quorum: usize },
-    #[error("the commands of the block at height {height} do not match its commands_digest")]
+    #[error(
+        "the commands of the block at height {height} do not match its commands_digest, or their evidence its evidence_digest"
+    )]
     CommandsMismatch { height: u64 },
+    #[error("the block at height {height} lacks private commands, which this node needs")]
+    RedactedBlock { height: u64 },
+    #[error("node {0:?} has exceeded its rate limit")]
+    RateLimited(NodeId),
+    #[error(
+        "the ratification of height {height} lacks {required_count} valid signatures, or does not follow height {base_height}"
+    )]
+    InvalidRatification { height: u64, base_height: u64, required_count: usize },
     #[error("the segment is empty, is not a hash chain, or continues past a committee change at height {height}")]
     InvalidSegment { height: u64 },
     #[error("valid_round {valid_round} is not below the proposal's round {round}")]

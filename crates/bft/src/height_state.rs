@@ -12,7 +12,7 @@ use malachite_types::{
 
 use crate::malachite::{self, Context, Driver, Validator};
 use crate::vote_store::VoteStore;
-use crate::{Block, ChainTip, Digest, Input, Proposal, Segment, Step, VoteKind, VoteSet, VoteSubject};
+use crate::{ChainTip, Digest, Input, Proposal, Segment, Step, VoteKind, VoteSet, VoteSubject};
 
 pub struct HeightState {
     driver: Driver,
@@ -155,14 +155,23 @@ impl HeightState {
         self.proposals.values().filter(|proposal| proposal.round == round).count()
     }
 
-    fn find_block(&self, digest: Digest) -> Option<Arc<Block>> {
-        self.proposals.iter().find(|(key, _)| key.1 == digest).map(|(_, proposal)| proposal.block.clone())
+    fn find_proposal(&self, digest: Digest) -> Option<&Proposal> {
+        self.proposals.iter().find(|(key, _)| key.1 == digest).map(|(_, proposal)| &**proposal)
     }
 
-    /// Returns the last round in which this validator saw a quorum prevote a block, and that block.
-    pub fn get_valid_block(&self) -> Option<(u32, Arc<Block>)> {
+    /// Returns the last round in which this validator saw a quorum prevote a block, and a proposal of that block.
+    pub fn get_valid_proposal(&self) -> Option<(u32, &Proposal)> {
         let valid = self.driver.valid_value()?;
-        valid.round.as_u32().zip(self.find_block(valid.value))
+        valid.round.as_u32().zip(self.find_proposal(valid.value))
+    }
+
+    /// Returns whether this validator has precommitted a block in any round.
+    pub fn has_precommit(&self) -> bool {
+        self.votes.list_vote_sets().any(|VoteSet { subject, votes }| {
+            subject.kind == VoteKind::Precommit
+                && subject.block_digest.is_some()
+                && votes.iter().any(|vote| vote.validator_index == self.own_index)
+        })
     }
 
     /// Returns the next vote to sign. Skips each round and kind for which a vote of this validator is known.
@@ -174,7 +183,7 @@ impl HeightState {
     pub fn get_decided_segment(&self) -> Option<Segment> {
         let subject = self.decision?;
         Some(Segment {
-            blocks: vec![self.find_block(subject.block_digest?)?],
+            blocks: vec![self.find_proposal(subject.block_digest?)?.block.clone()],
             certificate: self.votes.get_vote_set(subject),
         })
     }

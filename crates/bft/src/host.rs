@@ -6,13 +6,30 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Committee, Evidence, Message, NodeId, Proposal, Segment, VoteSet};
+use crate::{
+    Block, Command, Committee, Digest, Message, Misbehavior, NodeId, Proposal, Ratification, Segment, VoteSet,
+};
 
-/// The replicated state machine. Every result must depend only on the arguments and the applied blocks.
+/// The replicated state machine. Except for the two methods that describe this node, every result must depend only on
+/// the arguments and the applied blocks.
 pub trait Application {
-    /// Returns whether `command` has valid evidence and may follow `preceding` in the next block. Commands are
+    /// Returns whether `command` has valid `evidence` and may follow `preceding` in the next block. Commands are
     /// retransmitted, so this must reject one that is already applied or in `preceding`.
-    fn check_command(&self, preceding: &[Bytes], command: &Bytes) -> bool;
+    fn check_command(&self, preceding: &[Command], command: &Command, evidence: &Bytes) -> bool;
+
+    /// Returns whether any node may submit `command`. Otherwise only [`crate::Engine::propose_commands`] adds it to a block.
+    fn accepts_submission(&self, command: &Command) -> bool;
+
+    /// Returns whether this node votes against a valid `block` for a reason that only it may know, such as the eviction
+    /// of a peer that it reaches. It still commits the block if a quorum does not object.
+    fn has_objection(&self, block: &Block) -> bool;
+
+    /// Returns whether this node has the state that private commands change. If so, it refuses redacted blocks, and
+    /// otherwise it does not vote.
+    fn has_private_state(&self) -> bool;
+
+    /// All nodes with the private state must return the same digest.
+    fn compute_state_digest(&self) -> Digest;
 
     fn apply_block(&mut self, block: &Block);
 
@@ -63,9 +80,14 @@ pub struct Outputs {
     pub requires_sync: bool,
     /// Each message with its recipients.
     pub messages: Vec<(Vec<NodeId>, Message)>,
-    /// Peers, each with the first height that it needs. The caller sends a bounded number of stored segments.
+    /// Peers, each with the first height that it needs. The caller sends a bounded number of stored segments, redacted
+    /// unless the peer may read private commands.
     pub block_requests: Vec<(NodeId, u64)>,
     /// Commands submitted on this node that became invalid without being committed.
-    pub rejected_commands: Vec<Bytes>,
-    pub evidence: Vec<Evidence>,
+    pub rejected_commands: Vec<Command>,
+    pub misbehavior: Vec<Misbehavior>,
+    /// The read barriers up to this ID have passed.
+    pub passed_barrier_id: Option<u64>,
+    /// The result of [`crate::Engine::request_ratification`].
+    pub ratification: Option<Ratification>,
 }

@@ -8,27 +8,32 @@
 //! or through each other. A node that sees two certified histories halts.
 
 mod chain;
+mod command;
 mod command_pool;
 mod committee;
 mod config;
 mod engine;
 mod error;
-mod evidence;
 mod height_state;
 mod host;
 mod malachite;
 mod message;
+mod misbehavior;
+mod rate_limit;
+mod ratification;
 mod signing;
 mod vote;
 mod vote_store;
 
-pub use chain::{Block, ChainTip, Header, Segment, hash_commands};
+pub use chain::{Block, ChainTip, Header, ProposerOrder, Segment};
+pub use command::{Command, Submission, hash_commands, hash_evidence};
 pub use committee::{Committee, Stage};
-pub use config::{Config, MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT, MAX_VALIDATOR_COUNT};
+pub use config::{Config, MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT, MAX_EVIDENCE_BYTE_COUNT, MAX_VALIDATOR_COUNT};
 pub use engine::Engine;
 pub use error::Error;
-pub use evidence::{DoubleVote, Evidence};
 pub use host::{Application, Input, Outputs, Record, Step, Time};
 pub use message::{HeightQuery, HeightReport, Inventory, Message, Proposal};
-pub use signing::{Digest, Ed25519Signer, NodeId, Signature, SignedDigest, Signer};
+pub use misbehavior::{DoubleVote, Misbehavior};
+pub use ratification::{ChainPoint, Ratification};
+pub use signing::{Digest, NodeId, Signature, SignedDigest, Signer};
 pub use vote::{Vote, VoteKind, VoteSet, VoteSubject};

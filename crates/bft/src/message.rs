@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Digest, NodeId, Segment, Signature, VoteSet, VoteSubject};
+use crate::{Block, Digest, NodeId, Segment, Signature, Submission, VoteSet, VoteSubject};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    Command(Bytes),
+    Submission(Submission),
     Proposal(Arc<Proposal>),
     Votes(VoteSet),
     Segment(Segment),
@@ -26,9 +26,17 @@ pub enum Message {
         query: HeightQuery,
         reports: BTreeMap<NodeId, HeightReport>,
     },
+    /// Asks for the receiver's signature of its committed block at `height`.
+    RatificationRequest {
+        height: u64,
+    },
+    RatificationResponse {
+        height: u64,
+        signature: Signature,
+    },
 }
 
-/// Identifies one start of a validator.
+/// Identifies one start or one read barrier of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeightQuery {
     pub requester: NodeId,
@@ -39,6 +47,8 @@ pub struct HeightQuery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeightReport {
     pub height: u64,
+    /// Whether it had precommitted a block of the next height, which another node may have committed since.
+    pub has_precommit: bool,
     pub signature: Signature,
 }
 
@@ -48,6 +58,8 @@ pub struct Proposal {
     /// The earlier round in which a quorum prevoted `block`; `None` for a new block.
     pub valid_round: Option<u32>,
     pub block: Arc<Block>,
+    /// One for each of the block's commands.
+    pub evidence: Vec<Bytes>,
     /// The precommits from which a new block's time is computed.
     pub parent_certificate: Option<VoteSet>,
     pub signature: Signature,

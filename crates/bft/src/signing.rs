@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
-use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
+use shapeshift_formats::identity;
+
+const SIGNATURE_DOMAIN: &str = "shapeshift consensus";
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,41 +63,21 @@ pub trait Signer {
     fn verify_batch(&self, items: &[SignedDigest]) -> bool;
 }
 
-/// Ed25519 with the ZIP 215 rules, under which single and batch verification accept the same signatures. Otherwise a
-/// validator could craft a vote that is valid alone and invalidates the certificate that includes it.
-pub struct Ed25519Signer(SigningKey);
-
-impl Ed25519Signer {
-    pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(seed.into())
-    }
-}
-
-impl Signer for Ed25519Signer {
+impl Signer for identity::Signer {
     fn get_node_id(&self) -> NodeId {
-        NodeId(VerificationKeyBytes::from(&self.0).into())
+        NodeId(self.get_public_key().0)
     }
 
     fn sign_digest(&self, digest: Digest) -> Signature {
-        let signature = self.0.sign(&digest.0);
-        Signature([*signature.r_bytes(), *signature.s_bytes()])
+        Signature(self.sign(SIGNATURE_DOMAIN, &digest).0)
     }
 
     fn verify_batch(&self, items: &[SignedDigest]) -> bool {
-        let convert_signature = |Signature([r, s])| ed25519_zebra::Signature::from_components(r, s);
-        match items {
-            [] => true,
-            [item] => VerificationKey::try_from(item.signer.0)
-                .and_then(|key| key.verify(&convert_signature(item.signature), &item.digest.0))
-                .is_ok(),
-            _ => {
-                let mut verifier = batch::Verifier::new();
-                for item in items {
-                    verifier.queue((item.signer.0.into(), convert_signature(item.signature), &item.digest.0));
-                }
-                // The coefficients depend on every item (Fiat-Shamir), so verification needs no entropy.
-                verifier.verify(ChaCha20Rng::from_seed(Digest::compute("batch", &items).0)).is_ok()
-            }
-        }
+        let convert_item = |item: &SignedDigest| identity::SignedDigest {
+            signer: identity::PublicKey(item.signer.0),
+            digest: identity::compute_digest(SIGNATURE_DOMAIN, &item.digest),
+            signature: identity::Signature(item.signature.0),
+        };
+        identity::verify_batch(&Vec::from_iter(items.iter().map(convert_item)))
     }
 }

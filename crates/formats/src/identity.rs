@@ -23,7 +23,7 @@ pub struct Signer(SigningKey);
 
 /// An Ed25519 signature, stored as its `R` and `s` components.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature([[u8; 32]; 2]);
+pub struct Signature(pub [[u8; 32]; 2]);
 
 /// A string that is not the hexadecimal form of a key.
 #[derive(Debug, thiserror::Error)]

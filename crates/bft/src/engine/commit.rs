@@ -2,10 +2,20 @@
 
 use super::Engine;
 use crate::command_pool::CommandPool;
-use crate::{Application, Digest, Error, Evidence, Message, Segment};
+use crate::{Application, Committee, Digest, Error, Message, Misbehavior, Segment};
 
 /// The number of heights for which a conflicting certificate is detected.
 const HISTORY_LENGTH: usize = 4096;
+/// After this much block time, a conflicting certificate counts only if it needs more present validators than may be faulty.
+const DEPARTED_VALIDATOR_TRUST_MS: u64 = 600_000;
+
+/// A recent height.
+pub(super) struct CommittedBlock {
+    pub digest: Digest,
+    pub unix_time_ms: u64,
+    /// The committee that has decided the block.
+    pub committee: Committee,
+}
 
 impl<A: Application> Engine<A> {
     pub(super) fn handle_segment(&mut self, mut segment: Segment) -> Result<(), Error> {
@@ -18,19 +28,35 @@ impl<A: Application> Engine<A> {
         }
         if let Some((height, local_digest)) = conflict {
             // Only the committee of the contradicted height counts, so former validators cannot contest later heights.
-            let committee = self.history.get(&height.max(first_height)).map_or(&self.tip.committee, |entry| &entry.1);
+            let contested = self.history.get(&height.max(first_height));
+            let committee = contested.map_or(&self.tip.committee, |block| &block.committee);
             segment.verify_blocks(self.tip.chain_id, committee, &*self.signer)?;
+            let signers =
+                segment.certificate.votes.iter().map(|it| committee.get_validators()[usize::from(it.validator_index)]);
+            let present_count = signers.filter(|signer| self.tip.committee.find_index(*signer).is_some()).count();
+            if contested.is_some_and(|block| self.tip.unix_time_ms - block.unix_time_ms > DEPARTED_VALIDATOR_TRUST_MS)
+                && present_count <= self.tip.committee.get_fault_tolerance()
+            {
+                return Ok(());
+            }
             self.halted_height = Some(height);
             self.state = None;
-            self.pool = CommandPool::default();
-            self.broadcast_message(Message::Segment(segment.clone()));
-            self.outputs.evidence.push(Evidence::ConflictingCertificates { height, local_digest, remote: segment });
+            (self.pool, self.collection) = (CommandPool::default(), None);
+            self.broadcast_message(Message::Segment(segment.to_redacted()));
+            self.outputs.misbehavior.push(Misbehavior::ConflictingCertificates {
+                height,
+                local_digest,
+                remote: segment,
+            });
             return Ok(());
         }
         segment.blocks.retain(|block| block.header.height > self.tip.height);
         let parent = segment.blocks.first().map(|block| (block.header.height - 1, block.header.parent_digest));
         if parent != Some((self.tip.height, self.tip.digest)) {
             return Err(Error::InvalidSegment { height: self.tip.height });
+        }
+        if let Some(block) = segment.blocks.iter().find(|it| it.is_redacted() && self.application.has_private_state()) {
+            return Err(Error::RedactedBlock { height: block.header.height });
         }
         segment.verify_blocks(self.tip.chain_id, &self.tip.committee, &*self.signer)?;
         self.commit_segment(segment);
@@ -48,25 +74,29 @@ impl<A: Application> Engine<A> {
     }
 
     pub(super) fn find_conflicting_digest(&self, height: u64, digest: Digest) -> Option<Digest> {
-        self.history.get(&height).map(|entry| entry.0).filter(|local_digest| *local_digest != digest)
+        self.history.get(&height).map(|block| block.digest).filter(|local_digest| *local_digest != digest)
     }
 
     pub(super) fn commit_segment(&mut self, segment: Segment) {
         for block in &segment.blocks {
             self.application.apply_block(block);
             self.pool.remove_committed(&block.commands);
-            self.history.insert(block.header.height, (block.header.compute_digest(), self.tip.committee.clone()));
+            let (digest, unix_time_ms) = (block.header.compute_digest(), block.header.unix_time_ms);
+            let committee = self.tip.committee.clone();
+            self.history.insert(block.header.height, CommittedBlock { digest, unix_time_ms, committee });
             if self.history.len() > HISTORY_LENGTH {
                 self.history.pop_first();
             }
             // After a crash, the previous committee may be unavailable to certify this block again.
             self.outputs.requires_sync |= block.header.next_committee.is_some();
-            if block.header.author != self.tip.author {
+            if block.header.proposers.anchor != self.tip.proposers.anchor {
                 self.proposer_changed_at = self.now.monotonic;
             }
         }
         self.tip.apply_segment(&segment);
-        self.committed_at = self.now.monotonic;
+        self.successor
+            .take_if(|it| self.tip.proposers.first != self.node_id || self.tip.committee.find_index(*it).is_none());
+        (self.committed_at, self.own_submissions) = (self.now.monotonic, self.successor.map(|_| Vec::new()));
         self.outputs.segments.push(segment);
         self.outputs.rejected_commands.extend(self.pool.remove_invalid(&self.application));
         self.start_height();

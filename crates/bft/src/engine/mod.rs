@@ -3,22 +3,24 @@
 mod catch_up;
 mod commit;
 mod proposals;
+mod ratifications;
 mod synchronization;
 mod votes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::command_pool::CommandPool;
 use crate::config::scale_timeout;
 use crate::height_state::HeightState;
+use crate::rate_limit::{INVALID_MESSAGE_COST, RateLimiter, estimate_request_cost};
 use crate::{
-    Application, ChainTip, Committee, Config, Digest, Error, Input, Message, NodeId, Outputs, Record, Signer, Step,
+    Application, ChainTip, Config, Digest, Error, Input, Message, NodeId, Outputs, Record, Signer, Step, Submission,
     Time, VoteKind,
 };
-use catch_up::HeightReports;
+use catch_up::{HeightReports, ReadBarriers};
+use commit::CommittedBlock;
+use ratifications::Collection;
 
 /// One node's view of the chain. After each call that takes a [`Time`], execute [`Self::take_outputs`], and call
 /// [`Self::handle_timeout`] at [`Self::get_deadline`].
@@ -28,13 +30,21 @@ pub struct Engine<A> {
     node_id: NodeId,
     application: A,
     tip: ChainTip,
-    /// The digest and the deciding committee of recent heights, for detecting conflicting certificates.
-    history: BTreeMap<u64, (Digest, Committee)>,
-    /// `None` on a node outside the committee, and after a halt.
+    history: BTreeMap<u64, CommittedBlock>,
+    /// `None` on a node outside the committee or without the private state, and after a halt.
     state: Option<HeightState>,
     pool: CommandPool,
-    /// By requester. This node has an entry until it has caught up.
+    /// See [`Self::propose_commands`].
+    own_submissions: Option<Vec<Submission>>,
+    /// See [`Self::transfer_proposer_role`].
+    successor: Option<NodeId>,
+    /// By requester. This node has an entry until it has caught up, and during a read barrier.
     height_reports: BTreeMap<NodeId, HeightReports>,
+    has_caught_up: bool,
+    barriers: ReadBarriers,
+    collection: Option<Collection>,
+    request_limiter: RateLimiter,
+    invalid_message_limiter: RateLimiter,
     /// The latest proposal for the height after the current one, which can arrive before the last precommits.
     early_proposal: Option<Message>,
     early_votes: BTreeMap<(NodeId, VoteKind), Message>,
@@ -65,15 +75,20 @@ impl<A: Application> Engine<A> {
             node_id,
             signer,
             application,
-            history: tip
-                .last_commit
-                .iter()
-                .map(|(committee, _)| (tip.height, (tip.digest, committee.clone())))
-                .collect(),
+            history: BTreeMap::from_iter(tip.last_commit.clone().map(|(committee, _)| {
+                (tip.height, CommittedBlock { digest: tip.digest, unix_time_ms: tip.unix_time_ms, committee })
+            })),
             tip,
             state: None,
             pool: CommandPool::default(),
             height_reports: BTreeMap::from([(node_id, HeightReports::new(nonce))]),
+            own_submissions: None,
+            successor: None,
+            has_caught_up: false,
+            barriers: ReadBarriers::default(),
+            collection: None,
+            request_limiter: RateLimiter::default(),
+            invalid_message_limiter: RateLimiter::default(),
             early_proposal: None,
             early_votes: BTreeMap::new(),
             halted_height: None,
@@ -94,12 +109,12 @@ impl<A: Application> Engine<A> {
         Ok(engine)
     }
 
-    /// Retransmits `command` until it is committed or rejected, or this node stops.
-    pub fn submit_command(&mut self, command: Bytes, now: Time) -> Result<(), Error> {
+    /// Retransmits `submission` until it is committed or rejected, or this node stops.
+    pub fn submit_command(&mut self, submission: Submission, now: Time) -> Result<(), Error> {
         self.now = now;
         self.check_not_halted()?;
-        self.pool.insert_command(command.clone(), true, now.monotonic, &self.application)?;
-        self.send_message([self.get_proposer()], Message::Command(command));
+        self.pool.insert_command(submission.clone(), true, now.monotonic, &self.application)?;
+        self.send_message([self.get_proposer()], Message::Submission(submission));
         self.advance_state();
         Ok(())
     }
@@ -107,7 +122,17 @@ impl<A: Application> Engine<A> {
     /// An error means that `message` was dropped.
     pub fn handle_message(&mut self, sender: NodeId, message: Message, now: Time) -> Result<(), Error> {
         self.now = now;
+        let request_cost = estimate_request_cost(&message);
+        let limiter = if request_cost.is_some() { &self.request_limiter } else { &self.invalid_message_limiter };
+        if limiter.is_limited(sender, now.monotonic) {
+            return Err(Error::RateLimited(sender));
+        }
         let result = self.dispatch_message(sender, message);
+        match (request_cost, &result) {
+            (Some(cost), _) => self.request_limiter.add_cost(sender, cost, now.monotonic),
+            (None, Err(_)) => self.invalid_message_limiter.add_cost(sender, INVALID_MESSAGE_COST, now.monotonic),
+            (None, Ok(())) => {}
+        }
         self.advance_state();
         result
     }
@@ -119,6 +144,9 @@ impl<A: Application> Engine<A> {
             self.retry_at = now.monotonic + self.config.retry_interval;
             self.retransmit_commands();
             self.poll_peers();
+            self.request_signatures();
+            self.request_limiter.remove_idle_peers(now.monotonic);
+            self.invalid_message_limiter.remove_idle_peers(now.monotonic);
         }
     }
 
@@ -136,6 +164,11 @@ impl<A: Application> Engine<A> {
         &self.application
     }
 
+    /// The caller must not change what the results of [`Application`] that all nodes share depend on.
+    pub fn get_application_mut(&mut self) -> &mut A {
+        &mut self.application
+    }
+
     pub fn get_tip(&self) -> &ChainTip {
         &self.tip
     }
@@ -150,7 +183,7 @@ impl<A: Application> Engine<A> {
 
     /// Returns whether this node is a validator that has caught up and has not halted.
     pub fn is_voting(&self) -> bool {
-        self.state.is_some() && !self.height_reports.contains_key(&self.node_id)
+        self.state.is_some() && self.has_caught_up
     }
 
     fn check_not_halted(&self) -> Result<(), Error> {
@@ -160,9 +193,9 @@ impl<A: Application> Engine<A> {
     fn dispatch_message(&mut self, sender: NodeId, message: Message) -> Result<(), Error> {
         let is_early = |height| height == self.tip.height + 2 && self.tip.committee.find_index(sender).is_some();
         match message {
-            Message::Command(command) => {
+            Message::Submission(submission) => {
                 self.check_not_halted()?;
-                self.pool.insert_command(command, false, self.now.monotonic, &self.application)?;
+                self.pool.insert_command(submission, false, self.now.monotonic, &self.application)?;
             }
             Message::Proposal(ref proposal)
                 if is_early(proposal.block.header.height) && sender == self.get_proposer() =>
@@ -180,6 +213,10 @@ impl<A: Application> Engine<A> {
                 self.handle_height_request(sender, query, hop_count, reporters_digest)
             }
             Message::HeightResponse { query, reports } => self.handle_height_response(query, reports)?,
+            Message::RatificationRequest { height } => self.handle_ratification_request(sender, height),
+            Message::RatificationResponse { height, signature } => {
+                self.handle_ratification_response(sender, height, signature)?
+            }
         }
         Ok(())
     }
@@ -209,7 +246,7 @@ impl<A: Application> Engine<A> {
     fn start_height(&mut self) {
         self.height_reports
             .retain(|node_id, _| *node_id == self.node_id || self.tip.committee.find_index(*node_id).is_some());
-        let own_index = self.tip.committee.find_index(self.node_id);
+        let own_index = self.tip.committee.find_index(self.node_id).filter(|_| self.application.has_private_state());
         self.state = own_index.map(|index| HeightState::new(&self.tip, index, self.now.monotonic));
         for message in self.early_proposal.take().into_iter().chain(std::mem::take(&mut self.early_votes).into_values())
         {
@@ -254,7 +291,7 @@ impl<A: Application> Engine<A> {
     fn retransmit_commands(&mut self) {
         let delayed: Vec<_> = (self.pool.list_commands().iter())
             .take_while(|pending| pending.received_at + self.config.retry_interval <= self.now.monotonic)
-            .map(|pending| (pending.is_local, Message::Command(pending.command.clone())))
+            .map(|pending| (pending.is_local, Message::Submission(pending.submission.clone())))
             .collect();
         let first_local_index = delayed.iter().position(|(is_local, _)| *is_local);
         for (index, (is_local, message)) in delayed.into_iter().enumerate() {

@@ -3,34 +3,51 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::Engine;
 use crate::config::ROUND_WINDOW;
+use crate::error::check_limit;
 use crate::{
-    Application, Block, Committee, Digest, Error, Header, Input, Message, Proposal, Signature, SignedDigest, Step,
-    VoteKind, VoteSet, hash_commands,
+    Application, Block, Committee, Digest, Error, Header, Input, MAX_EVIDENCE_BYTE_COUNT, Message, NodeId, Proposal,
+    ProposerOrder, Signature, SignedDigest, Step, Submission, Time, VoteKind, VoteSet, hash_commands, hash_evidence,
 };
 
 impl<A: Application> Engine<A> {
+    /// Sets the commands that this node adds to a block of the next height, if it creates one. They reach no other
+    /// proposer, and the next commit discards them. Even without commands, the block is due at once.
+    pub fn propose_commands(&mut self, submissions: Vec<Submission>, now: Time) {
+        self.now = now;
+        self.own_submissions = Some(submissions);
+        self.advance_state();
+    }
+
+    /// Makes this node's next block name `successor` as the first proposer, if that is a validator then.
+    pub fn transfer_proposer_role(&mut self, successor: NodeId, now: Time) {
+        self.now = now;
+        self.successor = Some(successor).filter(|successor| *successor != self.node_id);
+        self.own_submissions.get_or_insert_default();
+        self.advance_state();
+    }
+
     /// Returns when this node proposes, if the current round lacks its proposal.
     pub(super) fn get_proposal_time(&self) -> Option<Duration> {
         let state = self.state.as_ref().filter(|state| self.is_voting() && state.is_awaiting_proposal())?;
         (self.get_proposer() == self.node_id && state.count_proposals(state.round) == 0)
-            .then(|| self.get_block_due_time())
+            .then(|| if self.own_submissions.is_some() { self.committed_at } else { self.get_block_due_time() })
     }
 
     pub(super) fn propose_block(&mut self) {
         let Some(state) = &self.state else { return };
-        let (valid_round, block, parent_certificate) = match state.get_valid_block() {
-            Some((valid_round, block)) => (Some(valid_round), block, None),
-            None => {
-                let certificate = self.tip.last_commit.as_ref().map(|(_, certificate)| certificate.clone());
-                let commands = self.pool.select_batch(&self.application);
-                let header = self.create_header(state.round, hash_commands(&commands), certificate.as_ref());
-                (None, Arc::new(Block { header, commands }), certificate)
-            }
+        let mut proposal = match state.get_valid_proposal() {
+            Some((valid_round, valid)) => Proposal {
+                round: state.round,
+                valid_round: Some(valid_round),
+                parent_certificate: None,
+                ..valid.clone()
+            },
+            None => self.create_proposal(state.round),
         };
-        let mut proposal =
-            Proposal { round: state.round, valid_round, block, parent_certificate, signature: Signature::default() };
         proposal.signature = self.signer.sign_digest(proposal.compute_digest(self.tip.chain_id));
         let proposal = Arc::new(proposal);
         self.record_input(Input::Proposal { proposal: proposal.clone(), is_valid: true });
@@ -38,13 +55,34 @@ impl<A: Application> Engine<A> {
         self.broadcast_message(Message::Proposal(proposal));
     }
 
-    fn create_header(&self, round: u32, commands_digest: Digest, parent_certificate: Option<&VoteSet>) -> Header {
+    fn create_proposal(&self, round: u32) -> Proposal {
+        let parent_certificate = self.tip.last_commit.as_ref().map(|(_, certificate)| certificate.clone());
+        let (commands, evidence) =
+            self.pool.select_batch(self.own_submissions.as_deref().unwrap_or_default(), &self.application);
+        let first_proposer =
+            self.successor.filter(|it| self.tip.committee.find_index(*it).is_some()).unwrap_or(self.node_id);
+        let contents = (hash_commands(&commands), hash_evidence(&evidence));
+        let header = self.create_header(round, first_proposer, contents, parent_certificate.as_ref());
+        let block = Arc::new(Block { header, commands });
+        Proposal { round, valid_round: None, block, evidence, parent_certificate, signature: Signature::default() }
+    }
+
+    fn create_header(
+        &self,
+        round: u32,
+        first_proposer: NodeId,
+        (commands_digest, evidence_digest): (Digest, Digest),
+        parent_certificate: Option<&VoteSet>,
+    ) -> Header {
+        let anchor = if round == 0 { self.tip.proposers.anchor } else { self.tip.get_proposer(round) };
         Header {
             height: self.tip.height + 1,
             parent_digest: self.tip.digest,
             unix_time_ms: self.tip.compute_next_time(parent_certificate),
-            author: self.tip.get_proposer(round),
+            state_digest: self.application.compute_state_digest(),
+            proposers: ProposerOrder { first: first_proposer, anchor },
             commands_digest,
+            evidence_digest,
             next_committee: self.get_next_committee(),
         }
     }
@@ -79,12 +117,14 @@ impl<A: Application> Engine<A> {
         if !self.signer.verify_batch(&[item]) {
             return Err(Error::InvalidSignature { height, round });
         }
-        proposal.block.check_integrity()?;
+        check_contents(&proposal)?;
         if round == 0 && state.round == 0 && self.omits_overdue_command(&proposal.block) {
             // The timeout causes a nil prevote. The block remains valid, in case a quorum prevotes it.
             self.record_input(Input::Timeout { round, step: Step::Propose });
         }
-        let is_valid = self.is_header_valid(&proposal) && self.are_commands_valid(&proposal.block);
+        // A block that a quorum has prevoted may be locked, so an objection to it could stop the chain.
+        let has_objection = proposal.valid_round.is_none() && self.application.has_objection(&proposal.block);
+        let is_valid = !has_objection && self.is_header_valid(&proposal) && self.are_commands_valid(&proposal);
         self.record_input(Input::Proposal { proposal, is_valid });
         Ok(())
     }
@@ -92,11 +132,16 @@ impl<A: Application> Engine<A> {
     fn is_header_valid(&self, proposal: &Proposal) -> bool {
         let header = &proposal.block.header;
         let certificate = proposal.parent_certificate.as_ref();
-        let expected = self.create_header(proposal.round, header.commands_digest, certificate);
+        let (proposers, contents) = (header.proposers, (header.commands_digest, header.evidence_digest));
+        let expected = self.create_header(proposal.round, proposers.first, contents, certificate);
         match proposal.valid_round {
-            // The driver votes for such a block only with a quorum of prevotes, so its author and time were checked.
-            Some(_) => *header == Header { author: header.author, unix_time_ms: header.unix_time_ms, ..expected },
-            None => *header == expected && self.is_parent_certificate_valid(certificate),
+            // The driver votes for such a block only with a quorum of prevotes, so its proposers and time were checked.
+            Some(_) => *header == Header { proposers, unix_time_ms: header.unix_time_ms, ..expected },
+            None => {
+                *header == expected
+                    && self.tip.committee.find_index(proposers.first).is_some()
+                    && self.is_parent_certificate_valid(certificate)
+            }
         }
     }
 
@@ -109,14 +154,30 @@ impl<A: Application> Engine<A> {
         })
     }
 
-    fn are_commands_valid(&self, Block { commands, .. }: &Block) -> bool {
-        commands.iter().enumerate().all(|(index, command)| self.application.check_command(&commands[..index], command))
+    fn are_commands_valid(&self, Proposal { block, evidence, .. }: &Proposal) -> bool {
+        let mut commands = block.commands.iter().zip(evidence).enumerate();
+        commands.all(|(index, (command, evidence))| {
+            self.application.check_command(&block.commands[..index], command, evidence)
+        })
     }
 
     fn omits_overdue_command(&self, block: &Block) -> bool {
         self.pool.list_commands().first().is_some_and(|oldest| {
             oldest.received_at.max(self.proposer_changed_at) + self.config.inclusion_timeout <= self.now.monotonic
-                && !block.commands.contains(&oldest.command)
+                && !block.commands.contains(&oldest.submission.command)
         })
     }
+}
+
+/// The signature covers only the header, so a relay may have altered the rest.
+fn check_contents(Proposal { block, evidence, .. }: &Proposal) -> Result<(), Error> {
+    let height = block.header.height;
+    check_limit("evidence_byte_count", evidence.iter().map(Bytes::len).sum(), MAX_EVIDENCE_BYTE_COUNT)?;
+    if evidence.len() != block.commands.len() || hash_evidence(evidence) != block.header.evidence_digest {
+        return Err(Error::CommandsMismatch { height });
+    }
+    if block.is_redacted() {
+        return Err(Error::RedactedBlock { height });
+    }
+    block.check_integrity()
 }

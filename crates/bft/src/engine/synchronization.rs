@@ -31,11 +31,16 @@ impl<A: Application> Engine<A> {
         self.send_inventory(peers);
     }
 
+    pub(super) fn draw_random_number(&mut self) -> u64 {
+        self.random_state = Digest::compute("random state", &self.random_state);
+        let output = Digest::compute("random number", &self.random_state);
+        u64::from_le_bytes(*output.0.first_chunk().expect("a digest has 32 bytes"))
+    }
+
     /// Returns up to `peer_count` consecutive validators other than this node, from a pseudorandom index.
     pub(super) fn select_peers(&mut self, peer_count: usize) -> Vec<NodeId> {
-        self.random_state = Digest::compute("peer selection", &self.random_state);
+        let random_index = usize::from(self.draw_random_number() as u16);
         let validators = self.tip.committee.get_validators();
-        let random_index = usize::from(u16::from_le_bytes([self.random_state.0[0], self.random_state.0[1]]));
         let (before, after) = validators.split_at(random_index % validators.len());
         after.iter().chain(before).copied().filter(|peer| *peer != self.node_id).take(peer_count).collect()
     }

@@ -2,7 +2,7 @@
 
 use super::Engine;
 use crate::config::ROUND_WINDOW;
-use crate::{Application, DoubleVote, Error, Evidence, Input, Message, NodeId, VoteSet, VoteSubject};
+use crate::{Application, DoubleVote, Error, Input, Message, Misbehavior, NodeId, VoteSet, VoteSubject};
 
 impl<A: Application> Engine<A> {
     pub(super) fn cast_vote(&mut self, subject: VoteSubject) {
@@ -40,7 +40,7 @@ impl<A: Application> Engine<A> {
             let conflicting: Vec<_> = state.votes.find_cast_votes(subject, vote.validator_index).collect();
             if let [first] = &conflicting[..] {
                 let second = VoteSet { subject, votes: vec![*vote] };
-                self.outputs.evidence.push(Evidence::DoubleVote(DoubleVote([first.clone(), second])));
+                self.outputs.misbehavior.push(Misbehavior::DoubleVote(DoubleVote([first.clone(), second])));
             }
             // Two votes prove equivocation. More are stored only as part of a quorum.
             is_quorum || conflicting.len() < 2

@@ -1,13 +1,15 @@
 //! Committees, certificates, proposals and commands that must be rejected.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use shapeshift_bft::{
-    Committee, DoubleVote, Error, Input, MAX_BLOCK_BYTE_COUNT, Message, Segment, VoteKind, VoteSubject,
+    Command, Committee, DoubleVote, Error, Input, Inventory, MAX_BLOCK_BYTE_COUNT, Message, NodeId, Segment,
+    Submission, VoteKind, VoteSubject,
 };
 
 use crate::harness::adversary::{Mutation, mutate_proposal};
-use crate::harness::application::Command;
+use crate::harness::application::TestCommand;
 use crate::harness::cluster::{Cluster, create_committee};
 use crate::harness::signers::Scheme;
 
@@ -20,8 +22,9 @@ fn create_cluster() -> Cluster {
     cluster
 }
 
-fn deliver_message(cluster: &mut Cluster, message: Message) -> Result<(), Error> {
-    let sender = cluster.nodes[0].id;
+/// Delivers `message` to node 4 from the node whose ID consists of `sender_byte`.
+fn deliver_message(cluster: &mut Cluster, sender_byte: u8, message: Message) -> Result<(), Error> {
+    let sender = NodeId([sender_byte; 32]);
     cluster.call_engine(4, |engine, now| engine.handle_message(sender, message, now)).unwrap()
 }
 
@@ -57,10 +60,10 @@ fn modified_segment_neither_commits_nor_halts() {
         for (index, modify_segment) in modifications.iter().enumerate() {
             let mut modified = segment.clone();
             modify_segment(&mut modified);
-            let result = deliver_message(&mut cluster, Message::Segment(modified));
+            let result = deliver_message(&mut cluster, index as u8, Message::Segment(modified));
             assert!(is_committed || result.is_err(), "modification {index} was accepted");
         }
-        assert_eq!(deliver_message(&mut cluster, Message::Segment(segment.clone())), Ok(()));
+        assert_eq!(deliver_message(&mut cluster, 0, Message::Segment(segment.clone())), Ok(()));
         assert_eq!(cluster.nodes[4].disk.segments, std::slice::from_ref(&segment));
     }
 }
@@ -81,7 +84,7 @@ fn proposal_and_vote_with_another_key_are_rejected() {
         signer,
     );
     for message in [Message::Proposal(proposal), Message::Votes(vote)] {
-        assert_eq!(deliver_message(&mut cluster, message), Err(Error::InvalidSignature { height: 1, round: 0 }));
+        assert_eq!(deliver_message(&mut cluster, 0, message), Err(Error::InvalidSignature { height: 1, round: 0 }));
     }
 }
 
@@ -103,8 +106,42 @@ fn double_vote_evidence_needs_two_values_in_one_round() {
 #[test]
 fn oversized_or_unproven_command_is_rejected() {
     let mut cluster = create_cluster();
+    let oversized =
+        Submission { command: Command::Public(vec![0; MAX_BLOCK_BYTE_COUNT + 1].into()), evidence: Default::default() };
+    let forged = TestCommand { is_forged: true, ..Default::default() }.to_submission();
     let mut submit_command =
         |command| cluster.call_engine(0, |engine, now| engine.submit_command(command, now)).unwrap();
-    assert!(matches!(submit_command(vec![0; MAX_BLOCK_BYTE_COUNT + 1].into()), Err(Error::LimitExceeded { .. })));
-    assert!(matches!(submit_command(Command::default().to_bytes()), Err(Error::InvalidCommand(_))));
+    assert!(matches!(submit_command(oversized), Err(Error::LimitExceeded { .. })));
+    assert!(matches!(submit_command(forged), Err(Error::InvalidCommand(_))));
+}
+
+#[test]
+fn relay_cannot_replace_the_evidence_of_a_proposal() {
+    let mut cluster = create_cluster();
+    let Input::Proposal { mut proposal, .. } = cluster.nodes[0].disk.records[0].input.clone() else {
+        panic!("record 0 is not a proposal")
+    };
+    Arc::make_mut(&mut proposal).evidence[0] = Default::default();
+    assert_eq!(
+        deliver_message(&mut cluster, 0, Message::Proposal(proposal)),
+        Err(Error::CommandsMismatch { height: 1 })
+    );
+}
+
+#[test]
+fn flood_is_limited_for_its_sender_only_and_for_a_while() {
+    let mut cluster = create_cluster();
+    let mut invalid_segment = cluster.nodes[0].disk.read_segments(1).remove(0);
+    invalid_segment.certificate.votes[1].unix_time_ms += 1;
+    let is_limited = |cluster: &mut Cluster, sender_byte, message: &Message| {
+        matches!(deliver_message(cluster, sender_byte, message.clone()), Err(Error::RateLimited(_)))
+    };
+    let request = Message::Inventory(Inventory { tip_height: u64::MAX, ..Inventory::default() });
+    let messages = [(request, 201), (Message::Segment(invalid_segment), 11)];
+    for (message, expected_count) in &messages {
+        assert_eq!((0..1000).filter(|_| !is_limited(&mut cluster, 1, message)).count(), *expected_count);
+        assert!(!is_limited(&mut cluster, 2, message));
+    }
+    cluster.advance_time(Duration::from_secs(1));
+    assert!(messages.iter().all(|(message, _)| !is_limited(&mut cluster, 1, message)));
 }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use shapeshift_bft::{ChainTip, Message, Proposal, Signer, VoteKind, VoteSubject, hash_commands};
+use shapeshift_bft::{ChainTip, Message, Proposal, Signer, VoteKind, VoteSubject, hash_commands, hash_evidence};
 
-use super::application::Command;
+use super::application::TestCommand;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -22,28 +22,41 @@ pub enum Mutation {
     RemoveCommands,
     AdvanceTime,
     ReplaceCommittee,
+    ReplaceEvidence,
+    ReplaceState,
+    MoveAnchor,
 }
 
-pub const MUTATIONS: [Mutation; 5] = [
+pub const MUTATIONS: [Mutation; 8] = [
     Mutation::AddValidCommand,
     Mutation::AddForgedCommand,
     Mutation::RemoveCommands,
     Mutation::AdvanceTime,
     Mutation::ReplaceCommittee,
+    Mutation::ReplaceEvidence,
+    Mutation::ReplaceState,
+    Mutation::MoveAnchor,
 ];
 
 pub fn mutate_proposal(proposal: &Proposal, mutation: Mutation, tip: &ChainTip, signer: &dyn Signer) -> Arc<Proposal> {
     let mut proposal = Proposal { valid_round: None, ..proposal.clone() };
     let block = Arc::make_mut(&mut proposal.block);
-    let create_command = |has_evidence| Command { id: tip.height, has_evidence, ..Command::default() }.to_bytes();
     match mutation {
-        Mutation::AddValidCommand => block.commands.push(create_command(true)),
-        Mutation::AddForgedCommand => block.commands.push(create_command(false)),
-        Mutation::RemoveCommands => block.commands.clear(),
+        Mutation::AddValidCommand | Mutation::AddForgedCommand => {
+            let is_forged = matches!(mutation, Mutation::AddForgedCommand);
+            let submission = TestCommand { id: tip.height, is_forged, ..TestCommand::default() }.to_submission();
+            block.commands.push(submission.command);
+            proposal.evidence.push(submission.evidence);
+        }
+        Mutation::RemoveCommands => (block.commands, proposal.evidence) = Default::default(),
+        Mutation::ReplaceEvidence => proposal.evidence.fill(Default::default()),
+        Mutation::ReplaceState => block.header.state_digest.0[0] ^= 1,
+        Mutation::MoveAnchor => block.header.proposers.anchor = tip.committee.get_validators()[0],
         Mutation::AdvanceTime => block.header.unix_time_ms += 3_600_000,
         Mutation::ReplaceCommittee => block.header.next_committee = (vec![signer.get_node_id()], 1).try_into().ok(),
     }
     block.header.commands_digest = hash_commands(&block.commands);
+    block.header.evidence_digest = hash_evidence(&proposal.evidence);
     proposal.signature = signer.sign_digest(proposal.compute_digest(tip.chain_id));
     Arc::new(proposal)
 }

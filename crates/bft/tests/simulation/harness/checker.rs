@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shapeshift_bft::{Application, Block, ChainTip, Committee, Digest, Evidence, Message, NodeId, Signer, VoteKind};
+use shapeshift_bft::{
+    Application, Block, ChainPoint, ChainTip, Committee, Digest, Message, Misbehavior, NodeId, Ratification, Signer,
+    VoteKind,
+};
 
-use super::application::TestApplication;
+use super::application::{TestApplication, TestCommand};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Violation {
@@ -22,6 +25,13 @@ pub enum Violation {
         height: u64,
     },
     FalseEvidence,
+    /// A read barrier has passed on a node that lacks `height`, which was committed before the request.
+    StaleRead {
+        height: u64,
+    },
+    InvalidRatification {
+        height: u64,
+    },
     NoProgress {
         condition: &'static str,
     },
@@ -54,7 +64,7 @@ impl Checker {
         }
     }
 
-    fn check_condition(&mut self, is_satisfied: bool, violation: Violation) {
+    pub fn check_condition(&mut self, is_satisfied: bool, violation: Violation) {
         if !is_satisfied {
             self.violation.get_or_insert(violation);
         }
@@ -65,16 +75,19 @@ impl Checker {
         let Block { header, commands } = block;
         let height = header.height;
         if let Some(first) = self.blocks.get(height as usize - 1) {
-            return self.check_condition(first == block, Violation::Fork { height });
+            return self.check_condition(first.header == *header, Violation::Fork { height });
         }
-        let is_valid =
-            (0..commands.len()).all(|index| self.application.check_command(&commands[..index], &commands[index]));
+        let is_valid = commands.iter().enumerate().all(|(index, command)| {
+            self.application.is_new_command(&commands[..index], command)
+                && TestCommand::from_command(command).is_some_and(|it| !it.is_forged)
+        });
         self.check_condition(is_valid, Violation::InvalidCommand { height });
         let parent = self.blocks.last().map(|block| &block.header);
         let committee = header.next_committee.as_ref().or(self.committees.last()).unwrap().clone();
         let earliest_time = parent.map_or(self.genesis.unix_time_ms, |parent| parent.unix_time_ms);
         let is_valid = header.parent_digest == parent.map_or(self.genesis.digest, |parent| parent.compute_digest())
             && (earliest_time..=unix_time_ms).contains(&header.unix_time_ms)
+            && header.state_digest == self.application.compute_state_digest()
             && committee == self.application.committee;
         self.check_condition(is_valid, Violation::InvalidHeader { height });
         self.application.apply_block(block);
@@ -94,7 +107,7 @@ impl Checker {
             }
             Message::Proposal(proposal) => {
                 let digest = proposal.compute_digest(self.genesis.chain_id);
-                // A relayed proposal can name the sender as its block's author.
+                // The proposal may be relayed.
                 if signer.sign_digest(digest) != proposal.signature {
                     return;
                 }
@@ -109,9 +122,19 @@ impl Checker {
         );
     }
 
-    pub fn check_evidence(&mut self, evidence: &Evidence, signer: &dyn Signer) {
-        let offender = match evidence {
-            Evidence::DoubleVote(votes) => {
+    /// Every ratification of a test has the genesis as its base.
+    pub fn check_ratification(&mut self, ratification: &Ratification, signer: &dyn Signer) {
+        let (chain_id, height) = (self.genesis.chain_id, ratification.point.height);
+        let digest = self.blocks[height as usize - 1].header.compute_digest();
+        let is_valid = ratification.point
+            == ChainPoint { height, digest, committee: self.committees[height as usize].clone() }
+            && ratification.verify_signatures(chain_id, &self.genesis.get_point(), signer).is_ok();
+        self.check_condition(is_valid, Violation::InvalidRatification { height });
+    }
+
+    pub fn check_misbehavior(&mut self, misbehavior: &Misbehavior, signer: &dyn Signer) {
+        let offender = match misbehavior {
+            Misbehavior::DoubleVote(votes) => {
                 self.double_vote_count += 1;
                 votes.identify_offender(
                     self.genesis.chain_id,
@@ -120,7 +143,7 @@ impl Checker {
                 )
             }
             // A real fork is already recorded as the first violation.
-            Evidence::ConflictingCertificates { .. } => None,
+            Misbehavior::ConflictingCertificates { .. } => None,
         };
         self.check_condition(offender.is_some_and(|node| self.faulty_nodes.contains(&node)), Violation::FalseEvidence);
     }

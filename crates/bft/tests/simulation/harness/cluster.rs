@@ -1,15 +1,16 @@
 //! The event loop, which executes each engine's outputs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use shapeshift_bft::{
-    ChainTip, Committee, Config, Digest, Engine, Evidence, Message, NodeId, Outputs, Signer, Stage, Time,
+    ChainTip, Committee, Config, Digest, Engine, Message, Misbehavior, NodeId, Outputs, Ratification, Signer, Stage,
+    Time,
 };
 
 use super::adversary::{self, Behavior, MUTATIONS};
-use super::application::{Command, TestApplication};
+use super::application::{TestApplication, TestCommand};
 use super::checker::{Checker, Violation};
 use super::disk::Disk;
 use super::network::Network;
@@ -29,7 +30,11 @@ pub struct Node {
     pub disk: Disk,
     pub behavior: Behavior,
     pub clock_offset_ms: i64,
-    pub evidence: Vec<Evidence>,
+    pub has_private_state: bool,
+    pub misbehavior: Vec<Misbehavior>,
+    pub ratification: Option<Ratification>,
+    /// The committed height at the request of each barrier that has not passed.
+    pub barrier_heights: BTreeMap<u64, u64>,
     pub sent_byte_count: usize,
     pub cpu_time: Duration,
     timer_key: (Duration, u64),
@@ -81,7 +86,7 @@ impl Cluster {
             first_proposer,
             GENESIS_TIME_MS,
         );
-        let initial_application = TestApplication { committee, applied_ids: BTreeSet::new(), checks_evidence: true };
+        let initial_application = TestApplication::new(committee);
         let mut cluster = Self {
             rng: StdRng::seed_from_u64(seed),
             now: Duration::ZERO,
@@ -130,7 +135,10 @@ impl Cluster {
             disk: Disk::default(),
             behavior: Behavior::Correct,
             clock_offset_ms: 0,
-            evidence: Vec::new(),
+            has_private_state: true,
+            misbehavior: Vec::new(),
+            ratification: None,
+            barrier_heights: BTreeMap::new(),
             sent_byte_count: 0,
             cpu_time: Duration::ZERO,
             timer_key: Default::default(),
@@ -166,6 +174,8 @@ impl Cluster {
                 continue;
             }
             let (mut tip, mut application) = (self.genesis.clone(), self.initial_application.clone());
+            application.has_private_state = node.has_private_state;
+            node.barrier_heights.clear();
             for segment in &node.disk.segments {
                 segment
                     .blocks
@@ -192,9 +202,17 @@ impl Cluster {
     pub fn submit_command(&mut self, index: usize, committee: Option<Committee>) -> u64 {
         self.sequence_number += 1;
         let id = self.sequence_number;
-        let command = Command { id, has_evidence: true, committee, padding: &self.command_padding }.to_bytes();
+        let command =
+            TestCommand { id, committee, padding: &self.command_padding, ..Default::default() }.to_submission();
         self.call_engine(index, |engine, now| engine.submit_command(command, now));
         id
+    }
+
+    pub fn request_read_barrier(&mut self, index: usize) {
+        let (height, now) = (self.checker.blocks.len() as u64, self.get_time(index));
+        let node = &mut self.nodes[index];
+        node.barrier_heights.extend(node.engine.as_mut().map(|engine| (engine.request_read_barrier(now), height)));
+        self.call_engine(index, |_, _| ());
     }
 
     pub fn is_applied(&self, index: usize, id: u64) -> bool {
@@ -240,7 +258,7 @@ impl Cluster {
         let ((time, _), (index, delivery)) = entry.remove_entry();
         self.now = time;
         if let Some((sender, message)) = delivery {
-            if self.nodes[index].behavior == Behavior::Censor && matches!(message, Message::Command(_)) {
+            if self.nodes[index].behavior == Behavior::Censor && matches!(message, Message::Submission(_)) {
                 return true;
             }
             self.send_double_votes(index, &message);
@@ -305,12 +323,26 @@ impl Cluster {
         }
         for (peer, first_height) in outputs.block_requests {
             for segment in self.nodes[index].disk.read_segments(first_height) {
-                self.send_message(index, &[peer], &Message::Segment(segment));
+                let is_redacted = !self.nodes[self.find_node(peer)].has_private_state;
+                self.send_message(
+                    index,
+                    &[peer],
+                    &Message::Segment(if is_redacted { segment.to_redacted() } else { segment }),
+                );
             }
         }
-        for evidence in outputs.evidence {
-            self.checker.check_evidence(&evidence, &*self.nodes[index].signer);
-            self.nodes[index].evidence.push(evidence);
+        let node = &mut self.nodes[index];
+        for misbehavior in outputs.misbehavior {
+            self.checker.check_misbehavior(&misbehavior, &*node.signer);
+            node.misbehavior.push(misbehavior);
+        }
+        if let Some(ratification) = outputs.ratification {
+            self.checker.check_ratification(node.ratification.insert(ratification), &*node.signer);
+        }
+        let tip_height = node.engine.as_ref().map_or(0, |engine| engine.get_tip().height);
+        for (_, height) in node.barrier_heights.extract_if(.., |id, _| Some(*id) <= outputs.passed_barrier_id) {
+            let is_faulty = self.checker.faulty_nodes.contains(&node.id);
+            self.checker.check_condition(is_faulty || tip_height >= height, Violation::StaleRead { height });
         }
     }
 

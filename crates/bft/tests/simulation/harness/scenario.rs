@@ -135,9 +135,28 @@ impl Scenario {
             let index = rng.random_range(0..self.cluster.nodes.len());
             let interval = Duration::from_millis(rng.random_range(0..600));
             self.cluster.submit_command(index, committee);
+            self.make_random_request();
             self.cluster.advance_time(interval);
             if self.bug == Some(PlantedBug::LostLock) {
                 (0..self.cluster.nodes.len()).for_each(|index| self.discard_lock(index));
+            }
+        }
+    }
+
+    /// Requests a read barrier, a ratification or another proposer, or changes a node's objections.
+    fn make_random_request(&mut self) {
+        let cluster = &mut self.cluster;
+        let [index, other_index] = [(); 2].map(|()| cluster.rng.random_range(0..cluster.nodes.len()));
+        let (successor, base, first_byte) =
+            (cluster.nodes[other_index].id, cluster.genesis.get_point(), cluster.rng.random_range(0..1024));
+        match cluster.rng.random_range(0..10) {
+            0..5 => cluster.request_read_barrier(index),
+            5 => _ = cluster.call_engine(index, |engine, _| engine.request_ratification(base)),
+            6 | 7 => _ = cluster.call_engine(index, |engine, now| engine.transfer_proposer_role(successor, now)),
+            _ => {
+                _ = cluster.call_engine(index, |engine, _| {
+                    engine.get_application_mut().objected_bytes = first_byte..first_byte + 64
+                })
             }
         }
     }
@@ -182,6 +201,9 @@ impl Scenario {
         cluster.crash_nodes(0..node_count);
         cluster.start_nodes(correct_nodes.iter().copied());
         let id = cluster.submit_command(correct_nodes[0], None);
-        cluster.wait_for_command("a commit by a restarted bare quorum with cut links", id).map(drop)
+        cluster.wait_for_command("a commit by a restarted bare quorum with cut links", id)?;
+        cluster.request_read_barrier(correct_nodes[0]);
+        let has_passed = |cluster: &Cluster| cluster.nodes[correct_nodes[0]].barrier_heights.is_empty();
+        cluster.wait_until("a read barrier of a bare quorum with cut links", has_passed).map(drop)
     }
 }

@@ -1,6 +1,7 @@
 //! Signature schemes of simulated nodes.
 
-use shapeshift_bft::{Digest, Ed25519Signer, NodeId, Signature, SignedDigest, Signer};
+use shapeshift_bft::{Digest, NodeId, Signature, SignedDigest, Signer};
+use shapeshift_formats::identity;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Scheme {
@@ -13,7 +14,7 @@ impl Scheme {
     pub fn create_signer(self, key_index: usize) -> Box<dyn Signer + Send> {
         let seed = Digest::compute("test key", &key_index).0;
         match self {
-            Self::Ed25519 => Box::new(Ed25519Signer::from_seed(seed)),
+            Self::Ed25519 => Box::new(identity::Signer::clone(&identity::SecretKey::from_bytes(seed))),
             Self::Hash => Box::new(HashSigner(NodeId(seed))),
         }
     }

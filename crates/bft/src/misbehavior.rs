@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Committee, Digest, NodeId, Segment, Signer, VoteSet, VoteSubject};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Evidence {
+pub enum Misbehavior {
     DoubleVote(DoubleVote),
     /// `remote` is certified and contradicts the local block at `height`, so more than `f` validators are faulty.
     /// The engine has halted. The caller stores this, and does not start an engine on this chain again.
