@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::StageConfig;
 use shapeshift_model::{
-    CodecConfig, ModelConfig, ModelError, OptimizerConfig, compute_stage_lag, get_encoded_byte_count,
+    CodecConfig, ModelConfig, ModelError, OptimizerConfig, StaleMicrobatches, compute_stage_lag,
+    get_encoded_byte_count, get_microbatch_position,
 };
 
 use crate::admission::{ContainmentConfig, PlacementConfig, PlacementConfigError};
@@ -74,6 +75,11 @@ pub struct TrainingConfig {
     pub max_steps_in_flight: u64,
     /// The leading fraction of the stages that do not wait for the previous step's update with two steps in flight.
     pub stale_stage_fraction: f32,
+    /// With two steps in flight, only this fraction of stage 0's microbatches is stale, and linearly less in later stages.
+    /// A step that links or processors limit then costs less loss. Without it all microbatches of a stale stage are
+    /// stale, which a step that latency limits needs (`journal/partial-staleness.md`).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stale_microbatch_fraction: Option<f32>,
     pub routing: Routing,
     /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
     /// one matrix overlap the transfer of others.
@@ -105,6 +111,7 @@ impl Default for TrainingConfig {
             min_steps_in_flight: 2,
             max_steps_in_flight: 2,
             stale_stage_fraction: 0.53,
+            stale_microbatch_fraction: None,
             routing: Routing::default(),
             reduction_stripe_bytes: 2 << 20,
             verify_work: true,
@@ -209,6 +216,12 @@ impl RunConfig {
         }
         let fraction = self.training.stale_stage_fraction;
         require(fraction > 0.0 && fraction <= 1.0, "training.stale_stage_fraction", fraction, "above 0 and at most 1")?;
+        if let Some(fraction) = self.training.stale_microbatch_fraction {
+            let name = "training.stale_microbatch_fraction";
+            require(fraction > 0.0 && fraction.is_finite(), name, fraction, "positive and finite")?;
+            let requirement = "absent unless training.overlap_steps is true and training.max_steps_in_flight is 2";
+            require(self.get_max_depth() == 2, name, fraction, requirement)?;
+        }
         let CheckpointConfig { interval_steps, periodic_count, divergence_loss_ratio: ratio, .. } = self.checkpoints;
         require(interval_steps != Some(0), "checkpoints.interval_steps", 0, "positive")?;
         require((1..=16).contains(&periodic_count), "checkpoints.periodic_count", periodic_count, "between 1 and 16")?;
@@ -272,6 +285,19 @@ impl RunConfig {
     pub fn get_stale_stage_count(&self) -> usize {
         let count = (self.training.stale_stage_fraction * self.model.stage_count as f32).ceil() as usize;
         if self.training.overlap_steps { count } else { 0 }
+    }
+
+    /// The microbatches that use stale weights in the steps in which `stage_index` has a lag.
+    pub fn get_stale_microbatches(&self, stage_index: usize) -> StaleMicrobatches {
+        StaleMicrobatches::new(self.training.stale_microbatch_fraction, self.get_stale_stage_count(), stage_index)
+    }
+
+    /// Orders the microbatches of a step. Stale ones go first, and otherwise the planner puts the longest routes first.
+    pub fn get_microbatch_order(&self, microbatch_index: u32) -> u32 {
+        match self.training.stale_microbatch_fraction {
+            Some(_) => get_microbatch_position(microbatch_index),
+            None => microbatch_index,
+        }
     }
 
     pub fn get_microbatch_tokens(&self) -> usize {

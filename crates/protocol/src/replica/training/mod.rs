@@ -5,6 +5,7 @@ mod awaited_result;
 mod checked_message;
 mod corpus;
 pub(super) mod partners;
+mod pass_weights;
 mod pipeline;
 mod record;
 mod reduction;

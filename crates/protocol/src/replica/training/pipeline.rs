@@ -10,10 +10,11 @@ use bytes::Bytes;
 use shapeshift_model::LossSum;
 use shapeshift_model::compute::{
     BackwardJob, BackwardOutput, ForwardJob, ForwardOutput, GradientSumId, JobError, LossJob, PassInput, PrepareJob,
-    TapeId,
+    StateId, TapeId,
 };
 
 use super::accumulation::{AccumulationBatch, AccumulationLimits, WeightTapeCount, has_weight_tape_memory};
+use super::pass_weights::PassWeights;
 use super::record::Payloads;
 use super::reduction::SumMetadata;
 use super::step::{StepJobOutput, StepScope};
@@ -62,10 +63,10 @@ impl Microbatch {
     }
 
     /// Returns the checksums of this stage's output of `kind`, whose pass has finished.
-    fn derive_checksums(&self, scope: &StepScope, kind: TensorKind) -> VersionChecksums {
+    fn derive_checksums(&self, weights: Option<&PassWeights>, kind: TensorKind) -> VersionChecksums {
         let input = self.checksums[TensorKind::Activation as usize].unwrap_or_default();
         let output_gradient = self.checksums[TensorKind::Gradient as usize];
-        match (kind, scope.pass_digest) {
+        match (kind, weights.map(|weights| weights.version.digest)) {
             (TensorKind::Activation, Some(digest)) => input.derive_activation(digest),
             (TensorKind::Gradient, Some(digest)) => input.derive_gradient(digest, output_gradient),
             _ => VersionChecksums::default(),
@@ -108,10 +109,10 @@ pub(super) struct Pipeline {
     tape_byte_count: usize,
     running_pass_count: usize,
     weight_tapes: WeightTapeCount,
-    /// Microbatches whose backward pass waits for the release of a weight tape.
-    postponed_indices: BTreeSet<u32>,
-    /// Microbatches whose forward pass waits for send credit, by the recipient of its result.
-    blocked_indices: BTreeMap<MemberId, BTreeSet<u32>>,
+    /// Microbatches whose backward pass waits for the release of a weight tape. Each index follows its order.
+    postponed_indices: BTreeSet<(u32, u32)>,
+    /// Microbatches whose forward pass waits for send credit, by the recipient of its result. Each index follows its order.
+    blocked_indices: BTreeMap<MemberId, BTreeSet<(u32, u32)>>,
     /// The recipients for whose credit an earlier step waits.
     reserved_recipients: BTreeSet<MemberId>,
     next_batch: Option<AccumulationBatch>,
@@ -137,8 +138,8 @@ impl Pipeline {
     }
 
     /// Packs the weights, and zeroes a small stage's sum, while the first input is still on the way.
-    pub fn prepare_weights(&self, context: &mut Context, scope: &StepScope) {
-        if let Some((state, sum)) = scope.get_pass_state().zip(self.sum.as_ref())
+    pub fn prepare_weights(&self, context: &mut Context, scope: &StepScope, state: &StateId) {
+        if let Some(sum) = &self.sum
             && !scope.routes.owned_indices.is_empty()
         {
             let job = PrepareJob(self.limits.create_target(state, sum));
@@ -175,7 +176,8 @@ impl Pipeline {
         for index in scope.routes.owned_indices.iter().rev() {
             let batch = self.microbatches.get(index).filter(|batch| matches!(batch.progress, Progress::Summed))?;
             loss += batch.loss;
-            checksum = checksum.wrapping_add(batch.derive_checksums(scope, TensorKind::Gradient).total);
+            let weights = scope.weights.find_weights(*index);
+            checksum = checksum.wrapping_add(batch.derive_checksums(weights, TensorKind::Gradient).total);
         }
         Some((self.sum.clone()?, SumMetadata { loss, checksum: Some(checksum) }))
     }
@@ -279,9 +281,9 @@ impl Pipeline {
         }
         let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
         let may_send = !is_last_stage || self.turnaround.is_released();
-        let batch = self.microbatches.entry(index).or_default();
+        let (batch, weights) = (self.microbatches.entry(index).or_default(), scope.weights.find_weights(index));
         for kind in TensorKind::ALL.into_iter().filter(|_| may_send) {
-            let (checksums, tensor) = (batch.derive_checksums(scope, kind), &mut batch.produced[kind as usize]);
+            let (checksums, tensor) = (batch.derive_checksums(weights, kind), &mut batch.produced[kind as usize]);
             if let Some((tensor, destination)) = tensor.as_mut().zip(scope.routes.get_destination(context, kind, index))
                 && tensor.delivery.is_none_or(|(recipient, _)| recipient != destination)
             {
@@ -301,14 +303,15 @@ impl Pipeline {
         let activation = batch.get_received(TensorKind::Activation);
         let (step, corpus) = (scope.tag.position.step, scope.tokens.get(&index).map(|tokens| tokens.create_input()));
         let Some((input, state)) =
-            corpus.or(activation.clone().map(PassInput::Activation)).zip(scope.get_pass_state().cloned())
+            corpus.or(activation.clone().map(PassInput::Activation)).zip(weights.map(|weights| weights.state.clone()))
         else {
             return;
         };
         let sequences = context.ledger.get_config().get_microbatch_sequences(step, index);
+        let order = context.ledger.get_config().get_microbatch_order(index);
         let is_backward = is_last_stage || gradient.is_some();
         if is_backward && !has_weight_tape_memory(context) {
-            self.postponed_indices.insert(index);
+            self.postponed_indices.insert((order, index));
             return;
         }
         // A backward pass needs no credit, because it frees more memory than its result takes.
@@ -316,7 +319,7 @@ impl Pipeline {
             && let Some(recipient) = scope.routes.get_destination(context, TensorKind::Activation, index)
             && !has_credit(context, recipient, &self.reserved_recipients, self.running_pass_count)
         {
-            self.blocked_indices.entry(recipient).or_default().insert(index);
+            self.blocked_indices.entry(recipient).or_default().insert((order, index));
             return;
         }
         let (lane, priority) = (JobLane::Pipeline, JobPriority::CriticalPath);
@@ -359,13 +362,13 @@ impl Pipeline {
     fn resume_forward_passes(&mut self, context: &mut Context, scope: &StepScope) {
         loop {
             let candidates = self.blocked_indices.iter().filter_map(|(id, indices)| Some((*indices.first()?, *id)));
-            let Some((index, recipient)) = candidates
+            let Some(((_, index), recipient)) = candidates
                 .filter(|(_, id)| has_credit(context, *id, &self.reserved_recipients, self.running_pass_count))
                 .min()
             else {
                 return;
             };
-            self.blocked_indices.entry(recipient).or_default().remove(&index);
+            self.blocked_indices.entry(recipient).or_default().pop_first();
             self.advance_microbatch(context, scope, index);
         }
     }
@@ -376,7 +379,7 @@ impl Pipeline {
             self.postponed_indices
                 .pop_first()
                 .into_iter()
-                .for_each(|index| self.advance_microbatch(context, scope, index));
+                .for_each(|(_, index)| self.advance_microbatch(context, scope, index));
         }
     }
 
@@ -435,9 +438,9 @@ impl Pipeline {
         let batch = self.microbatches.entry(index).or_default();
         batch.set_produced(TensorKind::Gradient, result.gradient);
         batch.loss = result.loss;
-        batch.progress = match (&self.sum, scope.get_pass_state()) {
+        batch.progress = match (&self.sum, scope.weights.find_weights(index)) {
             (None, _) => Progress::Summed,
-            (Some(sum), Some(state)) if scope.routes.is_owned(index) => {
+            (Some(sum), Some(PassWeights { state, .. })) if scope.routes.is_owned(index) => {
                 if let Some(batch) = self.next_batch.take_if(|batch| batch.target.sum != *sum) {
                     self.weight_tapes.release_tapes(batch.tapes.len());
                 }

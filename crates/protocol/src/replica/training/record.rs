@@ -7,6 +7,7 @@ use bytes::Bytes;
 use shapeshift_model::compute::{MicrobatchInputs, PassInput, StateId};
 
 use super::corpus::{Datasets, MicrobatchTokens};
+use super::pass_weights::{PassWeights, StepWeights};
 use super::routes::Routes;
 use crate::config::RunConfig;
 use crate::context::Context;
@@ -61,8 +62,7 @@ impl ReductionRecord {
 /// A snapshot of one step. Every result of this node in it was computed from the weights and the inputs in it.
 pub(super) struct StepRecord {
     pub tag: StepTag,
-    /// The weights of the passes, with a digest that determines them.
-    pub weights: (Digest, StateId),
+    pub weights: StepWeights,
     pub parent: Option<(Version, StateId)>,
     /// The result of [`compute_settings_digest`] when the step was opened.
     pub settings_digest: Digest,
@@ -120,7 +120,16 @@ impl StepRecord {
             ResultItem::Tensor { .. } => None,
             _ => Some((self.parent.as_ref()?.0, self.reduction.find_shard(item)?, &self.reduction.microbatch_owners)),
         };
-        Some(Digest(compute_digest("shapeshift step function v1", &(self.settings_digest, self.weights.0, manifest))))
+        let inputs = (self.settings_digest, self.find_item_weights(item)?.digest, manifest);
+        Some(Digest(compute_digest("shapeshift step function v1", &inputs)))
+    }
+
+    /// Returns the weights that determine `item`, together with the parent if it is a part of the reduction.
+    pub fn find_item_weights(&self, item: ResultItem) -> Option<&PassWeights> {
+        match item {
+            ResultItem::Tensor { microbatch_index, .. } => self.weights.find_weights(microbatch_index),
+            _ => self.weights.find_first().filter(|_| self.parent.is_some()),
+        }
     }
 
     /// Returns the microbatch that a checker of `item` recomputes. A sum has none.

@@ -10,8 +10,10 @@ use crate::message::TensorKind;
 pub(in crate::replica) struct Routes {
     /// For each relevant stage, the plan revision and the owner of each microbatch.
     stages: BTreeMap<usize, (u64, Vec<MemberId>)>,
-    /// The microbatches that this node owns, in ascending order.
+    /// The microbatches that this node owns, in the order in which it starts them.
     pub owned_indices: Vec<u32>,
+    /// By microbatch.
+    ownership: Vec<bool>,
 }
 
 impl Routes {
@@ -30,9 +32,9 @@ impl Routes {
             }
         }
         if has_changed {
-            let owners = (0..).zip(self.get_owners(own_stage));
-            self.owned_indices =
-                owners.filter(|(_, owner)| **owner == context.member_id).map(|(index, _)| index).collect();
+            self.ownership = self.get_owners(own_stage).iter().map(|owner| *owner == context.member_id).collect();
+            self.owned_indices = (0..self.ownership.len() as u32).filter(|index| self.is_owned(*index)).collect();
+            self.owned_indices.sort_by_key(|index| context.ledger.get_config().get_microbatch_order(*index));
             self.connect_downstream(context);
         }
         has_changed
@@ -48,6 +50,7 @@ impl Routes {
         let kinds = [TensorKind::Activation, TensorKind::Targets];
         let pairs = kinds.into_iter().flat_map(|kind| self.owned_indices.iter().map(move |index| (kind, *index)));
         let mut peers: Vec<_> = pairs.filter_map(|(kind, index)| self.get_destination(context, kind, index)).collect();
+        peers.sort_unstable();
         peers.dedup();
         peers.retain(|peer| context.get_link(*peer).is_none());
         let members = peers.iter().filter_map(|peer| context.ledger.members.get(peer));
@@ -59,7 +62,7 @@ impl Routes {
     }
 
     pub fn is_owned(&self, microbatch_index: u32) -> bool {
-        self.owned_indices.binary_search(&microbatch_index).is_ok()
+        self.ownership.get(microbatch_index as usize) == Some(&true)
     }
 
     pub fn get_source(&self, context: &Context, kind: TensorKind, microbatch_index: u32) -> Option<MemberId> {

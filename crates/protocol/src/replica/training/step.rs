@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use shapeshift_model::StaleMicrobatches;
 use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
 use super::awaited_result::{AwaitedInput, find_awaited_tensor};
 use super::checked_message::CheckedMessage;
 use super::corpus::{Datasets, MicrobatchTokens};
+use super::pass_weights::{PassWeights, StepWeights};
 use super::pipeline::{Pipeline, PipelineJobOutput};
 use super::record::{ReductionRecord, StepRecord, compute_settings_digest};
 use super::reduction::{Reduction, ReductionJobOutput, SumMetadata, VerifiedShard};
@@ -54,10 +56,7 @@ pub(in crate::replica) struct StepScope {
     pub tag: StepTag,
     /// The version that the step updates.
     pub parent: Option<(Version, StateId)>,
-    /// The parent, or the stale weights. Tensors that arrive before it wait.
-    pass_state: Option<StateId>,
-    /// The digest of the parent, or of the source of the stale weights.
-    pub pass_digest: Option<Digest>,
+    pub weights: StepWeights,
     pub datasets: Option<Datasets>,
     /// At stage 0, by microbatch.
     pub tokens: BTreeMap<u32, MicrobatchTokens>,
@@ -65,11 +64,6 @@ pub(in crate::replica) struct StepScope {
 }
 
 impl StepScope {
-    /// The weights on which the passes run.
-    pub fn get_pass_state(&self) -> Option<&StateId> {
-        self.pass_state.as_ref()
-    }
-
     pub fn get_parent_digest(&self) -> Option<Digest> {
         self.parent.as_ref().map(|(version, _)| version.digest)
     }
@@ -132,8 +126,6 @@ pub(in crate::replica) struct StepWork {
     /// Present if this stage is stale in the step.
     pub stale_weights: Option<StaleWeights>,
     settings_digest: Digest,
-    /// Determines the weights of the passes. `None` if they are missing, or have been replaced by others.
-    weights_digest: Option<Digest>,
     finished_reduction: ReductionRecord,
 }
 
@@ -145,8 +137,7 @@ impl StepWork {
                 job_owner: Arc::default(),
                 tag,
                 parent: None,
-                pass_state: None,
-                pass_digest: None,
+                weights: StepWeights::default(),
                 datasets: None,
                 tokens: BTreeMap::new(),
                 routes: Routes::default(),
@@ -161,7 +152,6 @@ impl StepWork {
             last_shard_time: None,
             stale_weights: None,
             settings_digest: compute_settings_digest(context.ledger, tag.position.step),
-            weights_digest: None,
             finished_reduction: ReductionRecord::default(),
         }
     }
@@ -193,9 +183,9 @@ impl StepWork {
 
     /// Returns `None` unless the run verifies work, and all results follow from the present weights and inputs.
     pub(super) fn create_record(&self, context: &Context) -> Option<StepRecord> {
-        let StepScope { tag, parent, pass_state, datasets, tokens, routes, .. } = &self.scope;
+        let StepScope { tag, parent, weights, datasets, tokens, routes, .. } = &self.scope;
         Some(StepRecord {
-            weights: self.weights_digest.zip(pass_state.clone()).filter(|_| context.ledger.verifies_work())?,
+            weights: (context.ledger.verifies_work() && !weights.is_empty()).then(|| weights.clone())?,
             tensors: self.pipeline.list_tensors(context.member_id)?,
             tag: *tag,
             parent: parent.clone(),
@@ -219,21 +209,33 @@ impl StepWork {
         if !context.ledger.get_open_steps().contains(&step) {
             return;
         }
-        if self.stale_weights.is_none() {
-            self.stale_weights = context.ledger.get_stale_source(context.stage_index, step).map(StaleWeights::new);
+        if self.stale_weights.is_none()
+            && let Some(source) = context.ledger.get_stale_source(context.stage_index, step)
+        {
+            self.stale_weights = Some(StaleWeights::new(source));
+            self.scope.weights.stale_microbatches =
+                context.ledger.get_config().get_stale_microbatches(context.stage_index);
         }
         let Some(plan) = context.ledger.get_plan(step) else { return };
+        // The limits of a stale stage cover the passes of a step whose update must still wait for a save.
+        let may_update = context.has_memory_for_update(step);
+        let needs_fresh_weights = self.scope.weights.fresh.is_none()
+            && self.scope.weights.stale_microbatches != StaleMicrobatches::ALL
+            && (may_update || self.stale_weights.is_some());
+        let (fresh_parent, parent) = (parent.clone().filter(|_| needs_fresh_weights), parent.filter(|_| may_update));
         let has_new_parent = self.scope.parent.is_none() && parent.is_some();
         (self.scope.parent, self.scope.datasets) = (parent, datasets.cloned());
-        if !(self.scope.routes.update(context, plan) || has_new_parent) {
+        if !(self.scope.routes.update(context, plan) || has_new_parent || fresh_parent.is_some()) {
             return;
         }
-        if let Some((_, state)) = self.scope.parent.clone().filter(|_| has_new_parent) {
-            if self.stale_weights.is_none() {
-                self.set_pass_state(context, state);
-            }
-            // In a stale stage, the update that gave the parent has freed the packed copies of the stale weights.
-            self.pipeline.prepare_weights(context, &self.scope);
+        if let Some((version, state)) = fresh_parent {
+            self.prepare_passes(context, &state);
+            self.scope.weights.fresh = Some(PassWeights { state, version, digest: version.digest });
+        } else if let StepWeights { stale: Some(stale), fresh: None, .. } = &self.scope.weights
+            && has_new_parent
+        {
+            // The update that gave the parent has freed the packed copies of the stale weights.
+            self.pipeline.prepare_weights(context, &self.scope, &stale.state);
         }
         self.pipeline.advance_all(context, &self.scope);
         let stage_plan = &plan.stages[context.stage_index];
@@ -273,20 +275,22 @@ impl StepWork {
         self.pipeline.advance_microbatch(context, &self.scope, microbatch_index);
     }
 
-    fn set_pass_state(&mut self, context: &mut Context, state: StateId) {
+    /// Precedes the addition of `state` to the step's weights.
+    fn prepare_passes(&self, context: &mut Context, state: &StateId) {
         let StepTag { position, attempt } = self.scope.tag;
-        let stale_source = self.stale_weights.as_ref().and_then(|weights| weights.acquired_version);
-        self.scope.pass_digest = stale_source.map(|version| version.digest).or(self.scope.get_parent_digest());
-        let digest = self.stale_weights.as_ref().map_or(self.scope.get_parent_digest(), |weights| weights.digest);
-        self.weights_digest = digest.filter(|_| self.scope.pass_state.is_none() || digest == self.weights_digest);
-        if self.scope.pass_state.replace(state).is_none() && context.stage_index == 0 {
+        if self.scope.weights.is_empty() && context.stage_index == 0 {
             context.emit_event(Event::StepStarted { position, attempt });
         }
+        self.pipeline.prepare_weights(context, &self.scope, state);
     }
 
     pub fn start_stale_passes(&mut self, context: &mut Context, state: StateId) {
-        self.set_pass_state(context, state);
-        self.pipeline.prepare_weights(context, &self.scope);
+        let Some((version, digest)) = self.stale_weights.as_ref().and_then(|it| it.acquired_version.zip(it.digest))
+        else {
+            return;
+        };
+        self.prepare_passes(context, &state);
+        self.scope.weights.stale = Some(PassWeights { state, version, digest });
         self.pipeline.advance_all(context, &self.scope);
     }
 
@@ -440,7 +444,7 @@ impl StepWork {
     }
 
     fn retry_missing_parts(&mut self, context: &mut Context) {
-        let has_weights = self.scope.parent.is_some() || self.scope.pass_state.is_some();
+        let has_weights = !self.scope.weights.is_empty() || self.scope.parent.is_some();
         if context.now - self.progress_time < RETRY_INTERVAL + context.environment.timeout_margin || !has_weights {
             return;
         }

@@ -92,7 +92,9 @@ impl Trainer {
                 return ledger.has_settings_of(*step)
                     && chain.get_tip_version().is_some_and(|tip| tip.position.step < *step && *step + 1 >= saved_step);
             }
-            let has_parent = work.scope.parent.as_ref().is_none_or(|(parent, _)| chain.find(*parent).is_some());
+            let fresh_version = work.scope.weights.fresh.as_ref().map(|weights| weights.version);
+            let parent = work.scope.parent.as_ref().map(|(version, _)| *version).or(fresh_version);
+            let has_parent = parent.is_none_or(|parent| chain.find(parent).is_some());
             let is_contradicted = work.stale_weights.as_ref().is_some_and(|weights| weights.is_contradicted(chain));
             has_parent
                 && !is_contradicted
@@ -175,9 +177,10 @@ impl Trainer {
         let position = work.scope.tag.position;
         let find_held = |position| chain.iter().find(|held| held.version.position == position);
         let parent = find_held(get_parent_position(position)).filter(|_| chain.is_anchored(context));
-        let parent = parent.filter(|_| context.has_memory_for_update(step));
         let parent = parent.map(|held| (held.version, held.state.clone()));
-        if let Some((version, _)) = parent.as_ref().filter(|_| find_held(position).is_some()) {
+        if let Some((version, _)) =
+            parent.as_ref().filter(|_| find_held(position).is_some() && context.has_memory_for_update(step))
+        {
             work.release_reduction(context);
             let waiters = std::mem::take(&mut work.successor_waiters).into_keys();
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));

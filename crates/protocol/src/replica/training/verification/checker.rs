@@ -67,7 +67,7 @@ fn create_read_job(context: &Context, record: &StepRecord, claim: &Claim) -> Opt
     let (ledger, datasets) = (context.ledger, record.datasets.as_ref().filter(|_| context.stage_index == 0)?);
     let index = find_claimed_microbatch(record, claim).filter(|it| *it < ledger.get_config().get_microbatch_count())?;
     let corpus = TrainingCorpus::new(ledger, datasets, record.tag.position.step, index)?;
-    Some(ReadJob { state: record.weights.1.clone(), corpora: vec![corpus] })
+    Some(ReadJob { state: record.weights.find_weights(index)?.state.clone(), corpora: vec![corpus] })
 }
 
 /// Returns `None` unless `claim` is well-formed, its inputs are authentic, and this node has the same weights and plan.
@@ -101,7 +101,8 @@ fn create_job(
         },
         _ => return None,
     };
-    Some(CheckJob { state: record.weights.1.clone(), work, output: claim.output.clone() })
+    let weights = record.weights.find_weights(microbatch_index.unwrap_or(0))?;
+    Some(CheckJob { state: weights.state.clone(), work, output: claim.output.clone() })
 }
 
 /// Votes against the party that `check` clearly contradicts. Between the two limits it does not vote.

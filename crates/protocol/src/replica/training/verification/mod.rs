@@ -125,10 +125,8 @@ impl Verifier {
         received: ReceivedEvidence,
     ) {
         let claim = &received.evidence.claim;
-        // The passes of a stale stage start before the parent exists, which the check of a reduction part needs.
-        let needs_parent = !matches!(claim.result.item, ResultItem::Tensor { .. });
         let record = self.find_record(context, open_steps, claim.result.tag);
-        let Some(record) = record.filter(|record| record.parent.is_some() || !needs_parent) else {
+        let Some(record) = record.filter(|record| record.find_item_weights(claim.result.item).is_some()) else {
             return self.early_evidence.add_evidence(received);
         };
         if received.sender == claim.producer {

@@ -90,7 +90,7 @@ impl Proof {
         let inputs: Vec<_> =
             inputs.map(|(sender, item)| record.get_payload(sender, item).cloned()).collect::<Option<_>>()?;
         let job = SketchJob {
-            state: record.weights.1.clone(),
+            state: record.weights.find_weights(index)?.state.clone(),
             sum: draft.partial_sum.as_ref()?.0.clone(),
             microbatch: record.create_microbatch(context, index, &inputs, record.tokens.get(&index))?,
             projection: ShardProjection { blocks: record.reduction.find_shard(result.item)?.1.clone(), seed },
