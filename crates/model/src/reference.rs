@@ -10,7 +10,7 @@ use crate::compute::{CpuDevice, Device, JobError, StageConfig};
 use crate::reference_reduction::reduce_sums;
 use crate::{
     Buffer, CodecConfig, FoldKind, ModelConfig, ModelError, OptimizerConfig, Residual, RowCodec, Seed, StageInput,
-    StageState, compute_stage_lag,
+    StageState, StaleMicrobatches, compute_stage_lag,
 };
 
 /// The approximate number of tokens in a microbatch.
@@ -35,6 +35,8 @@ pub struct ClusterEmulation {
     pub rotation_step_count: u64,
     /// The number of leading stages that lag with two steps in flight; 0 makes all steps synchronous.
     pub stale_stage_count: usize,
+    /// See [`StaleMicrobatches::new`].
+    pub stale_microbatch_fraction: Option<f32>,
     /// See [`compute_stage_lag`].
     pub steps_in_flight: u64,
 }
@@ -47,6 +49,7 @@ impl Default for ClusterEmulation {
             microbatch_tokens: None,
             rotation_step_count: 0,
             stale_stage_count: 0,
+            stale_microbatch_fraction: None,
             steps_in_flight: 2,
         }
     }
@@ -55,7 +58,7 @@ impl Default for ClusterEmulation {
 /// Trains all stages on the current rayon pool. Results do not depend on the number of threads.
 pub struct ReferenceTrainer {
     stages: Vec<Arc<StageState>>,
-    /// What the stale stages use instead of `stages` in the next step's passes.
+    /// What the stale stages use instead of `stages` for the next step's stale microbatches.
     stale_stages: Vec<Arc<StageState>>,
     /// By stage, the earlier versions that stale weights need, newest first.
     ancestors: Vec<VecDeque<Arc<StageState>>>,
@@ -111,7 +114,7 @@ impl ReferenceTrainer {
         Ok(Self { emulation, ..self })
     }
 
-    /// Runs the next step's passes of the leading stages on `stale_stages`.
+    /// Runs the next step's stale microbatches of the leading stages on `stale_stages`.
     pub fn with_stale_stages(self, stale_stages: Vec<Arc<StageState>>) -> Self {
         Self { stale_stages, ..self }
     }
@@ -211,9 +214,17 @@ impl ReferenceTrainer {
         }
     }
 
-    /// Returns the weights with which each stage computes this step's gradient.
-    fn select_weights(&self) -> Vec<&Arc<StageState>> {
-        self.stale_stages.iter().chain(self.stages.iter().skip(self.stale_stages.len())).collect()
+    /// Returns the weights with which each stage computes one microbatch of this step.
+    fn select_weights(&self, microbatch_index: usize) -> Vec<&Arc<StageState>> {
+        let ClusterEmulation { stale_microbatch_fraction, stale_stage_count, .. } = self.emulation;
+        let stages = self.stages.iter().enumerate().map(|(stage_index, parent)| {
+            let microbatches = StaleMicrobatches::new(stale_microbatch_fraction, stale_stage_count, stage_index);
+            self.stale_stages
+                .get(stage_index)
+                .filter(|_| microbatches.contains(microbatch_index as u32))
+                .unwrap_or(parent)
+        });
+        stages.collect()
     }
 
     /// Returns the summed loss and the contributions of each stage.
@@ -223,7 +234,7 @@ impl ReferenceTrainer {
         inputs: &[u32],
         targets: &[u32],
     ) -> Result<(f64, Vec<Contributions<D>>), JobError> {
-        let stages = self.select_weights();
+        let stages = self.select_weights(0);
         let config = stages[0].get_weights().get_config();
         let replica_count = self.emulation.replica_count;
         let default_length = MICROBATCH_TOKEN_COUNT.min(inputs.len().div_ceil(replica_count));
@@ -240,7 +251,8 @@ impl ReferenceTrainer {
             stages.iter().copied().map(create_sums).collect::<Result<_, JobError>>()?;
         for (wave_index, wave) in microbatches.chunks(wave_length).enumerate() {
             let token_weight = 1.0 / inputs.len() as f32;
-            let results = wave.par_iter().map(|(inputs, targets)| {
+            let results = wave.par_iter().enumerate().map(|(offset, (inputs, targets))| {
+                let stages = self.select_weights(wave_index * wave_length + offset);
                 run_microbatch(device, &stages, &self.emulation.codec, inputs, targets, token_weight)
             });
             let mut stage_tapes: Vec<Vec<_>> = stages.iter().map(|_| Vec::new()).collect();

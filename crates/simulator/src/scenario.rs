@@ -104,6 +104,10 @@ impl Scenario {
             config.training.max_unsaved_steps += config.training.max_steps_in_flight;
             config.optimizer.extrapolation_gain = if rng.random() { 0.6 } else { 0.0 };
             config.training.stale_stage_fraction = rng.random_range(0.2..=1.0);
+            // With two steps in flight, three quarters of the scenarios have stale and fresh microbatches in one stage.
+            let variant_index = config.training.stale_stage_fraction.to_bits() as usize % 4;
+            config.training.stale_microbatch_fraction =
+                [None, Some(0.3), Some(0.7), Some(1.3)][variant_index].filter(|_| config.get_max_depth() == 2);
         }
         // Half of the scenarios reduce their gradients of seven to nine blocks in stripes.
         if config.training.batch_tokens.is_multiple_of(2 * SEQUENCE_LENGTH) {

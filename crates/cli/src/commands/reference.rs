@@ -65,6 +65,7 @@ fn create_emulation(config: &RunConfig) -> ClusterEmulation {
         microbatch_tokens: Some(config.get_microbatch_tokens()),
         rotation_step_count: 0,
         stale_stage_count: config.get_stale_stage_count(),
+        stale_microbatch_fraction: config.training.stale_microbatch_fraction,
         steps_in_flight: config.get_max_depth(),
     }
 }

@@ -24,7 +24,13 @@ head_learning_rate = 1.0
 fn compare_with_emulation(workspace: &Workspace, steps_in_flight: u64) -> f64 {
     let config = read_config(workspace);
     let dataset = Dataset::open(&workspace.get_path("cluster/dataset")).unwrap();
-    let emulation = ClusterEmulation { stale_stage_count: 2, steps_in_flight, ..Default::default() };
+    let emulation = ClusterEmulation {
+        microbatch_tokens: Some(config.get_microbatch_tokens()),
+        stale_stage_count: 2,
+        stale_microbatch_fraction: config.training.stale_microbatch_fraction,
+        steps_in_flight,
+        ..Default::default()
+    };
     let (_, expected_losses) = train_in_process(&config, &dataset, SEED, emulation);
     compare_losses(workspace, expected_losses)
 }
@@ -37,17 +43,22 @@ fn compare_losses(workspace: &Workspace, expected_losses: Vec<f64>) -> f64 {
 
 #[test]
 fn overlapped_steps_match_one_process_across_rotations_and_a_crash() {
-    check_losses_at_depth(2);
+    check_losses_at_depth(2, "");
+}
+
+#[test]
+fn partly_stale_steps_match_one_process_across_rotations_and_a_crash() {
+    check_losses_at_depth(2, ", stale_microbatch_fraction = 0.7");
 }
 
 #[test]
 fn six_extrapolated_steps_in_flight_match_one_process_across_rotations_and_a_crash() {
-    check_losses_at_depth(6);
+    check_losses_at_depth(6, "");
 }
 
-fn check_losses_at_depth(depth: u64) {
+fn check_losses_at_depth(depth: u64, further_settings: &str) {
     let workspace = Workspace::new();
-    let depth_settings = format!("min_steps_in_flight = {depth}, max_steps_in_flight = {depth}");
+    let depth_settings = format!("min_steps_in_flight = {depth}, max_steps_in_flight = {depth}{further_settings}");
     workspace.write_file("config.toml", &CONFIG.replace("DEPTH_SETTINGS", &depth_settings));
     let options = format!("--seed {SEED} --steps 60 --rotation-interval 500ms --link 100mbit,40ms");
     let mut local = workspace.spawn_local(&options);

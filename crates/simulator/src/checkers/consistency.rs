@@ -166,7 +166,9 @@ impl World {
         let emulation = ClusterEmulation {
             codec,
             replica_count,
+            microbatch_tokens: Some(config.get_microbatch_tokens()),
             stale_stage_count: config.get_stale_stage_count(),
+            stale_microbatch_fraction: config.training.stale_microbatch_fraction,
             ..Default::default()
         };
         let mut optimizer = config.optimizer.clone();
