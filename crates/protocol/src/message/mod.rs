@@ -169,11 +169,16 @@ impl Message {
     }
 
     /// Orders messages within a priority. The oldest step goes first, because all later ones depend on its update.
+    /// Within a step, the message with the most hops ahead of it goes first (`journal/full-links.md`).
     pub fn get_rank(&self) -> u64 {
-        match self {
-            Self::Step(message) if message.get_payload().is_some() => message.tag.position.step,
-            _ => 0,
-        }
+        let Self::Step(StepMessage { tag, body, .. }) = self else { return 0 };
+        let phase_index = match body {
+            StepBody::Tensor { kind: TensorKind::Activation | TensorKind::Targets, .. } => 0,
+            StepBody::Tensor { kind: TensorKind::Gradient, .. } => 1,
+            StepBody::Contribution(_) | StepBody::Shard(_) => 2,
+            StepBody::TensorRequest { .. } | StepBody::ReductionRequest { .. } => return 0,
+        };
+        tag.position.step.saturating_mul(3).saturating_add(phase_index)
     }
 
     /// The stages that may receive this message, or `None` if it contains nothing derived from weights or seeds.
