@@ -32,6 +32,11 @@ const DISPROVING_GROWTH: f64 = 1.25;
 const MIN_WINDOW_PACKET_COUNT: u64 = 3;
 /// The window covers the base round-trip time plus this margin for queueing and scheduling delays.
 const WINDOW_MARGIN: Duration = Duration::from_millis(80);
+/// For this long after congestion, the window covers only the base round trip plus `SHARED_WINDOW_MARGIN` of the uplink, or
+/// `WINDOW_MARGIN` if that is longer. Two senders then queue at most one round trip at a downlink that is as fast as their
+/// uplinks. Larger windows would overflow it at every collision (`journal/full-links.md`).
+const SHARED_DURATION: Duration = Duration::from_secs(30);
+const SHARED_WINDOW_MARGIN: Duration = Duration::from_millis(8);
 /// Applies to the uplink's capacity, so that pacing and not the window limits a path without its own bottleneck.
 const UPLINK_GAIN: f64 = 1.5;
 /// The scheduler paces at the uplink's rate. QUIC's pacer must pass its writes whole, or each would cost timer wakeups.
@@ -117,6 +122,7 @@ pub(super) struct PathController {
     reduction: Option<(Instant, f64)>,
     /// The least lower bound since the last reduction or `SEVERE_DELAY`, while the capacity limits the window.
     bottleneck_bound: Option<f64>,
+    last_congestion_time: Option<Instant>,
     round: Round,
     was_previous_round_delayed: bool,
     was_previous_round_saturated: bool,
@@ -139,6 +145,7 @@ impl PathController {
             mtu,
             reduction: None,
             bottleneck_bound: None,
+            last_congestion_time: None,
             round: Round::new(now),
             was_previous_round_delayed: false,
             was_previous_round_saturated: false,
@@ -169,6 +176,11 @@ impl PathController {
         self.bottleneck_bound.map_or(f64::INFINITY, |_| self.get_path_capacity())
     }
 
+    /// Whether other senders probably compete for the peer's downlink.
+    fn is_shared(&self, now: Instant) -> bool {
+        self.last_congestion_time.is_some_and(|time| now - time < SHARED_DURATION)
+    }
+
     fn finish_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let round_bytes = round.acked_bytes + round.lost_bytes;
@@ -194,6 +206,7 @@ impl PathController {
             self.peak_rate *= window / self.window as f64;
         }
         self.reduction = Some((now, window.max(MIN_WINDOW_BYTES)));
+        self.last_congestion_time = Some(now);
         self.bottleneck_bound = Some(self.filter.get_lower_bound());
         // The window must not recover before the reduction has had its effect on the queue.
         if has_standing_queue {
@@ -217,7 +230,12 @@ impl PathController {
             self.peak_rate = self.peak_rate.max(self.filter.get_lower_bound());
         }
         let min_window = MIN_PEAK_FRACTION * self.peak_rate.min(self.uplink_capacity) * seconds;
-        self.window = window.max(min_window).max(MIN_WINDOW_BYTES) as u64;
+        window = window.max(min_window);
+        if self.is_shared(now) {
+            let duration = WINDOW_MARGIN.max(self.base_rtt.get_duration() + SHARED_WINDOW_MARGIN);
+            window = window.min(self.uplink_capacity * duration.as_secs_f64());
+        }
+        self.window = window.max(MIN_WINDOW_BYTES) as u64;
     }
 }
 
@@ -267,10 +285,12 @@ impl Controller for PathController {
             self.packets.shrink_to(IDLE_TRACKED_PACKET_CAPACITY);
         }
         let rtt = now - packet.send_time;
-        let (delay, has_route_changed) =
-            self.base_rtt.record_sample(now, rtt, packet_count == 1, self.was_previous_round_saturated);
+        // Several senders with limited windows also keep a queue at a constant length.
+        let is_saturated =
+            self.was_previous_round_saturated || (self.is_shared(now) && self.estimator.lock().is_downlink_busy());
+        let (delay, has_route_changed) = self.base_rtt.record_sample(now, rtt, packet_count == 1, is_saturated);
         if has_route_changed {
-            (self.reduction, self.was_previous_round_delayed) = (None, false);
+            (self.reduction, self.last_congestion_time, self.was_previous_round_delayed) = (None, None, false);
             self.estimator.lock().record_route_change(now);
         }
         if packet.send_time > self.round.start_time && now - self.round.start_time > MIN_ROUND_DURATION {

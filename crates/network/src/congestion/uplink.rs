@@ -189,6 +189,10 @@ impl UplinkEstimator {
         self.downlink.record_received(byte_count);
     }
 
+    pub(super) fn is_downlink_busy(&self) -> bool {
+        self.downlink.get_retained_capacity().is_some()
+    }
+
     /// Reverts the present overload's reduction, because its delay has turned out to be propagation.
     pub(super) fn record_route_change(&mut self, now: Instant) {
         if let Some(capacity) = self.previous_capacity.take() {
@@ -279,8 +283,7 @@ impl UplinkEstimator {
     /// Returns the delay that only a queue on the uplink can explain. A shorter one lowers the rate to `DRAIN_GAIN`, which
     /// empties such a queue too, but it leaves the capacity unchanged (`journal/rehearsal.md`).
     fn get_overload_threshold(&self) -> Duration {
-        self.get_delay_threshold()
-            + if self.downlink.get_retained_capacity().is_some() { MAX_DOWNLINK_DELAY } else { Duration::ZERO }
+        self.get_delay_threshold() + if self.is_downlink_busy() { MAX_DOWNLINK_DELAY } else { Duration::ZERO }
     }
 
     fn get_drain_rate(&self, delay: Duration) -> f64 {
