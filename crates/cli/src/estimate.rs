@@ -11,8 +11,8 @@ use shapeshift_testbed::scenario::{NodeProfile, Scenario};
 
 /// The payload's share of an uplink.
 const LINK_EFFICIENCY: f64 = 0.95;
-/// The usable share of a downlink with overlapped steps, whose senders collide there (`journal/rehearsal.md`).
-const SHARED_DOWNLINK_EFFICIENCY: f64 = 0.7;
+/// The usable share of a downlink with overlapped steps, whose senders collide there (`journal/full-links.md`).
+const SHARED_DOWNLINK_EFFICIENCY: f64 = 0.73;
 /// The rate of a link that the scenario leaves unshaped.
 const UNSHAPED_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// Assumed for the wake-ups and the encryption of a message, at both ends together.
@@ -46,6 +46,8 @@ pub struct RunEstimate {
     pub saved_tokens_per_second: f64,
     pub step_seconds: f64,
     pub training_seconds: f64,
+    /// The fraction of all stages' passes that run on stale weights.
+    pub stale_microbatch_fraction: f64,
     pub stages: Vec<StageEstimate>,
 }
 
@@ -156,7 +158,10 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<R
     let step_seconds = project_step_seconds(config, &speeds, &round_trips);
     let stages =
         stages.iter().enumerate().map(|(index, profiles)| estimate_stage(config, index, profiles, step_seconds));
+    let stale_stage_indices = (0..config.model.stage_count).filter(|index| config.get_max_lag(*index) > 0);
+    let stale_fractions = stale_stage_indices.map(|index| f64::from(config.get_stale_microbatches(index).fraction));
     Ok(RunEstimate {
+        stale_microbatch_fraction: stale_fractions.fold(0.0, |sum, it| sum + it) / config.model.stage_count as f64,
         saved_tokens_per_second: config.training.batch_tokens as f64 / step_seconds,
         step_seconds,
         training_seconds: config.training.steps as f64 * step_seconds,

@@ -76,6 +76,10 @@ pub fn derive_defaults(
         if max_depth > 2 && !is_imported {
             config.optimizer = OptimizerConfig::create_for_deep_pipeline();
         }
+        if config.training.stale_microbatch_fraction.is_some() {
+            // Most of a gradient is not delayed then, so it needs no compensation.
+            config.optimizer.stale_gradient_weight = 1.0;
+        }
         config.training.stale_stage_fraction = choose_stale_stage_fraction(config.model.stage_count, max_depth);
         if config.training.overlap_steps {
             config.codec = config.codec.fit_to_overlap();
@@ -114,7 +118,7 @@ fn choose_max_depth(RunConfig { model, codec, training, .. }: &RunConfig, settin
     // Whitened reductions and two steps in flight already use the whole bound (`journal/whitened-reduction.md`).
     let is_whitened =
         |stage_index| matches!(ReductionCodec::new(model, stage_index, codec), ReductionCodec::Whitened(_));
-    if (0..model.stage_count).any(is_whitened) {
+    if training.stale_microbatch_fraction.is_some() || (0..model.stage_count).any(is_whitened) {
         return training.min_steps_in_flight.max(2);
     }
     let memory_limit = (MAX_VALUES_IN_FLIGHT / count_max_stage_values(model)) as u64;

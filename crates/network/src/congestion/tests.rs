@@ -332,3 +332,24 @@ fn declared_rate_fills_the_link_at_once_and_is_corrected_if_wrong() {
         assert!((0.9..1.1).contains(&estimate), "{estimate} at factor {factor}");
     }
 }
+
+#[test]
+fn limits_the_window_to_one_round_trip_after_a_collision_at_the_downlink() {
+    let mut simulation = Simulation::new(100.0, &[80]);
+    let count_window_round_trips = |simulation: &mut Simulation, seconds| {
+        let report = simulation.send_for_seconds(&[0], seconds);
+        assert!(report.utilization > 0.9, "{report:?}");
+        simulation.paths[0].controller.window() as f64 / (0.08 * simulation.link_rate)
+    };
+    simulation.send_for_seconds(&[0], 3.0);
+    simulation.now += Duration::from_secs(30);
+    assert!(count_window_round_trips(&mut simulation, 1.0) > 2.0);
+    // Another sender takes half of the downlink.
+    simulation.paths[0].downlink_rate = simulation.link_rate / 2.0;
+    simulation.send_for_seconds(&[0], 0.5);
+    simulation.paths[0].downlink_rate = f64::INFINITY;
+    simulation.send_for_seconds(&[0], 2.0);
+    assert!((1.0..1.2).contains(&count_window_round_trips(&mut simulation, 3.0)));
+    simulation.now += Duration::from_secs(30);
+    assert!(count_window_round_trips(&mut simulation, 1.0) > 2.0);
+}

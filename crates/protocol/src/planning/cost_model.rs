@@ -97,11 +97,19 @@ pub(super) struct CostModel {
     pub has_compute_times: bool,
     /// For each stage, by how many versions its passes lag at the run's largest number of steps in flight.
     pub lags: Vec<u64>,
+    /// For each stage, the fraction of the microbatches that have its lag. Empty if all have it.
+    pub stale_fractions: Vec<f64>,
 }
 
 impl CostModel {
     pub fn overlaps_steps(&self) -> bool {
         self.lags.iter().any(|lag| *lag > 0)
+    }
+
+    /// Returns the fraction of the microbatches that wait for the previous update, if the stage has a lag for the others.
+    pub fn get_fresh_fraction(&self, stage_index: usize) -> Option<f64> {
+        let stale_fraction = self.stale_fractions.get(stage_index).filter(|_| self.lags[stage_index] > 0)?;
+        Some(1.0 - stale_fraction).filter(|fraction| *fraction > 0.0)
     }
 
     /// `get_value` receives each replica with its stage index.

@@ -23,6 +23,10 @@ pub(super) fn list_lags(config: &RunConfig, depth: u64) -> Vec<u64> {
     (0..config.model.stage_count).map(|index| compute_stage_lag(depth, config.get_stale_stage_count(), index)).collect()
 }
 
+pub(super) fn list_stale_fractions(config: &RunConfig) -> Vec<f64> {
+    (0..config.model.stage_count).map(|index| config.get_stale_microbatches(index).fraction.into()).collect()
+}
+
 /// `get_latency_seconds` gives the period that latency allows at a depth, and `capacity_seconds` the one that work does.
 pub(super) fn find_sufficient_depth(
     mut depths: RangeInclusive<u64>,

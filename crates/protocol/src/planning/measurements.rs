@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
-use super::depth::list_lags;
+use super::depth::{list_lags, list_stale_fractions};
 use super::regions::Regions;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Performance;
@@ -224,6 +224,7 @@ impl MeasurementHistory {
             default_round_trip_seconds: round_trips.default_seconds,
             has_compute_times,
             lags: list_lags(config, *ledger.get_depth_range().end()),
+            stale_fractions: list_stale_fractions(config),
         }
     }
 }

@@ -103,15 +103,15 @@ impl<'a> Search<'a> {
         for (stage_index, sums) in self.sums.iter().enumerate().rev() {
             later_work += sums.work;
             let (latency, work) = (compute_root(sums.latency), compute_root(later_work));
-            let period_count = (self.model.lags[stage_index] + 1) as f64;
-            let bound = (latency + SPREAD_FRACTION * work + self.shards[stage_index].exchange_seconds) / period_count;
+            let (spread, period_count) = match self.model.get_fresh_fraction(stage_index) {
+                Some(fraction) => (fraction * SPREAD_FRACTION, 1.0),
+                None => (SPREAD_FRACTION, (self.model.lags[stage_index] + 1) as f64),
+            };
+            let bound = (latency + spread * work + self.shards[stage_index].exchange_seconds) / period_count;
             objective += sums.work + sums.reduction + bound.powi(EXPONENT);
             let get_derivative = |part: f64| (bound / part).powi(EXPONENT - 1) / period_count;
-            gradient[stage_index] = StageSums {
-                work: SPREAD_FRACTION * get_derivative(work),
-                latency: get_derivative(latency),
-                reduction: 1.0,
-            };
+            gradient[stage_index] =
+                StageSums { work: spread * get_derivative(work), latency: get_derivative(latency), reduction: 1.0 };
         }
         // A stage's work is a bound of its own, and part of the cycles of all stages up to it.
         let mut work_derivative = 1.0;

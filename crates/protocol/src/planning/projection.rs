@@ -5,7 +5,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::choose_candidate;
 use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
-use super::depth::list_lags;
+use super::depth::{list_lags, list_stale_fractions};
 use crate::config::RunConfig;
 use crate::ledger::MemberId;
 
@@ -51,6 +51,7 @@ pub fn project_step_seconds(config: &RunConfig, stages: &[Vec<MachineSpeed>], ro
         default_round_trip_seconds,
         has_compute_times: true,
         lags: list_lags(config, config.get_max_depth()),
+        stale_fractions: list_stale_fractions(config),
     };
     choose_candidate(&model, config.training.routing, None, &mut ChaCha8Rng::seed_from_u64(0))
         .predict_step_seconds(&model)

@@ -2,7 +2,7 @@
 //!
 //! Each stage sets three lower bounds on that period. Its busiest processor or uplink must do one step's work. Its
 //! reduction and update must finish, because the next ones need their result. And its cycle, from a forward pass to
-//! the update, must fit into one period more than the stage lags.
+//! the update, must fit into one period more than the stage lags. For microbatches without a lag, that is one period.
 
 use super::candidate::Candidate;
 use super::cost_model::{CostModel, count_microbatches};
@@ -17,11 +17,13 @@ pub(super) struct PeriodBounds {
     /// The largest bound from work or from a reduction.
     pub capacity_seconds: f64,
     cycle_seconds: Vec<f64>,
+    /// The longest cycle of the fresh microbatches of a partly stale stage.
+    fresh_cycle_seconds: f64,
 }
 
 impl PeriodBounds {
     pub fn new(model: &CostModel, Candidate { assignment, shard_weights }: &Candidate) -> Self {
-        let (mut max_busy_seconds, mut max_reduction_seconds) = (0f64, 0f64);
+        let (mut max_busy_seconds, mut max_reduction_seconds, mut fresh_cycle_seconds) = (0f64, 0f64, 0f64);
         let mut cycle_seconds = vec![0.0; model.stages.len()];
         // Each microbatch's round trip from the current stage to the last one.
         let mut latencies = vec![0.0; model.microbatch_count];
@@ -40,13 +42,21 @@ impl PeriodBounds {
                 max_latency_seconds = max_latency_seconds.max(*latency + reduction_seconds);
             }
             cycle_seconds[stage_index] = max_latency_seconds + SPREAD_FRACTION * max_busy_seconds;
+            if let Some(fraction) = model.get_fresh_fraction(stage_index) {
+                let seconds = max_latency_seconds + fraction * SPREAD_FRACTION * max_busy_seconds;
+                fresh_cycle_seconds = fresh_cycle_seconds.max(seconds);
+            }
         }
-        Self { capacity_seconds: max_busy_seconds.max(max_reduction_seconds), cycle_seconds }
+        Self { capacity_seconds: max_busy_seconds.max(max_reduction_seconds), cycle_seconds, fresh_cycle_seconds }
     }
 
     /// The largest bound from a cycle, if each stage lags by its entry of `lags`.
     pub fn get_latency_seconds(&self, lags: &[u64]) -> f64 {
-        self.cycle_seconds.iter().zip(lags).map(|(seconds, lag)| seconds / (lag + 1) as f64).fold(0.0, f64::max)
+        self.cycle_seconds
+            .iter()
+            .zip(lags)
+            .map(|(seconds, lag)| seconds / (lag + 1) as f64)
+            .fold(self.fresh_cycle_seconds, f64::max)
     }
 
     pub fn get_period_seconds(&self, lags: &[u64]) -> f64 {

@@ -125,15 +125,29 @@ fn approve_every_challenged_result_of_honest_replicas() {
     // The quantization residual of a tiny shard can exceed its limit by chance.
     for (config, max_timeout_count) in [(create_config(3, 3), 0), (create_overlapped_config(), 0), (whitened_config, 5)]
     {
-        let mut cluster = TestCluster::form(config);
-        (0..2).for_each(|_| cluster.wait_for_steps(100));
-        for index in 0..cluster.nodes.len() {
-            let status = cluster.get_status(index).verification;
-            assert!(
-                status.check_count > 10 && status.timeout_count <= max_timeout_count && status.verdicts.is_empty(),
-                "{status:?}"
-            );
-        }
+        assert_approvals(config, max_timeout_count);
+    }
+}
+
+#[test]
+fn check_each_microbatch_of_a_partly_stale_step_on_its_own_version() {
+    let mut config = create_overlapped_config();
+    let training = &mut config.training;
+    (training.min_steps_in_flight, training.max_steps_in_flight) = (2, 2);
+    (training.stale_microbatch_fraction, training.microbatch_sequences) = (Some(0.5), 1);
+    assert!((0..config.get_microbatch_count()).any(|index| !config.get_stale_microbatches(0).contains(index)));
+    assert_approvals(config, 0);
+}
+
+fn assert_approvals(config: RunConfig, max_timeout_count: u64) {
+    let mut cluster = TestCluster::form(config);
+    (0..2).for_each(|_| cluster.wait_for_steps(100));
+    for index in 0..cluster.nodes.len() {
+        let status = cluster.get_status(index).verification;
+        assert!(
+            status.check_count > 10 && status.timeout_count <= max_timeout_count && status.verdicts.is_empty(),
+            "{status:?}"
+        );
     }
 }
 

@@ -46,6 +46,7 @@ fn create_model(
         default_round_trip_seconds: 0.12,
         has_compute_times: true,
         lags: vec![0; stage_count],
+        stale_fractions: Vec::new(),
     }
 }
 

@@ -142,3 +142,14 @@ fn divide_a_failed_replicas_work_by_capacity() {
     stage.shares.iter_mut().for_each(|share| share.is_active = share.member_id != MemberId(0));
     assert!(count_owned(&stage, 2) > failed_count * 4 / 5);
 }
+
+#[test]
+fn predict_that_fresh_microbatches_wait_for_the_round_trip() {
+    let predict_seconds = |stale_fraction: f64| {
+        let model = create_model([32, 4, 400], |_| (None, 100.0, 20.0));
+        let model = CostModel { lags: vec![1; 32], stale_fractions: vec![stale_fraction; 32], ..model };
+        Candidate::new(&model, routes::assign_equal_ranges(&model)).predict_step_seconds(&model)
+    };
+    let seconds = [0.1, 0.5, 1.0].map(predict_seconds);
+    assert!(seconds[0] > seconds[1] && seconds[1] > seconds[2] && seconds[1] > 31.0 * 0.12, "{seconds:?}");
+}
