@@ -26,11 +26,7 @@ impl Ledger {
             |name, value: String, requirement| AdmissionRefusal::InvalidValue { name, value, requirement };
         match &proposal.terms.action {
             FounderAction::Pause => self.set_schedule(self.total_steps, true),
-            FounderAction::Resume => {
-                self.cancel_rollback(None);
-                self.dismiss_divergence();
-                self.set_schedule(self.total_steps, false);
-            }
+            FounderAction::Resume => self.resume_training(),
             FounderAction::SetLearningRate(change) => self.change_learning_rate(*change)?,
             FounderAction::Configure(settings) => self.change_settings(settings)?,
             FounderAction::ReplaceFounder { .. } => {

@@ -150,8 +150,18 @@ impl Ledger {
         self.request_baseline();
     }
 
+    /// Executes the founders' `resume`. One that cancels a rollback accepts nothing, so a diverged run stays paused.
+    pub(crate) fn resume_training(&mut self) {
+        // An entry of an earlier release does both.
+        if self.checkpoints.rollback.is_none() || self.awaits_adoption() {
+            self.dismiss_divergence();
+        }
+        self.cancel_rollback(None);
+        self.set_schedule(self.total_steps, self.checkpoints.divergence.is_some());
+    }
+
     /// The founders accept the saved version, and its loss as the new baseline.
-    pub(crate) fn dismiss_divergence(&mut self) {
+    fn dismiss_divergence(&mut self) {
         if self.checkpoints.fallback_position.is_some() || self.checkpoints.divergence.is_some() {
             self.accept_saved_version();
         }

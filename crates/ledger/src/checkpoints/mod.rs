@@ -158,9 +158,10 @@ impl CheckpointState {
         self.retained.iter().find(|checkpoint| checkpoint.saved.position == position)
     }
 
-    /// The checkpoint that answers requests instead of a diverged saved version.
+    /// The checkpoint that answers requests instead of a saved version that has diverged, or may have.
     pub fn get_served_checkpoint(&self) -> Option<&Checkpoint> {
-        self.find_checkpoint(self.divergence.as_ref().map_or(self.fallback_position, |cause| cause.served_position)?)
+        let position = self.fallback_position.or(self.checks.baseline_position);
+        self.find_checkpoint(self.divergence.as_ref().map_or(position, |cause| cause.served_position)?)
     }
 
     pub(crate) fn is_well_formed(&self, stage_count: usize) -> bool {

@@ -265,6 +265,8 @@ impl Ledger {
         (self.plans, self.depth_change, self.serving.validation) = Default::default();
         if !is_unchecked {
             self.accept_saved_version();
+        } else if loss_trend.is_none() {
+            self.request_baseline();
         }
         self.apply_due_changes(&previous_mixture);
         self.skip_scheduled_batches(newly_skipped_count);

@@ -27,6 +27,9 @@ pub(super) struct VersionChecks {
     /// Set from a change of datasets until a gateway has scored `passed` on the new ones. The training losses cannot
     /// give that baseline, because their versions may have diverged.
     awaits_baseline: bool,
+    /// The checkpoint that answers and gives that baseline, if no version has passed since a rollback.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub baseline_position: Option<Position>,
 }
 
 impl VersionChecks {
@@ -43,13 +46,18 @@ impl CheckpointState {
         saved: Option<&'a SavedVersion>,
     ) -> Option<&'a SavedVersion> {
         let checkpoint = self.get_served_checkpoint().map(|checkpoint| &checkpoint.saved);
-        let gets_saved_version = purpose == Purpose::Scoring && !self.checks.awaits_baseline;
+        let gets_saved_version = purpose == Purpose::Scoring && !self.awaits_baseline();
         checkpoint.or(if gets_saved_version { saved } else { self.checks.passed.as_ref() })
     }
 
     /// Whether a gateway must score the served version before any later one can pass.
     pub fn awaits_baseline(&self) -> bool {
-        self.checks.awaits_baseline
+        self.checks.awaits_baseline && self.select_baseline_version().is_some()
+    }
+
+    fn select_baseline_version(&self) -> Option<&SavedVersion> {
+        let checkpoint = self.checks.baseline_position.and_then(|position| self.find_checkpoint(position));
+        self.checks.passed.as_ref().or(checkpoint.map(|checkpoint| &checkpoint.saved))
     }
 
     fn pass_checkpoints(&mut self, steps: RangeInclusive<u64>, smoothed_loss: Option<f32>) {
@@ -101,7 +109,7 @@ impl Ledger {
         self.checkpoints.pass_checkpoints(step..=step, None);
         let checks = &mut self.checkpoints.checks;
         checks.candidate.take_if(|candidate| candidate.position.step <= step);
-        (checks.passed, checks.awaits_baseline) = (Some(version), false);
+        (checks.passed, checks.awaits_baseline, checks.baseline_position) = (Some(version), false, None);
     }
 
     /// Runs after each save. A fold keeps the model's function, so its result replaces the previous epoch's version.
@@ -142,16 +150,20 @@ impl Ledger {
         self.checkpoints.checks.failure_count = 0;
     }
 
-    /// Runs when the datasets change.
+    /// Runs when the run is left without a loss on the present datasets.
     pub(super) fn request_baseline(&mut self) {
-        let (saved_step, checks) = (self.get_saved_step(), &mut self.checkpoints.checks);
-        checks.awaits_baseline = checks.passed.as_ref().is_some_and(|passed| passed.position.step < saved_step);
+        let (saved_step, best_position) = (self.get_saved_step(), self.find_best_checkpoint());
+        let state = &mut self.checkpoints;
+        state.checks.baseline_position = best_position.filter(|_| state.checks.passed.is_none());
+        state.checks.awaits_baseline =
+            state.select_baseline_version().is_some_and(|version| version.position.step < saved_step);
+        state.checks.baseline_position.take_if(|_| !state.checks.awaits_baseline);
     }
 
     /// The served version's `loss` on the new datasets becomes the baseline, unless the training losses agree with it.
     fn record_baseline(&mut self, loss: f32) {
         let (config, state) = (&self.genesis.config, &mut self.checkpoints);
-        state.checks.awaits_baseline = false;
+        (state.checks.awaits_baseline, state.checks.baseline_position) = (false, None);
         if loss < MAX_LOSS {
             let sequence_count = config.serving.validation_tokens.div_ceil(config.model.sequence_length);
             let mut baseline = LossTrend::new(loss);

@@ -182,3 +182,44 @@ fn harder_dataset_or_lost_baseline_version_is_no_divergence() {
         assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (21, false));
     }
 }
+
+/// Returns a run that has paused at step 15, whose loss has been high since step 11.
+fn create_diverged_run() -> TestRun {
+    let mut run = TestRun::new(3);
+    run.train_until(10);
+    (0..5).for_each(|_| run.save_step(9.0));
+    run
+}
+
+#[test]
+fn change_of_datasets_does_not_let_a_diverged_rollback_target_pass() {
+    for changes_before_undo in [true, false] {
+        let mut run = create_diverged_run();
+        let change_dataset = |run: &mut TestRun| run.execute_action(FounderAction::SetDataset(create_digest(1)));
+        run.roll_back(8, 0);
+        if changes_before_undo {
+            change_dataset(&mut run).unwrap();
+        }
+        run.roll_back(15, 0);
+        if !changes_before_undo {
+            change_dataset(&mut run).unwrap();
+        }
+        run.report_check(9.0);
+        assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
+        run.report_served_check(HEALTHY_LOSS);
+        (0..5).for_each(|_| run.report_check(9.0));
+        assert!(run.ledger.checkpoints.divergence.is_some());
+        assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
+    }
+}
+
+#[test]
+fn resume_that_cancels_a_rollback_does_not_accept_the_diverged_version() {
+    let mut run = create_diverged_run();
+    run.execute_action(FounderAction::RollBack { step: 8, skipped_step_count: 0 }).unwrap();
+    run.execute_action(FounderAction::Resume).unwrap();
+    assert!(run.ledger.checkpoints.rollback.is_none() && run.ledger.is_paused);
+    assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
+    run.execute_action(FounderAction::Resume).unwrap();
+    assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (15, false));
+}
