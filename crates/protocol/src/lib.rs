@@ -8,12 +8,13 @@
 //! 1. `blob`, `event`, `inference`, `introduction`, `memory_limits`: plain values
 //! 2. `message`: everything that nodes send to each other
 //! 3. `io`, `status`: the interface to the driver
-//! 4. `download`, `held_copies`, `stored_records`: helpers of the roles
-//! 5. `context`: time, randomness, the signer, the gate and the outbox
-//! 6. `feed`, `planning`: this node's copy of the ledger, and the planner
-//! 7. `admission`, `control`, `replica`, `serving`: the roles
-//! 8. `participant`: passes the inputs of a member to its roles
-//! 9. `node`: the entry point
+//! 4. `download`, `held_copies`, `responsiveness`, `stored_records`: helpers of the roles
+//! 5. `stall_monitor`: stalls of the event loop
+//! 6. `context`: time, randomness, the signer, the gate and the outbox
+//! 7. `feed`, `planning`: this node's copy of the ledger, and the planner
+//! 8. `admission`, `control`, `replica`, `serving`: the roles
+//! 9. `participant`: passes the inputs of a member to its roles
+//! 10. `node`: the entry point
 
 pub mod admission;
 pub mod blob;
@@ -32,7 +33,9 @@ mod node;
 mod participant;
 mod planning;
 pub mod replica;
+mod responsiveness;
 pub mod serving;
+mod stall_monitor;
 pub mod status;
 mod stored_records;
 

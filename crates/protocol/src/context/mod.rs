@@ -89,7 +89,7 @@ pub(crate) struct Environment {
     pub timeout_margin: Duration,
     /// The margin that this machine's own load calls for.
     pub machine_margin: Duration,
-    pub stall_monitor: crate::control::StallMonitor,
+    pub stall_monitor: crate::stall_monitor::StallMonitor,
     pub memory_limits: MemoryLimits,
     /// See `Node::set_free_disk_bytes`.
     pub free_disk_bytes: u64,

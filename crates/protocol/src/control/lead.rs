@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use super::announcement::AnnouncementTracker;
 use super::coordinator_route::choose_alternates;
-use super::responsiveness::LinkMonitor;
 use super::stage_summary::{StageView, summarize_stage};
 use super::{HEARTBEAT_INTERVAL, decode_margin, get_heartbeat_interval};
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::ledger::evidence::VersionCertificate;
 use crate::message::{ControlMessage, MemberSummary, Message, StageReport};
+use crate::responsiveness::LinkMonitor;
 use crate::version::Version;
 
 /// A new lead first waits for a better one to show itself.

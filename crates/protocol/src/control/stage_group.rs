@@ -17,12 +17,12 @@ use super::failure_detector::FailureDetector;
 use super::holder_acknowledgement::acknowledge_saved_version;
 use super::lead::Lead;
 use super::lead_monitor::LeadMonitor;
-use super::responsiveness::{LinkMonitor, OutageFraction};
 use super::stage_summary::StageView;
 use super::{HEARTBEAT_INTERVAL, decode_margin, get_heartbeat_interval};
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::message::{AnnouncementVersion, ControlMessage, Heartbeat, MemberReport, Message};
+use crate::responsiveness::{LinkMonitor, OutageFraction};
 use crate::version::Acknowledgement;
 
 /// A longer pause between two calls means that this process was stalled.

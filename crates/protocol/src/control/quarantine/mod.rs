@@ -15,9 +15,9 @@ pub(super) use self::prediction::StepTiming;
 use self::prediction::{PeakDelays, is_step_shorter_without};
 use self::withholding::MIN_INCIDENT_DURATION;
 pub(super) use self::withholding::{WithholdingIncidents, find_blocked_links};
-use super::responsiveness::CONFIRMATION_DURATION;
 use crate::ledger::{Ledger, MemberId, QuarantineCause};
 use crate::message::StageReport;
+use crate::responsiveness::CONFIRMATION_DURATION;
 
 /// How long after the last evidence a member with late heartbeats stays a suspect. Each recurrence doubles it.
 const MIN_DURATION: Duration = Duration::from_secs(5);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::{Peer, StageGroup, TAKEOVER_GRACE_PERIOD};
 use crate::context::Context;
 use crate::control::decode_margin;
-use crate::control::responsiveness::{CONFIRMATION_DURATION, OutageFraction, find_outliers};
+use crate::responsiveness::{CONFIRMATION_DURATION, OutageFraction, find_outliers};
 
 /// If the role returns within this time to a replica that gave it up for slow links, no other lead has done better.
 const LEAD_CYCLE_DURATION: Duration = Duration::from_secs(300);

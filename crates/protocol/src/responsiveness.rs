@@ -18,11 +18,11 @@ const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(750);
 /// A slow member's score exceeds the median of the others by this factor, so load on a shared machine flags nobody.
 const OUTLIER_FACTOR: f64 = 3.0;
 /// A member must be slow for this long to lose a role. The backlog after one outage clears sooner.
-pub(super) const CONFIRMATION_DURATION: Duration = Duration::from_secs(1);
+pub(crate) const CONFIRMATION_DURATION: Duration = Duration::from_secs(1);
 
 /// A moving average of the fraction of time in outages.
 #[derive(Clone, Copy, Default)]
-pub(super) struct OutageFraction(f64);
+pub(crate) struct OutageFraction(f64);
 
 impl OutageFraction {
     pub fn from_percent(percent: u8) -> Self {
@@ -46,7 +46,7 @@ impl OutageFraction {
 
 /// The outages of a link that carries four messages a second.
 #[derive(Clone, Copy, Default)]
-pub(super) struct LinkMonitor {
+pub(crate) struct LinkMonitor {
     last_arrival: Option<Instant>,
     outages: OutageFraction,
 }
@@ -70,7 +70,7 @@ impl LinkMonitor {
 }
 
 /// Returns the members whose score is above 1 and far above the lower median of the other scores.
-pub(super) fn find_outliers(mut scores: Vec<(MemberId, f64)>) -> BTreeSet<MemberId> {
+pub(crate) fn find_outliers(mut scores: Vec<(MemberId, f64)>) -> BTreeSet<MemberId> {
     scores.sort_by(|left, right| left.1.total_cmp(&right.1));
     let Some(median) = scores.len().checked_sub(2).map(|index| scores[index / 2].1) else { return BTreeSet::new() };
     let limit = (OUTLIER_FACTOR * median).max(1.0);

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::responsiveness::LinkMonitor;
+use crate::responsiveness::LinkMonitor;
 
 /// Lets the reports of voters that stall at the same time arrive first.
 const CONFIRMATION_DURATION: Duration = Duration::from_secs(15);
