@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 
 use super::backend::{apply_confirmation_timeout, convert_error, convert_requests, convert_tokens, create_payers};
 use super::replay::{ReplayCache, StoredAnswer};
-use super::{Inference, PendingRequest};
+use super::{Finisher, Inference, PendingRequest};
 use crate::driver::Driver;
 
 /// A part of the gateway's capacity for an attempt that computes nothing, or the refusal of it.
@@ -58,6 +58,8 @@ struct Generation {
 struct Output {
     tokens: Vec<Arc<GeneratedToken>>,
     charge_template: Option<ChargeTemplate>,
+    /// Set with the first tokens.
+    finisher: Option<Finisher>,
     error: Option<Refusal>,
     /// Whether `error` has released the reservation. Unread tokens could then complete an answer that nothing charges.
     is_released: bool,
@@ -72,9 +74,21 @@ struct Readers {
 
 enum Command {
     Stop,
-    Settle { delivered_tokens: usize },
-    Complete { delivered_tokens: usize },
+    Settle(Delivery),
     Abort,
+}
+
+/// What the clients of a generation have received.
+#[derive(Clone, Copy)]
+struct Delivery {
+    delivered_tokens: usize,
+    is_complete: bool,
+}
+
+impl From<Delivery> for ServingRequest {
+    fn from(Delivery { delivered_tokens, is_complete }: Delivery) -> Self {
+        if is_complete { Self::Complete { delivered_tokens } } else { Self::Finish { delivered_tokens } }
+    }
 }
 
 /// The producer's ends of a [`Generation`]'s channels.
@@ -89,11 +103,9 @@ struct SettlementGuard {
 impl Drop for SettlementGuard {
     fn drop(&mut self) {
         while let Ok(command) = self.commands.try_recv() {
-            self.pending.send_last_request(match command {
-                Command::Settle { delivered_tokens } => ServingRequest::Finish { delivered_tokens },
-                Command::Complete { delivered_tokens } => ServingRequest::Complete { delivered_tokens },
-                Command::Stop | Command::Abort => continue,
-            });
+            if let Command::Settle(delivery) = command {
+                self.pending.send_last_request(delivery.into());
+            }
         }
     }
 }
@@ -164,12 +176,9 @@ impl Generations {
             is_complete || readers.attempt_count == 0
         };
         let Some(Readers { delivered_tokens, .. }) = generation.readers.lock().take_if(record_outcome) else { return };
-        generation.log_charge(inference, delivered_tokens.unwrap_or(0), is_complete);
-        let _ = generation.commands.send(match delivered_tokens {
-            Some(delivered_tokens) if is_complete => Command::Complete { delivered_tokens },
-            Some(delivered_tokens) => Command::Settle { delivered_tokens },
-            None => Command::Abort,
-        });
+        let delivery = delivered_tokens.map(|delivered_tokens| Delivery { delivered_tokens, is_complete });
+        delivery.into_iter().for_each(|delivery| generation.record_charge(inference, delivery));
+        let _ = generation.commands.send(delivery.map_or(Command::Abort, Command::Settle));
         let Some(idempotency) = generation.idempotency else { return };
         if self.by_idempotency.get(&idempotency).is_some_and(|other| Arc::ptr_eq(other, &generation)) {
             self.by_idempotency.remove(&idempotency);
@@ -193,7 +202,11 @@ impl Generation {
         )
     }
 
-    fn log_charge(&self, inference: &Inference, delivered_tokens: usize, is_complete: bool) {
+    /// The state machine gets the charge first, because a slow disk blocks this thread and with it the generation's task.
+    fn record_charge(&self, inference: &Inference, delivery @ Delivery { delivered_tokens, is_complete }: Delivery) {
+        if let Some(finisher) = &self.output.borrow().finisher {
+            finisher.send_last_request(inference, delivery.into());
+        }
         let template = self.output.borrow().charge_template.clone().filter(|_| delivered_tokens > 0);
         let has_stopped = is_complete && self.idempotency.is_some() && delivered_tokens < self.max_token_count;
         if let Some((template, log)) = template.zip(inference.delivery_log.lock().as_mut())
@@ -280,18 +293,14 @@ impl Inference {
                 biased;
                 command = commands.recv() => match command {
                     Some(Command::Stop) => pending.stop_generation(),
-                    Some(Command::Settle { delivered_tokens }) => {
-                        return pending.settle_charge(ServingRequest::Finish { delivered_tokens }).await;
-                    }
-                    Some(Command::Complete { delivered_tokens }) => {
-                        return pending.settle_charge(ServingRequest::Complete { delivered_tokens }).await;
-                    }
+                    Some(Command::Settle(delivery)) => return pending.settle_charge(delivery.into()).await,
                     Some(Command::Abort) => return pending.send_last_request(ServingRequest::Abort),
                     None => return,
                 },
                 response = receive_response, if !has_failed => match response {
                     Ok(ServingResponse::Tokens { position, tokens, mut details, .. }) => output.send_modify(|output| {
                         output.charge_template = details.charge_template.take();
+                        output.finisher = Some(pending.finisher.clone());
                         output.tokens.extend(convert_tokens(position, tokens, details).into_iter().map(Arc::new));
                     }),
                     Ok(_) => output.send_modify(|_| {}),
@@ -330,13 +339,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn send_charge_once_without_waiting_for_the_task_of_its_generation() {
+        let (sender, mut inputs) = mpsc::unbounded_channel();
+        let inference = Inference::new(NodeHandle(sender));
+        let (generation, producer) = Generation::new("alice".into(), None, 3);
+        let pending = inference.submit_request(ServingRequest::Probe);
+        producer.0.send_modify(|output| output.finisher = Some(pending.finisher.clone()));
+        inputs.try_recv().unwrap();
+        let (mut generations, _source) = (Generations::default(), generation.add_reader());
+        generations.attempts.insert(7, Attempt { generation: Some(generation), _slot: None });
+        generations.finish_attempt(&inference, 7, Outcome::Cancelled { token_count: 2 });
+        let Ok(handle::Command::Input(Input::Serving { request, .. })) = inputs.try_recv() else {
+            panic!("no request")
+        };
+        assert!(matches!(request, ServingRequest::Finish { delivered_tokens: 2 }));
+        assert!(inference.run_generation(pending, producer).now_or_never().is_none());
+        assert!(inputs.try_recv().is_err());
+    }
+
+    #[tokio::test]
     async fn send_charge_of_generation_whose_runtime_stops_first() {
         let (sender, mut inputs) = mpsc::unbounded_channel();
         let inference = Inference::new(NodeHandle(sender));
         let (generation, producer) = Generation::new("alice".into(), None, 3);
         let mut task = Box::pin(inference.run_generation(inference.submit_request(ServingRequest::Probe), producer));
         assert!((&mut task).now_or_never().is_none());
-        generation.commands.send(Command::Settle { delivered_tokens: 3 }).unwrap();
+        generation.commands.send(Command::Settle(Delivery { delivered_tokens: 3, is_complete: false })).unwrap();
         drop(task);
         let last_input = std::iter::from_fn(|| inputs.try_recv().ok()).last();
         let Some(handle::Command::Input(Input::Serving { request, .. })) = last_input else { panic!("no request") };

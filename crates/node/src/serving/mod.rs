@@ -79,7 +79,22 @@ struct PendingRequest {
     request_id: u64,
     responses: mpsc::UnboundedReceiver<ServingResponse>,
     error: Option<ServingError>,
-    is_finished: bool,
+    finisher: Finisher,
+}
+
+/// Sends the last request of a [`PendingRequest`]. Among all clones, only the first call has an effect.
+#[derive(Clone)]
+struct Finisher {
+    request_id: u64,
+    is_finished: Arc<AtomicBool>,
+}
+
+impl Finisher {
+    fn send_last_request(&self, inference: &Inference, request: ServingRequest) {
+        if !self.is_finished.swap(true, Ordering::Relaxed) {
+            inference.handle.send_input(Input::Serving { request_id: self.request_id, request });
+        }
+    }
 }
 
 impl Inference {
@@ -183,7 +198,8 @@ impl Inference {
         let subscribe_request = |request_id| {
             let (sender, responses) = mpsc::unbounded_channel();
             self.subscribers.lock().insert(request_id, sender);
-            PendingRequest { inference: self.clone(), request_id, responses, error: None, is_finished: false }
+            let finisher = Finisher { request_id, is_finished: Arc::default() };
+            PendingRequest { inference: self.clone(), request_id, responses, error: None, finisher }
         };
         let pending_requests = (request_id..).take(request_count).map(subscribe_request).collect();
         self.handle.send_input(Input::Serving { request_id, request });
@@ -251,9 +267,7 @@ impl PendingRequest {
     }
 
     fn send_last_request(&mut self, request: ServingRequest) {
-        if !std::mem::replace(&mut self.is_finished, true) {
-            self.inference.handle.send_input(Input::Serving { request_id: self.request_id, request });
-        }
+        self.finisher.send_last_request(&self.inference, request);
     }
 }
 
