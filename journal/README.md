@@ -20,6 +20,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Training
 
+- [Only the bubble is stale](partial-staleness.md)
 - [Two steps in flight](staleness.md)
 - [How many steps in flight](pipeline-depth.md)
 - [Dividing a step among replicas](planning.md)
@@ -32,6 +33,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Model, rotation and codecs
 
+- [The 8B recipe in half the time](recipe.md)
 - [Folding only the boundary](boundary-folds.md)
 - [Haar against structured transforms](transforms.md)
 - [A balanced 8B configuration](balanced-8b.md)
@@ -43,6 +45,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Kernels, devices and memory
 
+- [A compact stage](compact-stage.md)
 - [The boundary between the protocol and the arithmetic](compute-boundary.md)
 - [Matrix products](matrix-products.md)
 - [Passes of small stages](small-stage-passes.md)
@@ -64,9 +67,10 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Control plane
 
+- [Commands carry evidence](command-evidence.md)
+- [One protocol version](one-protocol-version.md)
 - [Election timing](consensus-elections.md)
 - [Tendermint, or signatures on top of Raft](bft-engine.md)
-- [One set of rules, and the fixes that wait for it](pending-rule-changes.md)
 - [Failover on long links](failover.md)
 - [Training across a lasting partial partition](reachability.md)
 - [Who gets no work](quarantine.md)
@@ -75,6 +79,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Network
 
+- [Why symmetric links idle](full-links.md)
 - [Congestion control and priorities](congestion-control.md)
 - [Why single transfers took seconds](path-windows.md)
 - [Retransmissions on lossy links](double-parity.md)
@@ -101,6 +106,9 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Serving and billing
 
+- [Serving only checked versions](checked-versions.md)
+- [Replicated charges, permanent statements and a gateway's authority](replicated-charges.md)
+- [Paying the hosts](revenue-split.md)
 - [Pinned versions, routes and metering](serving-versions.md)
 - [Verified answers](verified-answers.md)
 - [Verified work](verified-work.md)

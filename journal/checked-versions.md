@@ -41,3 +41,7 @@ version, which has passed its check, on the new data.
 space of 2. On a plateau the best checkpoint is chosen by noise, and can be old: it was step 175 of 350 above. A loss near the limit
 of a spike passes once one of its `divergence_step_count` samples is below it. A node at its minimum memory gives its slots to
 answers in progress first; new answers then depend on other replicas or on a gateway's check.
+
+**Found by independent testing.** A change of datasets removed the loss trend of every checkpoint, so a rollback to an unchecked
+one passed with any loss. The best checkpoint now answers and gives the baseline. A `resume` that cancelled a pending rollback
+also accepted the diverged version; it now only cancels.

@@ -29,3 +29,6 @@ would make honest replicas suspects. A superseded side that has a confirmation q
 refusal of such a recovery protects against it.
 
 **Result.** With 16 clients and 15 kills of their gateway, all 1,665 complete answers were charged exactly (one run).
+
+**Found by independent testing.** With writes of 3 s, 11 of 15 answers were free after the loss of their gateway. The charge reached
+the state machine through a task on the HTTP thread, behind the blocking appends of all ready answers. It is now sent before the append.
