@@ -68,7 +68,7 @@ the code of its time; [docs/](../docs) describes the present.
 ## Control plane
 
 - [Commands carry evidence](command-evidence.md)
-- [One protocol version](one-protocol-version.md)
+- [One protocol version](one-protocol-version.md), and [the order of its steps](pending-rule-changes.md)
 - [Election timing](consensus-elections.md)
 - [Tendermint, or signatures on top of Raft](bft-engine.md)
 - [Failover on long links](failover.md)

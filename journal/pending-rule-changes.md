@@ -11,11 +11,4 @@ The gates of checkpoints and metering were deleted first (24fbee8a, 2987c1b8), a
 on that. The migration was not tested in time, and without it stored runs would replay under other rules, so 42b5a563 restores
 the gates. The migration has to be merged first, or in the same step.
 
-## Unmerged patches
-
-Each names its `base-commit`. Apply it there with `git apply --index`, commit and rebase. Revert 42b5a563 first, and delete a patch
-once it is merged. None has passed the whole test suite.
-
-| Patch | Design |
-| --- | --- |
-| [slow-coordinator](patches/slow-coordinator.patch) | Histories and logs are written on their own threads, and a stalling coordinator transfers the leadership. It does not need the others |
+The migration ([one-protocol-version.md](one-protocol-version.md)) and both fixes were merged later.
