@@ -105,7 +105,7 @@ class OutageInjector(FaultInjector):
             self.recorder.add_record("fork")
             voters = sorted(self.list_stage_nodes(0), key=lambda node: node is not restored_node)
             options = [f"--voter={node.identity}" for node in voters]
-            run_command("propose", "recover", *options, "--data-dir", self.cluster.directory)
+            run_command("propose", "recover", "--accept-loss", *options, "--data-dir", self.cluster.directory)
 
     def start_all_nodes(self, delayed_nodes: list[Node]) -> None:
         self.start_nodes([node for node in self.nodes if node not in delayed_nodes])

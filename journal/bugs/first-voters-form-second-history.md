@@ -11,7 +11,7 @@ a second stage for a member.
 that file or `contacts.json`, it never forms the run, tells the other first voters so, and asks those voters for the
 ledger. One such voter suffices. If all three have lost both files, or could not write beside their keys, nothing on their
 machines distinguishes their return from the first start. So the coordinator contacts departed first voters every second,
-and a first voter without files receives no consensus messages for 6 s. That leaves a run that cannot reach them then.
+and a first voter without files receives no consensus messages for 6 s. If the run cannot reach them then, their empty history ends at the first contact.
 
 Only a founders' signature over a nonce of each first voter would close that case, and it would add a step to every run's
 start. An option for the first start was rejected, because users would repeat it; a marker in the key file, because keys

@@ -26,6 +26,7 @@ mod plan;
 mod plan_history;
 mod quarantine;
 mod quorum;
+pub mod recovery;
 mod segments;
 pub mod serving;
 pub mod size_limits;
@@ -180,6 +181,9 @@ pub struct Ledger {
     /// The first epoch of this generation. An earlier generation may have saved other updates in any lower one.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     generation_epoch: u64,
+    /// Completes the document of the restart that has begun this generation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restart_seal: Option<recovery::RestartSeal>,
     /// The oldest unsaved rotation.
     pub rotation: Option<Rotation>,
     /// The rotations after it, each after a later step.
@@ -245,6 +249,7 @@ impl Ledger {
             depth_change: None,
             next_epoch: 0,
             generation_epoch: 0,
+            restart_seal: None,
             rotation: None,
             queued_rotations: Vec::new(),
             rotation_count: 0,

@@ -40,6 +40,11 @@ impl Lineage {
         Self(ranges.map(|&(first_index, prefix, last_index)| (first_index, prefix, last_index.min(index))).collect())
     }
 
+    /// Returns the part by which [`Self::contains_history`] recognizes this history.
+    pub(crate) fn get_last_range(&self) -> Self {
+        Self(Vec::from_iter(self.0.last().copied()))
+    }
+
     /// Whether a ledger can have this many ranges.
     pub fn is_bounded(&self) -> bool {
         self.0.len() <= MAX_RANGE_COUNT

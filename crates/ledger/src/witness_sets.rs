@@ -221,44 +221,43 @@ impl Ledger {
         self.witness_sets = sets;
     }
 
-    /// Starts a generation's sets. The previous voters stay unretired, so that the new voters confirm nothing alone
-    /// until the other stages have confirmed the recovery.
-    pub(crate) fn reset_witness_sets(&mut self) {
+    /// Whether the stage has witnesses, of which no majority satisfies `has_answered`.
+    fn lacks_witness_majority(&self, stage_index: usize, has_answered: impl Fn(MemberId) -> bool) -> bool {
+        let witness_count = self.get_witnesses(stage_index).count();
+        let answer_count = self.get_witnesses(stage_index).filter(|id| has_answered(*id)).count();
+        witness_count > 0 && answer_count < get_majority_size(witness_count)
+    }
+
+    /// Whether no entry that this ledger lacks is confirmed, or ever will be once the members that satisfy
+    /// `has_answered` have stopped. They hold no such entry, but one of each stage that does not satisfy `is_current`
+    /// may have an old disk.
+    pub fn rules_out_later_entries(
+        &self,
+        has_answered: impl Fn(MemberId) -> bool,
+        is_current: impl Fn(MemberId) -> bool,
+    ) -> bool {
+        let find_old_disk = |index| self.get_witnesses(index).find(|id| has_answered(*id) && !is_current(*id));
+        let old_disks = BTreeSet::from_iter((0..self.get_stage_count()).filter_map(find_old_disk));
+        !self.has_confirmation_quorum(SetSelection::Present, |id| !has_answered(id) || old_disks.contains(&id), 0)
+            // Without a majority of some stage, one disk that loses its promise lets this generation confirm again.
+            && !(1..self.get_stage_count()).any(|stage_index| self.lacks_witness_majority(stage_index, &has_answered))
+            && self.witness_sets.rules_out_recovery(self, &has_answered, &is_current)
+    }
+
+    /// Starts the sets of a generation that continues `base`. The previous voters stay unretired, so that the new
+    /// voters confirm nothing alone until the other stages have confirmed the recovery.
+    pub(crate) fn reset_witness_sets(&mut self, base: &Self, has_answered: impl Fn(MemberId) -> bool) {
+        // Replicas that an earlier recovery has found lost are no witnesses. They replace the silent ones in a stage
+        // that could otherwise never confirm this ledger.
+        let stages = (1..base.get_stage_count()).filter(|index| base.lacks_witness_majority(*index, &has_answered));
+        for member_id in stages.flat_map(|stage_index| base.get_quorum_replicas(stage_index)) {
+            if has_answered(member_id) {
+                self.activate_returned_replica(member_id);
+            } else {
+                self.deactivate_lost_replica(member_id);
+            }
+        }
         self.witness_sets.0.iter_mut().skip(1).for_each(Vec::clear);
         self.update_witness_sets();
-        // `has_unconfirmed_recovery` needs a replaced set even if the voters are the same.
-        if !self.has_unconfirmed_recovery() {
-            let (members, first_position) = (self.get_witnesses(0).collect(), self.get_saved_position());
-            let set = WitnessSet { members, first_index: self.index, is_merged: false, first_position };
-            self.witness_sets.0[0].push(set);
-            self.update_witness_sets();
-        }
-    }
-
-    /// Whether no entry records the confirmation of this generation's first ledger. No node reports such a ledger to a
-    /// user.
-    pub fn has_unconfirmed_recovery(&self) -> bool {
-        let mut successor_sets = self.witness_sets.0.first().into_iter().flatten().skip(1);
-        self.get_generation_number() > 0
-            && successor_sets.any(|set| set.first_index == self.get_generation().first_index)
-    }
-
-    /// Returns each stage's oldest unretired set.
-    fn list_oldest_sets(&self) -> impl Iterator<Item = &WitnessSet> {
-        self.witness_sets.0.iter().filter_map(|sets| sets.first())
-    }
-
-    /// Returns an index up to which the retirement of sets shows that this ledger is confirmed.
-    pub fn get_retired_index(&self) -> u64 {
-        let indices = self.list_oldest_sets().map(|set| set.first_index);
-        indices.max().filter(|_| !self.has_unconfirmed_recovery()).unwrap_or(0)
-    }
-
-    /// Whether the first witnesses of this unconfirmed recovery are no majority of some stage of `previous`, so that
-    /// their promises need not have kept `previous` from confirming.
-    pub fn lacks_majority_of(&self, previous: &Self) -> bool {
-        self.list_oldest_sets().zip(previous.list_oldest_sets()).skip(1).any(|(set, WitnessSet { members, .. })| {
-            !members.is_empty() && members.intersection(&set.members).count() < get_majority_size(members.len())
-        })
     }
 }

@@ -138,7 +138,7 @@ mod tests {
     fn checks_the_stages_of_the_vetter() {
         let (genesis, mut settings) = create_unequal_run();
         let [vetter, operator] = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
-        let token = InvitationToken::from_vetter(&genesis, &vetter, operator.get_public_key(), 0);
+        let token = InvitationToken::from_vetter(&genesis, &vetter, operator.get_public_key(), 0, 0);
         settings.invitation = Some(token.to_string());
         for (stage_index, is_holdable) in [(1, true), (3, false)] {
             let vetter_stages = [(vetter.get_public_key(), [stage_index].into())].into();

@@ -115,6 +115,8 @@ pub enum Input {
     InitialWeights(InitialWeights),
     /// Passes a founder proposal toward the ledger. It may be lost, so the caller repeats it until it is executed.
     SubmitProposal(Box<Proposal>),
+    /// Asks the members for their ledgers. `Node::get_ledger_query_result` has the answers a few seconds later.
+    QueryLedgers,
     /// An inference request, which `Output::Serving` answers.
     Serving {
         request_id: u64,

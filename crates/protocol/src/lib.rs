@@ -12,7 +12,7 @@
 //! 5. `stall_monitor`: stalls of the event loop
 //! 6. `context`: time, randomness, the signer, the gate and the outbox
 //! 7. `feed`, `planning`: this node's copy of the ledger, and the planner
-//! 8. `admission`, `control`, `replica`, `serving`: the roles
+//! 8. `admission`, `control`, `recovery`, `replica`, `serving`: the roles
 //! 9. `participant`: passes the inputs of a member to its roles
 //! 10. `node`: the entry point
 
@@ -32,6 +32,7 @@ pub mod message;
 mod node;
 mod participant;
 mod planning;
+mod recovery;
 pub mod replica;
 mod responsiveness;
 pub mod serving;

@@ -8,10 +8,10 @@ use shapeshift_model::compute::StateId;
 
 use crate::admission::{
     Applicant, IntroductionDetails, read_stored_certificate, read_stored_invitation, read_stored_pledges,
-    read_stored_promise, store_invitation,
+    store_invitation,
 };
 use crate::context::Environment;
-use crate::control::{read_stored_announcement, read_stored_quorum_index};
+use crate::control::read_stored_announcement;
 use crate::encoding::DecodeError;
 use crate::feed::{SnapshotDownloads, SnapshotUploads, read_endorsed_ledger};
 use crate::genesis::Contact;
@@ -24,9 +24,10 @@ use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
 use crate::ledger::serving::FinalCharges;
 use crate::message::{AdmissionMessage, Message, SnapshotKind, SnapshotTransfer};
 use crate::participant::{Participant, REJOIN_WAIT_REASON, read_stored_fork};
+use crate::recovery::check_recovery_records;
 use crate::replica::{check_download_records, check_update_records, has_stored_version};
 use crate::serving::{read_peer_charges, read_stored_charges};
-use crate::status::Status;
+use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
 use crate::version::{Digest, Version};
 
@@ -60,8 +61,7 @@ fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;
-    read_stored_promise(contents)?;
-    read_stored_quorum_index(contents)?;
+    check_recovery_records(contents)?;
     check_download_records(contents)?;
     check_update_records(contents)
 }
@@ -223,10 +223,14 @@ impl Node {
         let is_member =
             |ledger: &Ledger| ledger.find_member_id(&peer).is_some_and(|id| !ledger.admission.is_removed(id));
         let is_source = self.applicant.as_ref().is_some_and(|(applicant, _)| applicant.is_ledger_source(&peer));
-        let is_search_source = kind == SnapshotKind::Admission
-            && !matches!(message, SnapshotTransfer::ChunkRequest { .. })
-            && self.participant.as_ref().is_some_and(|participant| participant.is_ledger_source(&peer));
-        if !is_source && !is_search_source && !self.get_ledger().is_some_and(is_member) {
+        let is_request = matches!(message, SnapshotTransfer::ChunkRequest { .. });
+        let is_search_source =
+            self.participant.as_ref().filter(|_| !is_request).is_some_and(|participant| match kind {
+                SnapshotKind::Admission => participant.is_ledger_source(&peer),
+                _ => kind.is_for_restart() && participant.is_restart_source(&peer),
+            });
+        let is_unsolicited = kind.is_for_restart() && !is_request;
+        if !is_search_source && (is_unsolicited || !(is_source || self.get_ledger().is_some_and(is_member))) {
             return;
         }
         let (environment, key) = (&mut self.environment, (peer, kind));
@@ -289,6 +293,11 @@ impl Node {
 
     pub fn get_ledger(&self) -> Option<&Ledger> {
         self.participant.as_ref().map(Participant::get_ledger)
+    }
+
+    /// Returns the result of the last `Input::QueryLedgers`, once that has finished.
+    pub fn get_ledger_query_result(&self) -> Option<&LedgerQueryResult> {
+        self.participant.as_ref()?.get_ledger_query_result()
     }
 
     /// Makes this process register again. Once the ledger shows the returned `registration_count`, it has every entry

@@ -3,13 +3,12 @@
 
 mod address_book;
 mod control_messages;
-mod deferred_recovery;
 mod departure;
 mod departure_barrier;
 mod fork;
 mod fork_survey;
-mod former_voters;
 mod ledger_updates;
+mod recovery;
 mod status;
 mod voter_search;
 
@@ -20,14 +19,12 @@ use rand::Rng;
 use shapeshift_model::compute::StateId;
 
 use self::address_book::AddressBook;
-use self::deferred_recovery::DeferredRecovery;
 use self::departure::Departure;
 pub(crate) use self::departure::REJOIN_WAIT_REASON;
 use self::departure_barrier::DepartureBarrier;
+use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
-use self::fork::{Fork, SupersededHistory};
 use self::fork_survey::ForkSurvey;
-use self::former_voters::AdmissionLoss;
 use self::voter_search::VoterSearch;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
@@ -43,6 +40,7 @@ use crate::ledger::evidence::EvidenceError;
 use crate::ledger::serving::FinalCharges;
 use crate::ledger::{DeliveredHistory, Ledger, MemberId, Registration};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
+use crate::recovery::RecoveryRole;
 use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::{Serving, handle_final_charges};
 use crate::version::Version;
@@ -75,6 +73,7 @@ impl Process {
 pub(crate) struct Participant {
     process: Process,
     admission: AdmissionRole,
+    recovery: RecoveryRole,
     replica: Replica,
     serving: Serving,
     group: StageGroup,
@@ -101,12 +100,6 @@ pub(crate) struct Participant {
     fork_survey: Option<ForkSurvey>,
     /// A vetted member has found that both histories of a fork may be confirmed.
     has_fork_notice: bool,
-    former_voter_request_time: Instant,
-    first_voter_request_time: Instant,
-    deferred_recovery: Option<DeferredRecovery>,
-    admission_loss: Option<AdmissionLoss>,
-    /// What this process has set aside when it last replaced its history.
-    superseded_history: Option<SupersededHistory>,
     /// See `Status::history_id`.
     history_id: u32,
     /// When this process started or last reached the coordinator.
@@ -144,14 +137,10 @@ impl Participant {
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
             fork_survey: None,
             has_fork_notice: false,
-            former_voter_request_time: environment.now,
-            first_voter_request_time: environment.now,
-            deferred_recovery: None,
-            admission_loss: None,
-            superseded_history: None,
+            recovery: RecoveryRole::new(&mut process.get_context(environment), &contents),
             serving: Serving::new(&contents),
             departure: Departure::new(&contents),
-            confirmer: LedgerConfirmer::new(process.feed.get_ledger(), &contents),
+            confirmer: LedgerConfirmer::new(process.feed.get_ledger()),
             history_id: incarnation as u32,
             replica: Replica::new(contents),
             process,
@@ -256,10 +245,8 @@ impl Participant {
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 self.advance_voter_search(environment);
-                self.poll_former_voters(environment);
-                self.poll_first_voters(environment);
+                self.advance_recovery(environment);
                 self.advance_fork_survey(environment);
-                self.deferred_recovery.take_if(|deferred| deferred.is_expired(environment.now));
                 let context = &mut self.process.get_context(environment);
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
                 self.handle_admission_outcome(environment, outcome);
@@ -275,6 +262,7 @@ impl Participant {
                 Some(Err(output)) => self.serving.handle_job_result(context, output),
             },
             Input::StorageFinished { request_id, result } => {
+                self.recovery.handle_storage_result(request_id, result.is_ok());
                 self.admission.handle_storage_result(context, request_id, result.is_ok());
                 self.replica.handle_storage_result(context, request_id, result);
             }
@@ -289,6 +277,10 @@ impl Participant {
             Input::PartialDatasets(digests) => self.replica.set_partial_datasets(digests),
             Input::Spool(spool) => self.replica.set_spool(spool),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
+            Input::QueryLedgers => self.recovery.start_query(context),
+            Input::SubmitProposal(proposal) if proposal.get_recovery_voters().is_some() => {
+                self.recovery.submit_restart(context, proposal)
+            }
             Input::SubmitProposal(proposal) => {
                 self.departure.record_proposal(context, &proposal);
                 self.admission.submit_proposal(context, proposal);
@@ -309,9 +301,8 @@ impl Participant {
         if !self.has_exited {
             let context = &mut self.process.get_context(environment);
             self.confirmer.send_requests(context);
-            self.confirmer.store_quorum_index(context.environment);
             let max_index = self.pending_reports.get_confirmable_index(context);
-            let is_sync_requested = !self.admission.is_generation_suspended(context.ledger, context.now)
+            let is_sync_requested = !self.recovery.is_generation_suspended(context.ledger, context.now)
                 && max_index.is_some_and(|index| self.confirmer.answer_requests(context, &self.process.feed, index));
             self.process.feed.flush_log(environment, is_sync_requested);
         }
@@ -326,15 +317,16 @@ impl Participant {
             return handle_final_charges(context, peer, *charges);
         }
         let Some(message) = self.handle_search_message(environment, peer, message) else { return };
+        let context = &mut self.process.get_context(environment);
         if let Message::Admission(message) = message {
-            self.install_deferred_recovery(environment, peer, &message);
-            if self.has_exited {
-                return;
-            }
-            let outcome = self.admission.handle_message(&mut self.process.get_context(environment), peer, message);
+            let is_suspended = self.recovery.is_generation_suspended(context.ledger, context.now);
+            let outcome = self.admission.handle_message(context, peer, message, is_suspended);
             return self.handle_admission_outcome(environment, outcome);
         }
-        let context = &mut self.process.get_context(environment);
+        if let Message::Recovery(message) = message {
+            let outcome = self.recovery.handle_message(context, peer, message);
+            return self.handle_recovery_outcome(environment, outcome);
+        }
         // The sender may have joined after this node's newest entry. It will retry.
         let Some(sender) = context.ledger.find_member_id(&peer) else {
             if let Message::Feed(FeedMessage::Lineage(lineage)) = message {
@@ -351,32 +343,13 @@ impl Participant {
             Message::Verification(message) => self.replica.handle_verification_message(context, sender, message),
             Message::Seed(message) => self.replica.handle_seed_message(context, sender, message),
             Message::Transfer(message) => self.replica.handle_transfer_message(context, sender, message),
-            Message::Admission(_) => {}
+            Message::Admission(_) | Message::Recovery(_) => {}
         }
     }
 
     fn handle_admission_outcome(&mut self, environment: &mut Environment, outcome: Option<AdmissionOutcome>) {
         match outcome {
             Some(AdmissionOutcome::Removed) => self.request_exit(environment, ExitReason::Removed),
-            Some(AdmissionOutcome::InstallLedger(ledger)) => self.install_ledger(environment, (*ledger).into()),
-            Some(AdmissionOutcome::InstallSnapshot(peer, snapshot)) => {
-                self.install_snapshot(environment, peer, *snapshot)
-            }
-            Some(AdmissionOutcome::RetainVersion { requester, version, promised_index }) => {
-                let context = &mut self.process.get_context(environment);
-                let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
-                let lineage = self.pending_reports.get_attested_lineage(context);
-                if promised_index.is_some() {
-                    self.confirmer.record_promise();
-                }
-                let is_restarted = !self.is_registered || self.confirmer.needs_verification();
-                let reply =
-                    AdmissionMessage::RetentionReply { retained_version, lineage, promised_index, is_restarted };
-                context.send(requester, reply.into());
-            }
-            Some(AdmissionOutcome::RequestLedger(peer, index)) => {
-                self.process.feed.observe_peer_index(environment, peer, index)
-            }
             Some(AdmissionOutcome::SendSnapshot(recipient)) => {
                 if let Some(snapshot) = self.process.feed.create_snapshot(environment) {
                     self.process.get_context(environment).send(recipient, AdmissionMessage::Ledger(snapshot).into());
@@ -400,7 +373,7 @@ impl Participant {
             context.environment.proposals.clear();
             return fork.send_notices(context);
         }
-        if self.admission.is_generation_suspended(context.ledger, context.now) {
+        if self.recovery.is_generation_suspended(context.ledger, context.now) {
             return context.environment.proposals.clear();
         }
         refresh_registration(context, &mut self.registration, self.required_registration_count);
@@ -428,7 +401,7 @@ impl Participant {
     }
 
     fn advance_coordinator(&mut self, environment: &mut Environment) {
-        let is_suspended = self.admission.is_generation_suspended(self.get_ledger(), environment.now);
+        let is_suspended = self.recovery.is_generation_suspended(self.get_ledger(), environment.now);
         if let Some(coordinator) = self.coordinator.as_mut().filter(|_| !is_suspended) {
             let held_step = self.replica.get_held_position().map_or(0, |position| position.step);
             // Joiners that wait for the next epoch trigger a rotation, so that churn cannot outpace it.

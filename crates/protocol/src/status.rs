@@ -1,6 +1,7 @@
 //! A node's account of the run and of itself, for `status`, the dashboard and metrics. It contains no secrets.
 
 mod checkpoints;
+mod recovery;
 mod verification;
 
 use std::collections::BTreeMap;
@@ -12,12 +13,13 @@ use self::checkpoints::{
     describe_dropped_checkpoints, describe_failed_rollback, describe_fallback, describe_pending_pins,
     describe_rollback_wait, describe_served_step, list_checkpoints,
 };
+pub use self::recovery::{HistoryStatus, LedgerQueryResult};
 pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::{QuarantineCause, omit_zero_loss};
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::ledger::serving::Validation;
-use crate::message::{ExpiryNotice, StageMetrics};
+use crate::message::{ExpiryNotice, RecoveryRefusal, StageMetrics};
 use crate::version::Position;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -109,17 +111,9 @@ pub struct Status {
     /// Why this node, which is leaving, has not handed its stage over yet.
     #[serde(default)]
     pub handover_wait_reason: Option<String>,
-    /// Present while the first voter of a recovery refuses it.
+    /// Present for a few seconds after the first voter has refused a recovery that this node submitted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery_refusal: Option<RecoveryRefusal>,
-}
-
-/// Why a recovery does not take effect unless it is submitted again.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-#[error("{reason}")]
-pub struct RecoveryRefusal {
-    pub proposal_id: [u8; 16],
-    pub reason: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -48,6 +48,16 @@ impl World {
         }
     }
 
+    /// Whether the machine at `index` was invited before a recovery that has accepted a loss, and is no member.
+    pub(crate) fn has_void_invitation(&self, index: MachineIndex) -> bool {
+        let (ledger, machine) = (&self.consensus.ledger, &self.machines[index]);
+        let mut lossy_restarts = ledger.admission.list_recoveries().filter(|proposal| proposal.accepts_loss());
+        ledger.find_member_id(&machine.public_key).is_none()
+            && lossy_restarts.any(|restart| {
+                restart.get_recovery_generation() > machine.invitation.as_ref().map(|it| it.get_terms().generation)
+            })
+    }
+
     pub(crate) fn retire_unadmitted_machines(&mut self) {
         for index in Vec::from_iter((0..self.machines.len()).filter(|index| self.has_lost_admission(*index))) {
             self.retire_machine(index);

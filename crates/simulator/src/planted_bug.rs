@@ -7,7 +7,7 @@ use bytes::Bytes;
 use shapeshift_protocol::Message;
 use shapeshift_protocol::inference::ServingResponse;
 use shapeshift_protocol::io::StorageRequest;
-use shapeshift_protocol::message::{AdmissionMessage, SeedMessage, StepBody, StepMessage, TensorKind};
+use shapeshift_protocol::message::{RecoveryMessage, SeedMessage, StepBody, StepMessage, TensorKind};
 use shapeshift_storage::FileSystem;
 
 use crate::machine::MachineIndex;
@@ -33,7 +33,7 @@ pub enum PlantedBug {
     ReportUnconfirmed,
     /// A replica deletes the saved boundary bases as soon as it has written those of an unsaved epoch.
     DeleteBeforeSave,
-    /// The members resume their generation after a recovery's survey, because they claim a promise without making it.
+    /// The members resume their generation after a recovery, because they claim a promise without making it.
     SkipPromise,
     /// The voters accept the commands of a lying coordinator without checking their evidence.
     SkipEvidence,
@@ -126,14 +126,12 @@ impl World {
             {
                 return None;
             }
-            (
-                Some(PlantedBug::SkipPromise),
-                Message::Admission(AdmissionMessage::RetentionRequest { requires_promise, .. }),
-            ) => *requires_promise = false,
-            (
-                Some(PlantedBug::SkipPromise),
-                Message::Admission(AdmissionMessage::RetentionReply { promised_index, .. }),
-            ) => *promised_index = self.get_node_ledger(sender).map(|ledger| ledger.index),
+            (Some(PlantedBug::SkipPromise), Message::Recovery(RecoveryMessage::Prepare { requires_promise, .. })) => {
+                *requires_promise = false
+            }
+            (Some(PlantedBug::SkipPromise), Message::Recovery(RecoveryMessage::Report(report))) => {
+                report.promised_id = self.get_recovery_proposal().map(|proposal| proposal.terms.id)
+            }
             _ => {}
         }
         Some((recipient, message))

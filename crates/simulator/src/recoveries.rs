@@ -1,6 +1,7 @@
 //! The founders' recoveries: after lost majorities, at a fork that does not resolve itself, and of a healthy run.
 //!
-//! The first proposal names any members of stage 0 in any order. Later ones name those that run, in any order.
+//! The first proposal names any members of stage 0 in any order. Later ones name those that run, in any order. A proposal
+//! names a ledger from the founders' last query, or none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,9 +9,11 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::ledger::recovery::{LedgerSummary, RestartTerms};
 use shapeshift_protocol::message::FeedMessage;
+use shapeshift_protocol::status::LedgerQueryResult;
 use shapeshift_protocol::version::Position;
-use shapeshift_protocol::{Input, Ledger, Message, PublicKey, read_stored_ledger};
+use shapeshift_protocol::{Input, Ledger, Message, read_stored_ledger};
 use shapeshift_storage::read_contents;
 
 use crate::machine::MachineIndex;
@@ -34,6 +37,9 @@ pub(crate) struct Recovery {
     /// The founders accept a loss only after a node has reported that it cannot be ruled out.
     accepts_loss: bool,
     founder_time: Duration,
+    /// The machine that queries the ledgers for the founders.
+    query_index: Option<MachineIndex>,
+    query_result: Option<LedgerQueryResult>,
 }
 
 impl Recovery {
@@ -47,15 +53,14 @@ impl World {
         self.machines[index].process.as_ref()?.node.get_ledger()
     }
 
+    pub(crate) fn get_recovery_proposal(&self) -> Option<&Proposal> {
+        self.faults.recovery.as_ref()?.proposal.as_ref()
+    }
+
     /// Acts as the founders do.
     pub(crate) fn advance_recovery(&mut self) {
-        let proposal = self.faults.recovery.as_ref().and_then(|recovery| recovery.proposal.as_ref());
-        let voters = proposal.and_then(Proposal::get_recovery_voters).unwrap_or_default();
+        let voters = self.get_recovery_proposal().and_then(Proposal::get_recovery_voters).unwrap_or_default();
         self.advance_voter_crash(&Vec::from_iter(voters.iter().map(|key| self.machine_indices[key])));
-        // The consensus model has one group a generation, so the founders wait for the voter that has started it.
-        if matches!(self.faults.voter_crash, VoterCrash::Down { has_new_generation: true, .. }) {
-            return;
-        }
         let Some(mut recovery) = self.faults.recovery.take_if(|recovery| self.now >= recovery.founder_time) else {
             return;
         };
@@ -63,29 +68,38 @@ impl World {
         if recovery.submission_count == 0 {
             (recovery.start_index, self.faults.voter_crash) = (self.consensus.ledger.index, self.draw_voter_crash());
         }
-        let is_recovered = self.consensus.ledger.get_generation_number() > 0;
-        if !is_recovered && recovery.submission_count.is_multiple_of(SUBMISSION_COUNT) {
-            recovery.proposal =
-                Some(self.draw_recovery_proposal(recovery.submission_count / SUBMISSION_COUNT, recovery.accepts_loss));
-        }
-        if !is_recovered
-            && !recovery.accepts_loss
-            && self.has_loss_refusal()
-            && let Some(voters) = recovery.proposal.as_ref().and_then(Proposal::get_recovery_voters)
-        {
-            (recovery.proposal, recovery.accepts_loss) = (Some(self.sign_recovery(voters.to_vec(), true)), true);
+        let signed_generation = recovery.proposal.as_ref().and_then(Proposal::get_recovery_generation).unwrap_or(1);
+        let is_recovered = self.consensus.ledger.get_generation_number() >= signed_generation;
+        let running = Vec::from_iter((0..self.machines.len()).filter(|index| self.get_node_ledger(*index).is_some()));
+        let submitter = running.into_iter().choose(&mut self.rng).filter(|_| !is_recovered);
+        if let Some(index) = submitter {
+            self.update_ledger_query(&mut recovery, index);
+            let is_refused = !recovery.accepts_loss && self.has_loss_refusal();
+            recovery.accepts_loss |= is_refused;
+            if is_refused || recovery.proposal.is_none() || recovery.submission_count.is_multiple_of(SUBMISSION_COUNT) {
+                recovery.proposal = Some(self.draw_recovery_proposal(&recovery));
+            }
         }
         recovery.submission_count += 1;
-        let proposal = self.faults.recovery.insert(recovery).proposal.clone().filter(|_| !is_recovered);
-        let running = (0..self.machines.len()).filter(|index| self.get_node_ledger(*index).is_some());
-        if let Some((proposal, index)) = proposal.zip(Vec::from_iter(running).into_iter().choose(&mut self.rng)) {
+        if let Some((proposal, index)) = self.faults.recovery.insert(recovery).proposal.clone().zip(submitter) {
             self.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
         } else if (0..self.consensus.ledger.get_stage_count()).any(|index| self.lacks_vetted_members(index)) {
             self.add_joiner(true);
         }
     }
 
-    fn draw_recovery_proposal(&mut self, proposal_index: u32, accepts_loss: bool) -> Proposal {
+    /// Takes the result of the running query, and then starts another on `next_index`.
+    fn update_ledger_query(&mut self, recovery: &mut Recovery, next_index: MachineIndex) {
+        let process = recovery.query_index.and_then(|index| self.machines[index].process.as_ref());
+        let result = process.and_then(|process| process.node.get_ledger_query_result().cloned());
+        if process.is_none() || result.is_some() {
+            (recovery.query_index, recovery.query_result) = (Some(next_index), result.or(recovery.query_result.take()));
+        }
+        recovery.query_index.into_iter().for_each(|index| self.handle_input(index, Input::QueryLedgers));
+    }
+
+    fn draw_recovery_proposal(&mut self, recovery: &Recovery) -> Proposal {
+        let (proposal_index, accepts_loss) = (recovery.submission_count / SUBMISSION_COUNT, recovery.accepts_loss);
         let mut voters: Vec<_> =
             (0..self.machines.len()).filter(|index| self.machines[*index].stage_index == Some(0)).collect();
         voters.shuffle(&mut self.rng);
@@ -94,19 +108,24 @@ impl World {
             (0, is_running) => self.rng.random_bool(if is_running { 0.75 } else { 0.05 }),
             (_, is_running) => is_running && replicas.contains(index),
         });
-        // After two refusals the founders follow the advice of `status`.
-        voters.sort_by_key(|index| proposal_index > 1 && self.holds_lost_entries(*index));
-        self.trace(0, format_args!("the founders name the voters {voters:?}"));
+        // Founders that accept a loss choose the run's history, and not the one that a restart of Raft has lost.
+        let run_history = LedgerSummary::from_ledger(&self.consensus.ledger);
+        let histories = recovery.query_result.iter().flat_map(|result| &result.histories);
+        let ledgers = histories.map(|history| &history.newest_ledger);
+        let ledger = ledgers.filter(|it| !accepts_loss || run_history.contains_ledger(it)).choose(&mut self.rng);
+        let ledger = ledger.filter(|_| self.rng.random_bool(0.7)).cloned();
+        voters.sort_by_key(|index| (accepts_loss || proposal_index > 1) && self.holds_lost_entries(*index));
+        if accepts_loss && voters.iter().all(|index| self.holds_lost_entries(*index)) {
+            voters.clear();
+        }
+        self.trace(
+            0,
+            format_args!("the founders name the voters {voters:?} and {ledger:?}, accepts_loss={accepts_loss}"),
+        );
         let voters = voters.iter().map(|index| self.machines[*index].public_key).collect();
-        self.sign_recovery(voters, accepts_loss)
-    }
-
-    fn sign_recovery(&mut self, voters: Vec<PublicKey>, accepts_loss: bool) -> Proposal {
-        self.scenario.sign_proposal(
-            FounderAction::create_recovery(1, voters, accepts_loss),
-            self.rng.random(),
-            self.now,
-        )
+        let generation = recovery.query_result.as_ref().map_or(1, |result| result.next_generation);
+        let action = FounderAction::Restart(Box::new(RestartTerms { generation, voters, ledger, accepts_loss }));
+        self.scenario.sign_proposal(action, self.rng.random(), self.now)
     }
 
     fn has_loss_refusal(&self) -> bool {
@@ -153,11 +172,12 @@ impl World {
         let generation_number = ledger.get_generation_number();
         if generation_number > self.consensus.ledger.get_generation_number() {
             if self.faults.voter_crash == VoterCrash::AtGenerationStart {
-                return self.crash_voter(index, true);
+                return self.crash_voter(index);
             }
             let witnessed_position = recovery.witnessed_positions.values().copied().max().flatten();
             let witnessed_position = witnessed_position.or(self.checkers.reported_position);
-            let (recovered, start_index) = (ledger.clone(), recovery.start_index);
+            let (recovered, start_index) =
+                (ledger.clone(), recovery.start_index.max(self.consensus.ledger.get_generation().first_index));
             self.check_reported_entries(&recovered, start_index);
             self.begin_generation(recovered);
             self.trace(index, format_args!("recovered {:?}", self.consensus.ledger.get_saved_position()));
@@ -165,6 +185,7 @@ impl World {
             self.check_recovery(witnessed_position);
         }
         if generation_number > 0
+            && generation_number == self.consensus.ledger.get_generation_number()
             && self.machines[index].stage_index == Some(0)
             && !self.consensus.members.contains_key(&index)
         {

@@ -24,7 +24,6 @@ pub(crate) enum VoterCrash {
     Down {
         index: MachineIndex,
         restart_time: Duration,
-        has_new_generation: bool,
     },
 }
 
@@ -55,7 +54,7 @@ impl World {
         match self.faults.voter_crash {
             VoterCrash::AtTime(time) if self.now >= time && !is_starting => {
                 if let Some(index) = voters.choose(&mut self.rng) {
-                    self.crash_voter(*index, false);
+                    self.crash_voter(*index);
                 }
             }
             VoterCrash::Down { restart_time, .. } if self.now >= restart_time => {
@@ -66,7 +65,7 @@ impl World {
         }
     }
 
-    pub(crate) fn crash_voter(&mut self, index: MachineIndex, has_new_generation: bool) {
+    pub(crate) fn crash_voter(&mut self, index: MachineIndex) {
         self.trace(index, format_args!("FAULT a voter of the recovery crashes"));
         self.statistics.recovery_crash_count += 1;
         if let Some(process) = self.machines[index].process.as_mut().filter(|_| self.rng.random_bool(0.8)) {
@@ -78,7 +77,7 @@ impl World {
             self.drop_unsynced_saves(index, confirmed_index);
         }
         let restart_time = self.now + draw_milliseconds(&mut self.rng, 100..25_000);
-        self.faults.voter_crash = VoterCrash::Down { index, restart_time, has_new_generation };
+        self.faults.voter_crash = VoterCrash::Down { index, restart_time };
         if self.faults.dead_machines.is_some()
             && self.draw_crash_event(RETURN_PROBABILITY)
             && let Some(dead_machines) = &mut self.faults.dead_machines

@@ -181,12 +181,13 @@ impl Scenario {
     }
 
     /// An open invitation for one of `open_identities`, and otherwise a vetted one.
-    pub fn invite_identity(&self, identity: PublicKey, contacts: Vec<Contact>) -> InvitationToken {
+    pub fn invite_identity(&self, identity: PublicKey, contacts: Vec<Contact>, generation: u64) -> InvitationToken {
         let mut token = if self.open_identities.contains(&identity) {
             InvitationToken::new_open(&self.genesis, identity.0, EXPIRY_SECONDS)
         } else {
             InvitationToken::new_vetted(&self.genesis, identity, EXPIRY_SECONDS)
-        };
+        }
+        .with_generation(generation);
         for founder in &self.founders[..2] {
             token.sign(&self.genesis, founder).expect("the key is a founder's");
         }

@@ -15,6 +15,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::{
     ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,
 };
+use shapeshift_protocol::ledger::admission::InvitationError;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::Store;
@@ -196,7 +197,9 @@ impl World {
         let contacts = ledger.replicas[0]
             .iter()
             .map(|voter| Contact { public_key: ledger.members[voter].public_key, addresses: Vec::new() });
-        let invitation = (index >= VOTER_COUNT).then(|| self.scenario.invite_identity(public_key, contacts.collect()));
+        let invitation = (index >= VOTER_COUNT).then(|| {
+            self.scenario.invite_identity(public_key, contacts.collect(), self.consensus.ledger.get_generation_number())
+        });
         self.add_invited_machine(secret_key, invitation);
     }
 
@@ -458,6 +461,9 @@ impl World {
                 }
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
                 Output::Exit(ExitReason::AdmissionLost) if self.has_superseded_admission(index) => {
+                    self.retire_machine(index)
+                }
+                Output::Exit(ExitReason::Refused(InvitationError::Void { .. })) if self.has_void_invitation(index) => {
                     self.retire_machine(index)
                 }
                 Output::Exit(reason) => {

@@ -33,7 +33,9 @@ impl Inviter {
         let public_key = key.get_public_key();
         let (signer, stage_indices) = match self {
             Self::Operator => {
-                let vetting = founders.invite(&ledger.genesis, Some(public_key), Vec::new())?.get_vetting();
+                let vetting = founders
+                    .invite(&ledger.genesis, Some(public_key), Vec::new(), ledger.get_generation_number())?
+                    .get_vetting();
                 (InvitationSigner::Operator(key, vetting.context("the founders' invitation vets no operator")?), None)
             }
             Self::Vetter => {

@@ -43,14 +43,23 @@ impl ClusterHost for CommandLineHost {
         genesis: &Genesis,
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
+        generation: u64,
     ) -> anyhow::Result<InvitationToken> {
         match self.vetted_signer.as_ref().filter(|_| invitee.is_some()) {
             Some(signer) => {
                 // A machine invitation names no identity.
                 let invitee = invitee.filter(|_| !matches!(signer, InvitationSigner::Operator(..)));
-                signer.issue_invitation(genesis, invitee, contacts, humantime::parse_duration(DEFAULT_VALIDITY)?)
+                signer.issue_invitation(
+                    genesis,
+                    invitee,
+                    contacts,
+                    generation,
+                    humantime::parse_duration(DEFAULT_VALIDITY)?,
+                )
             }
-            None => self.founders.invite(&apply_founder_changes(genesis, &self.directory)?, invitee, contacts),
+            None => {
+                self.founders.invite(&apply_founder_changes(genesis, &self.directory)?, invitee, contacts, generation)
+            }
         }
     }
 

@@ -45,16 +45,24 @@ pub struct Arguments {
     /// A member that the volunteer contacts first. Default: the current voters with --data-dir, else the first voters.
     #[arg(long = "contact", value_name = "PUBLIC_KEY@HOST:PORT", value_parser = parse_contact)]
     contacts: Vec<Contact>,
+    /// The generation of the run's last recovery. One with --accept-loss makes the invitations for earlier generations
+    /// void. [default: the present one with --data-dir, else 0]
+    #[arg(long, value_name = "N", conflicts_with = "operator_key")]
+    generation: Option<u64>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (genesis, directory) = (arguments.founder.load_genesis()?, arguments.founder.data_dir.as_deref());
+    let ledger = directory.and_then(|directory| load_ledger(directory, arguments.contacts.is_empty()));
+    let generation = arguments.generation.or(ledger.as_ref().map(Ledger::get_generation_number)).unwrap_or(0);
     let signer = match (&arguments.operator_key, &arguments.vetter_key) {
-        (Some(path), _) => InvitationSigner::load_operator(&genesis, path, arguments.vetting.as_deref(), directory)?,
+        (Some(path), _) => {
+            InvitationSigner::load_operator(&genesis, path, arguments.vetting.as_deref(), directory, generation)?
+        }
         (_, Some(path)) => InvitationSigner::Vetter(read_key(path)?),
         _ => InvitationSigner::Founders(arguments.founder.load()?.1),
     };
-    let contacts = choose_contacts(&arguments, &genesis);
+    let contacts = choose_contacts(&arguments, &genesis, ledger);
     let mut invitees: Vec<_> = arguments.vetted.iter().copied().map(Some).collect();
     if let Some(path) = &arguments.vetted_file {
         let text = shapeshift_data::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -66,7 +74,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let open_count = if invitees.is_empty() && arguments.vetted_file.is_none() { arguments.count.get() } else { 0 };
     let mut last_token = None;
     for invitee in invitees.into_iter().chain(std::iter::repeat_n(None, open_count)) {
-        let token = signer.issue_invitation(&genesis, invitee, contacts.clone(), arguments.expires_in)?;
+        let token = signer.issue_invitation(&genesis, invitee, contacts.clone(), generation, arguments.expires_in)?;
         writeln!(std::io::stdout(), "{token}")?;
         last_token = matches!(signer, InvitationSigner::Founders(_)).then_some(token);
     }
@@ -76,19 +84,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the ledger of a running node in `directory`. Otherwise warns, and returns the stored ledger if there is one.
-fn load_contact_ledger(directory: &Path) -> Option<Ledger> {
+/// Returns the ledger of a running node in `directory`. Otherwise returns the stored ledger if there is one, and
+/// warns if it `provides_contacts`.
+fn load_ledger(directory: &Path, provides_contacts: bool) -> Option<Ledger> {
     let error = match fetch_ledger(directory) {
         Ok(ledger) => return Some(ledger),
         Err(error) => error,
     };
     let ledger = read_newest_stopped_node(directory).ok().flatten().map(|(_, node)| node.ledger);
     let contacts = if ledger.is_some() { "the voters of the stored ledger" } else { "the first voters" };
-    eprintln!("Warning: {error:#}. The invitations name {contacts}, which may have left; --contact replaces them.");
+    if provides_contacts {
+        eprintln!("Warning: {error:#}. The invitations name {contacts}, which may have left; --contact replaces them.");
+    }
     ledger
 }
 
-fn choose_contacts(arguments: &Arguments, genesis: &Genesis) -> Vec<Contact> {
+fn choose_contacts(arguments: &Arguments, genesis: &Genesis, ledger: Option<Ledger>) -> Vec<Contact> {
     let genesis_addresses = genesis.voters.iter().flat_map(|voter| &voter.addresses);
     let genesis_relays: Vec<_> = genesis_addresses.filter(|address| is_relay_url(address)).collect();
     if !arguments.contacts.is_empty() {
@@ -98,7 +109,6 @@ fn choose_contacts(arguments: &Arguments, genesis: &Genesis) -> Vec<Contact> {
         }
         return contacts;
     }
-    let ledger = arguments.founder.data_dir.as_deref().and_then(load_contact_ledger);
     let mut voters = ledger.map_or_else(|| genesis.voters.clone(), |ledger| ledger.get_voter_contacts());
     voters.truncate(CONTACT_COUNT);
     // The volunteer trusts the relays in its invitation, so a voter must not be able to add its own.

@@ -16,8 +16,9 @@ use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, Reve
 use shapeshift_protocol::version::Position;
 
 use crate::founder::{
-    DEFAULT_VALIDITY, Execution, FounderOptions, Founders, WeightedDataset, check_retry_age, fetch_or_read_ledger,
-    get_unix_time, install_mixture, parse_invitation_id, refuse_misspelled_name, submit_action,
+    DEFAULT_VALIDITY, Execution, FounderOptions, Founders, RecoveryOptions, WeightedDataset, check_retry_age,
+    fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id, print_ledgers, refuse_misspelled_name,
+    submit_action,
 };
 use crate::import::check_unrecorded_context_limit;
 use crate::inference::ensure_api_key;
@@ -215,19 +216,8 @@ enum Action {
         #[arg(long, value_name = "PERCENT")]
         holding: u8,
     },
-    /// Start a new generation after stage 0 has lost its majority for good.
-    Recover {
-        /// A surviving replica of stage 0. Name every one that is running.
-        #[arg(long = "voter", value_name = "PUBLIC_KEY", required = true)]
-        voters: Vec<PublicKey>,
-        /// The number of this recovery: 1 for the run's first.
-        #[arg(long, value_name = "N", default_value_t = 1)]
-        generation: u64,
-        /// Recover even if unreachable nodes may have confirmed later saves, deposits, charges or revocations, which are
-        /// then lost. Without it, such a recovery is refused.
-        #[arg(long)]
-        accept_loss: bool,
-    },
+    /// Restart the ledger after stage 0 has lost its majority for good, or choose one history of a fork.
+    Recover(RecoveryOptions),
 }
 
 #[derive(clap::Args)]
@@ -337,6 +327,9 @@ fn create_appointment(
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    if matches!(&arguments.action, Action::Recover(options) if options.dry_run) {
+        return print_ledgers(arguments.founder.data_dir.as_deref().context("--dry-run needs --data-dir DIR")?);
+    }
     let (genesis, founders) = arguments.founder.load()?;
     let new_key_path = match &arguments.action {
         Action::Account(options) => options.api_key_file.clone().filter(|path| !path.exists()),
@@ -448,9 +441,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let split = RevenueSplit { training, serving, holding }.validate_sum()?;
             FounderAction::Metering(MeteringCommand::SetRevenueSplit(split))
         }
-        Action::Recover { voters, generation, accept_loss } => {
-            FounderAction::create_recovery(generation, voters, accept_loss)
-        }
+        Action::Recover(options) => options.create_action(arguments.founder.data_dir.as_deref())?,
     };
     propose_action(action)
 }

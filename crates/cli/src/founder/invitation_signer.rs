@@ -26,6 +26,7 @@ impl InvitationSigner {
         key_path: &Path,
         vetting_token: Option<&str>,
         directory: Option<&Path>,
+        generation: u64,
     ) -> anyhow::Result<Self> {
         let key = read_key(key_path)?;
         let operator = key.get_public_key();
@@ -43,7 +44,11 @@ impl InvitationSigner {
             .or_else(|| {
                 list_node_directories(directory?).ok()?.into_iter().filter_map(read_token).find_map(get_vetting)
             })
-            .or_else(|| get_vetting(Founders::open(directory?).ok()?.invite(genesis, Some(operator), Vec::new()).ok()?))
+            .or_else(|| {
+                get_vetting(
+                    Founders::open(directory?).ok()?.invite(genesis, Some(operator), Vec::new(), generation).ok()?,
+                )
+            })
             .with_context(|| {
                 format!(
                     "no vetting of operator {operator} was found; pass its vetted invitation with --vetting, or the \
@@ -59,6 +64,7 @@ impl InvitationSigner {
         genesis: &Genesis,
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
+        generation: u64,
         validity: Duration,
     ) -> anyhow::Result<InvitationToken> {
         let expires_at = compute_expiry_time(validity);
@@ -69,11 +75,11 @@ impl InvitationSigner {
                     "the run admits no open volunteers, because placement.unguarded_stages is [] in its genesis; \
                      pass --vetted or --vetted-file"
                 );
-                return founders.invite_until(genesis, invitee, contacts, expires_at);
+                return founders.invite_until(genesis, invitee, contacts, generation, expires_at);
             }
             Self::Vetter(key) => {
                 let operator = invitee.context("--vetter-key needs --vetted or --vetted-file")?;
-                InvitationToken::from_vetter(genesis, key, operator, expires_at)
+                InvitationToken::from_vetter(genesis, key, operator, expires_at, generation)
             }
             Self::Operator(key, vetting) => {
                 ensure!(invitee.is_none(), "--operator-key invites only the operator's own machines");

@@ -10,6 +10,7 @@ mod misspelling;
 mod options;
 mod pending;
 mod proposal_id;
+mod recovery;
 mod submission;
 
 use std::path::{Path, PathBuf};
@@ -30,6 +31,7 @@ pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{confirm_ledger, fetch_ledger, fetch_or_read_ledger, request_ledger};
 pub use self::misspelling::refuse_misspelled_name;
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
+pub use self::recovery::{RecoveryOptions, print_ledgers};
 pub use self::submission::{Execution, check_retry_age, describe_replay, submit_action, submit_proposal};
 
 /// How long an invitation or a proposal stays valid unless `--expires-in` is given.
@@ -123,8 +125,15 @@ impl Founders {
         genesis: &Genesis,
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
+        generation: u64,
     ) -> anyhow::Result<InvitationToken> {
-        self.invite_until(genesis, invitee, contacts, compute_expiry_time(humantime::parse_duration(DEFAULT_VALIDITY)?))
+        self.invite_until(
+            genesis,
+            invitee,
+            contacts,
+            generation,
+            compute_expiry_time(humantime::parse_duration(DEFAULT_VALIDITY)?),
+        )
     }
 
     /// Issues an invitation that expires at the Unix time `expires_at`.
@@ -133,12 +142,14 @@ impl Founders {
         genesis: &Genesis,
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
+        generation: u64,
         expires_at: u64,
     ) -> anyhow::Result<InvitationToken> {
         let mut token = match invitee {
             Some(identity) => InvitationToken::new_vetted(genesis, identity, expires_at),
             None => InvitationToken::new_open(genesis, generate_random_bytes()?, expires_at),
-        };
+        }
+        .with_generation(generation);
         token.contacts = contacts;
         self.sign_invitation(genesis, &mut token)?;
         Ok(token)

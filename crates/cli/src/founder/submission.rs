@@ -1,6 +1,5 @@
 //! Submits proposals through a running node. The outcome is committed, refused or unknown.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -10,7 +9,7 @@ use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
-use shapeshift_protocol::status::RecoveryRefusal;
+use shapeshift_protocol::message::RecoveryRefusal;
 
 use super::key_changes::write_founder_changes;
 use super::ledger::{confirm_ledger, fetch_synchronized_ledger};
@@ -20,8 +19,7 @@ use super::{Founders, fetch_ledger, get_unix_time};
 use crate::target::find_node;
 
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30);
-/// Replaces `SUBMISSION_TIMEOUT` for a recovery. Its survey accepts a checkpoint after 40 s, and expires with its wait
-/// reason after 60 s.
+/// Replaces `SUBMISSION_TIMEOUT` for a recovery, whose first voter accepts a checkpoint after 40 s and refuses after 50 s.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(58);
 /// Polls start at this interval and back off, so that a file of proposals takes one commit's latency for each.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -225,7 +223,6 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
     let deadline = Instant::now() + max_duration;
     let mut poll_interval = MIN_POLL_INTERVAL;
     let mut submission_time: Option<Instant> = None;
-    let mut printed_warnings = BTreeSet::new();
     let mut poll_node = async |node_directory: &Path| {
         let ledger = ControlClient::get_ledger(node_directory).await?;
         if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
@@ -256,12 +253,6 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             }
             if let Some(refusal) = status.recovery_refusal.filter(|refusal| refusal.proposal_id == proposal.terms.id) {
                 return Err(refusal.into());
-            }
-            // A recovery warns before it stops the run for good, and continues only while it is submitted.
-            for warning in status.warnings.iter().filter(|_| proposal.get_recovery_voters().is_some()) {
-                if printed_warnings.insert(warning.clone()) {
-                    eprintln!("Warning: {warning}.");
-                }
             }
             if Instant::now() >= deadline {
                 let timeout = format!("no commit was seen within {max_duration:?}");

@@ -93,8 +93,7 @@ fn recover_side(workspace: &Workspace, side: &[NodeEntry], generation: u64) {
     let voters = String::from_iter(side[..3].iter().map(|voter| format!(" --voter {}", voter.identity)));
     let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
     let directory = &side[0].data_dir;
-    // Only the first generation starts during the partition.
-    let options = format!("--generation {generation}{}", if generation == 1 { " --accept-loss" } else { "" });
+    let options = format!("--generation {generation} --accept-loss");
     workspace.run_successfully(&format!("propose recover{voters} {options} --data-dir {directory} {keys}"));
 }
 
@@ -144,10 +143,6 @@ fn restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side() {
     let workspace = Workspace::new();
     let (_local, sides) = create_fork_of_two_recoveries(&workspace);
     let nodes = sides.concat();
-    // `status` can report the fork before the write has finished.
-    wait_until("every node's fork.log", || {
-        nodes.iter().all(|node| Path::new(&node.data_dir).join("state/fork.log").exists())
-    });
     kill_nodes(&nodes);
     let chosen_nodes = Vec::from_iter(sides[1].iter().map(|node| workspace.restart_node(node)));
     for node in &sides[1] {
@@ -161,4 +156,45 @@ fn restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side() {
     sides[1].iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     let _other_nodes = Vec::from_iter(sides[0].iter().map(|node| workspace.restart_node(node)));
     nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+}
+
+#[test]
+fn founders_return_to_the_history_that_a_recovery_without_holders_has_replaced() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(1);
+    let [voters, witnesses] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
+    let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
+    let propose_action = |node: &NodeEntry, action: &str| {
+        workspace.run_successfully(&format!("propose {action} --data-dir {} {keys}", node.data_dir))
+    };
+    let (minority, majority) = ([voters[0].clone(), witnesses[0].clone()], [&voters[1..], &witnesses[1..]].concat());
+    ["rotation-interval 1h", "pause"].iter().for_each(|action| drop(propose_action(&voters[0], action)));
+    for node in &minority {
+        workspace.wait_for_status(&node.data_dir, |status| {
+            let held = &status["held_position"];
+            status["is_paused"] == true && held["step"] == status["saved_step"] && held["epoch"] == status["epoch"]
+        });
+    }
+    minority.iter().for_each(|node| set_partition(node, 1));
+    propose_action(&voters[0], &format!("recover --voter {} --accept-loss", voters[0].identity));
+    witnesses[0].kill_process();
+    ["rotation-interval 500ms", "resume"].iter().for_each(|action| drop(propose_action(&voters[1], action)));
+    workspace.wait_for_progress(&voters[1].data_dir);
+    workspace.wait_for_progress(&voters[1].data_dir);
+    let confirmed_step = workspace.wait_for_status(&voters[1].data_dir, |_| true)["confirmed_step"].as_u64().unwrap();
+
+    set_partition(&voters[0], 0);
+    for node in &majority {
+        let status =
+            workspace.wait_for_status(&node.data_dir, |status| status["ledger_index"].as_u64() >= Some(1 << 40));
+        assert!(get_saved_step(&status) < confirmed_step, "{status}");
+    }
+    let report = propose_action(&voters[1], "recover --dry-run");
+    let ledger = report.lines().skip_while(|line| !line.starts_with("Archived history")).nth(1).expect(&report);
+    let names = String::from_iter(voters[1..].iter().map(|voter| format!(" --voter {}", voter.identity)));
+    propose_action(&voters[1], &format!("recover{names} {ledger} --accept-loss"));
+    assert!(get_saved_step(&workspace.wait_for_status(&voters[1].data_dir, |_| true)) >= confirmed_step);
+    workspace.wait_for_progress(&voters[1].data_dir);
 }

@@ -28,6 +28,13 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     workspace.run_successfully(&format!("propose {deposit} --data-dir {} {keys}", majority[0].data_dir));
     kill_nodes(&majority);
 
+    let invitee = workspace.run_successfully("keygen --output early.key");
+    let early_invitation = workspace.run_successfully(&format!("invite --data-dir cluster --vetted {invitee}"));
+    let report = propose_action("recover --dry-run");
+    for expected in [&format!("--voter {}", minority[0].identity), "Next generation: 1", "needs --accept-loss"] {
+        assert!(report.contains(expected), "{report}");
+    }
+    assert!(majority.iter().all(|node| report.contains(&format!(": {}", node.identity))), "{report}");
     let recovery = format!("recover --voter {}", minority[0].identity);
     let output = workspace.run_command(&format!("propose {recovery} --data-dir cluster"));
     let error = String::from_utf8_lossy(&output.stderr);
@@ -38,7 +45,7 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     assert_eq!(get_balance(), 100);
 
     minority.iter().for_each(|node| crate::outages::set_partition(node, 0));
-    let _returned = Vec::from_iter(majority.iter().map(|node| workspace.restart_node(node)));
+    let returned = Vec::from_iter(majority.iter().map(|node| workspace.restart_node(node)));
     let find_lost_ids = |status: &serde_json::Value| {
         let mut warnings = status["warnings"].as_array()?.iter().filter_map(|warning| warning.as_str());
         Some(warnings.find(|warning| warning.contains("with its --id"))?.rsplit_once(": ")?.1.to_owned())
@@ -46,8 +53,20 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     let directory = &majority[0].data_dir;
     let id = wait_for("the lost deposit's ID", || find_lost_ids(&workspace.query_json("status", directory)?));
     majority.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    drop(returned);
+    let _restarted = Vec::from_iter(majority.iter().map(|node| workspace.restart_node(node)));
+    assert_eq!(find_lost_ids(&workspace.wait_for_available_replica(directory)), Some(id.clone()));
     propose_action(&format!("{deposit} --id {id}"));
     workspace.assert_failure(&format!("propose {deposit} --id {id} --data-dir cluster"), "already executed");
     assert_eq!(get_balance(), 5100);
     workspace.wait_for_status(directory, |status| find_lost_ids(status).is_none());
+
+    // The lost entries may have spent an earlier invitation.
+    workspace.assert_exit_code(
+        &format!("node --data-dir early --key early.key --invite {early_invitation}"),
+        &[12],
+        "--generation 1",
+    );
+    let _joiner = crate::quorums::spawn_joiner(&workspace, "joiner", true);
+    workspace.wait_for_available_replica("joiner");
 }

@@ -91,19 +91,41 @@ fn members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left() {
     }
 }
 
+/// Leaves only their keys, and returns their directories.
+fn delete_files_of_first_voters(workspace: &Workspace) -> [&'static str; 3] {
+    let names = ["voter-0", "voter-1", "voter-2"];
+    names.iter().for_each(|name| std::fs::remove_dir_all(workspace.get_path(name)).unwrap());
+    let paths = std::fs::read_dir(workspace.get_path(".")).unwrap().map(|entry| entry.unwrap().path());
+    let contact_paths = Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains("contacts")));
+    assert_eq!(contact_paths.len(), names.len());
+    contact_paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    names
+}
+
+#[test]
+fn second_history_of_first_voters_ends_once_the_run_reaches_them() {
+    let workspace = Workspace::new();
+    let (commands, [later_voters, _replicas]) = replace_first_voters(&workspace);
+    let signal_voters = |signal| later_voters.iter().for_each(|(_, process)| send_signal(process.get_id(), signal));
+    signal_voters(Signal::STOP);
+    let names = delete_files_of_first_voters(&workspace);
+    let _first_voters = commands.map(|command| workspace.spawn_process(&command));
+    let has_left_second_history = |status: &serde_json::Value| {
+        status["is_initialized"] == true || status["activity"].to_string().contains("forked")
+    };
+    // A replica that has lost its coordinator may reach them first.
+    workspace.wait_for_status(names[0], |status| status["is_registered"] == true || has_left_second_history(status));
+    signal_voters(Signal::CONT);
+    names.iter().for_each(|name| drop(workspace.wait_for_status(name, has_left_second_history)));
+    workspace.wait_for_progress(&later_voters[0].0);
+}
+
 #[test]
 fn first_voters_without_any_files_form_no_second_history() {
     let workspace = Workspace::new();
     let (commands, [later_voters, _replicas]) = replace_first_voters(&workspace);
     let saved_step = workspace.wait_for_available_replica(&later_voters[0].0)["saved_step"].as_u64();
-    let names = ["voter-0", "voter-1", "voter-2"];
-    for name in names {
-        std::fs::remove_dir_all(workspace.get_path(name)).unwrap();
-    }
-    let paths = std::fs::read_dir(workspace.get_path(".")).unwrap().map(|entry| entry.unwrap().path());
-    let contact_paths = Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains("contacts")));
-    assert_eq!(contact_paths.iter().map(|path| std::fs::remove_file(path).unwrap()).count(), names.len());
-
+    let names = delete_files_of_first_voters(&workspace);
     let _first_voters = commands.map(|command| workspace.spawn_process(&command));
     for name in names {
         let status = workspace.wait_for_status(name, |status| status["is_registered"] == true);

@@ -27,6 +27,8 @@ impl Ledger {
             if admission.candidates.len() < MAX_CANDIDATE_COUNT
                 && candidate.contact.has_bounded_addresses()
                 && admission.candidates.iter().all(|queued| queued.contact.public_key != identity)
+                // The invitation of a later generation could otherwise be spent in both.
+                && candidate.terms.generation <= self.get_generation_number()
                 && self.check_spendable(identity, &candidate.terms).is_ok()
                 // The ledger has no time until the draw, which checks the expiry.
                 && self.check_operator(identity, &candidate.terms, 0).is_ok()

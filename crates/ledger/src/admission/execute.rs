@@ -72,10 +72,10 @@ impl Ledger {
                 self.metering.close_period(*label, Some(unix_time))?
             }
             FounderAction::Metering(command) => self.metering.apply_command(borrow_run_view!(self), command)?,
-            FounderAction::Recover { generation, voters }
-            | FounderAction::RecoverAcceptingLoss { generation, voters } => {
-                self.begin_generation(proposal, *generation, voters)?
+            &FounderAction::Recover { generation, ref voters } => {
+                self.begin_generation(proposal, generation, voters)?
             }
+            FounderAction::Restart(terms) => self.begin_generation(proposal, terms.generation, &terms.voters)?,
         }
         self.record_execution(proposal);
         Ok(())

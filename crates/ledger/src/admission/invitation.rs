@@ -33,6 +33,9 @@ pub struct InvitationTerms {
     /// `None` if the founders have signed the invitation.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub delegation: Option<Delegation>,
+    /// The generation for which the invitation was issued. A later restart that accepts a loss makes it void.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub generation: u64,
 }
 
 /// An invitation as it is given to a volunteer. Its text form is one line.
@@ -45,6 +48,9 @@ pub struct InvitationToken {
     holder: Holder,
     expires_at: u64,
     signatures: SignatureSet,
+    /// Must stay the last field: the text form omits 0, as releases up to 0.4.0 have.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    generation: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,6 +122,10 @@ pub enum InvitationError {
     VetterQuotaReached { vetter: PublicKey, quota: usize },
     #[error("the operator's stage has reached the limit of {limit} machines beyond each operator's first")]
     StageLimitReached { limit: usize },
+    #[error(
+        "a recovery has made the unused invitations void; ask for one that is issued with --generation {generation}"
+    )]
+    Void { generation: u64 },
 }
 
 /// A key that is not a founder's key in the run of the value to sign.
@@ -153,9 +163,20 @@ impl InvitationToken {
         Self::new(genesis, Holder::Invitee { identity }, expires_at)
     }
 
+    /// Makes an invitation that founders have yet to sign one for `generation`.
+    pub fn with_generation(self, generation: u64) -> Self {
+        Self { generation, ..self }
+    }
+
     /// Creates a vetted invitation for `operator`, which is valid if the founders have appointed `vetter`.
-    pub fn from_vetter(genesis: &Genesis, vetter: &SecretKey, operator: PublicKey, expires_at: u64) -> Self {
-        let vetting = Vetting::from_vetter(genesis, vetter, operator, expires_at);
+    pub fn from_vetter(
+        genesis: &Genesis,
+        vetter: &SecretKey,
+        operator: PublicKey,
+        expires_at: u64,
+        generation: u64,
+    ) -> Self {
+        let vetting = Vetting::from_vetter(genesis, vetter, operator, expires_at, generation);
         let proof = Box::new(DelegationProof { vetting, operator_signature: None });
         Self::new(genesis, Holder::Delegate { secret_key: None, proof }, expires_at)
     }
@@ -169,7 +190,15 @@ impl InvitationToken {
 
     fn new(genesis: &Genesis, holder: Holder, expires_at: u64) -> Self {
         let contacts = genesis.voters.clone();
-        Self { run_id: genesis.get_run_id(), contacts, holder, expires_at, signatures: SignatureSet::default() }
+        let generation = if let Holder::Delegate { proof, .. } = &holder { proof.vetting.get_generation() } else { 0 };
+        Self {
+            run_id: genesis.get_run_id(),
+            contacts,
+            holder,
+            expires_at,
+            signatures: SignatureSet::default(),
+            generation,
+        }
     }
 
     fn get_delegation_proof(&self) -> Option<&DelegationProof> {
@@ -195,7 +224,7 @@ impl InvitationToken {
         };
         let delegation = self.get_delegation_proof().map(|proof| proof.vetting.get_delegation());
         let is_vetted = !matches!(self.holder, Holder::Bearer { .. });
-        InvitationTerms { key, is_vetted, expires_at: self.expires_at, delegation }
+        InvitationTerms { key, is_vetted, expires_at: self.expires_at, delegation, generation: self.generation }
     }
 
     /// Returns the vetting of the invitee's operator, or `None` if the invitation is open.
@@ -203,7 +232,10 @@ impl InvitationToken {
         let Holder::Invitee { identity: operator } = self.holder else {
             return self.get_delegation_proof().map(|proof| proof.vetting.clone());
         };
-        let authority = VettingAuthority::Founders(self.signatures.clone());
+        let authority = match self.generation {
+            0 => VettingAuthority::Founders(self.signatures.clone()),
+            generation => VettingAuthority::LaterFounders { signatures: self.signatures.clone(), generation },
+        };
         Some(Vetting { operator, expires_at: self.expires_at, authority })
     }
 
@@ -232,7 +264,7 @@ impl InvitationToken {
 impl InvitationTerms {
     /// Returns the terms of an invitation that founders sign.
     pub fn new(key: PublicKey, is_vetted: bool, expires_at: u64) -> Self {
-        Self { key, is_vetted, expires_at, delegation: None }
+        Self { key, is_vetted, expires_at, delegation: None, generation: 0 }
     }
 
     /// Returns the operator of the `identity` that spends the invitation.

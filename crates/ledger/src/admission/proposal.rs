@@ -17,6 +17,7 @@ use crate::amendments::{LearningRateChange, ScheduledChange};
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::metering::{MeteringCommand, SealedName};
+use crate::recovery::RestartTerms;
 use crate::version::{Digest, Position};
 
 const PROPOSAL_DOMAIN: &str = "shapeshift proposal v1";
@@ -44,9 +45,9 @@ pub enum FounderAction {
     RemoveIdentity(PublicKey),
     /// Changes prices or a member's account.
     Metering(MeteringCommand),
-    /// Starts a new consensus generation after stage 0 has permanently lost its majority.
+    /// A `Restart` that names no ledger and accepts no loss, as releases up to 0.4.0 have signed it.
     Recover {
-        /// The current generation plus one.
+        /// The number of the new generation.
         generation: u64,
         /// The surviving replicas of stage 0, which become the voters.
         voters: Vec<PublicKey>,
@@ -91,24 +92,11 @@ pub enum FounderAction {
     ReleaseCheckpointAt(Position),
     /// Like `RevokeMachine`, for an operator without a member. `vetting` proves that the signer is an operator.
     RevokeFirstMachine { vetting: Box<Vetting>, machine: PublicKey },
-    /// Like `Recover`, even if the members that answer cannot rule out the loss of confirmed entries.
-    RecoverAcceptingLoss { generation: u64, voters: Vec<PublicKey> },
+    /// Starts a new generation from a history that the founders have chosen.
+    Restart(Box<RestartTerms>),
 }
 
 impl FounderAction {
-    /// Returns a recovery, which may discard confirmed entries only with `accepts_loss`.
-    pub fn create_recovery(generation: u64, voters: Vec<PublicKey>, accepts_loss: bool) -> Self {
-        if accepts_loss {
-            Self::RecoverAcceptingLoss { generation, voters }
-        } else {
-            Self::Recover { generation, voters }
-        }
-    }
-
-    pub fn accepts_loss(&self) -> bool {
-        matches!(self, Self::RecoverAcceptingLoss { .. })
-    }
-
     /// Whether executing the action twice has twice the effect.
     pub fn is_cumulative(&self) -> bool {
         matches!(self, Self::Metering(command) if command.is_cumulative()) || self.is_rollback()
@@ -321,16 +309,8 @@ impl fmt::Display for FounderAction {
                 write!(formatter, "release the checkpoint of step {step} and epoch {epoch}")
             }
             Self::ScheduleChange(change) => write!(formatter, "train with {change}"),
-            Self::RecoverAcceptingLoss { generation, voters } => {
-                let recovery = Self::Recover { generation: *generation, voters: voters.clone() };
-                write!(
-                    formatter,
-                    "{recovery}, and accept the loss of confirmed saves, deposits, charges and revocations"
-                )
-            }
-            Self::Recover { generation, voters } => {
-                let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();
-                write!(formatter, "recover as generation {generation} with the voters {}", voters.join(", "))
+            Self::Recover { .. } | Self::Restart(_) => {
+                self.get_restart_terms().iter().try_for_each(|terms| terms.fmt(formatter))
             }
         }
     }

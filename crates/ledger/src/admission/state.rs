@@ -282,7 +282,7 @@ impl Ledger {
     }
 
     /// Gives a member that is not removed access to its stage, without pacing.
-    pub(super) fn activate_member(&mut self, member_id: MemberId) {
+    pub(crate) fn activate_member(&mut self, member_id: MemberId) {
         let epoch = self.get_saved_position().map_or(0, |position| position.epoch);
         if let Some(record) = self.admission.records.get_mut(&member_id) {
             record.grant_access(epoch);

@@ -33,12 +33,14 @@ pub fn encode_text<T: Serialize>(prefix: &str, value: &T) -> String {
 }
 
 /// Decodes the output of [`encode_text`], ignoring surrounding whitespace.
-pub(super) fn decode_text<T: DeserializeOwned>(prefix: &'static str, text: &str) -> Result<T, TextError> {
+pub(crate) fn decode_text<T: DeserializeOwned>(prefix: &'static str, text: &str) -> Result<T, TextError> {
     let encoded = text.trim().strip_prefix(prefix).ok_or(TextError::UnknownPrefix { expected_prefix: prefix })?;
     let decode = || {
         let bytes = URL_SAFE_NO_PAD.decode(encoded).ok()?;
         let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_LENGTH>()?;
-        blake3::hash(body).as_bytes().starts_with(checksum).then(|| postcard::from_bytes(body).ok())?
+        blake3::hash(body).as_bytes().starts_with(checksum).then_some(())?;
+        // The encoding omits a last field that is 0. The decoder ignores the byte if there is none.
+        postcard::from_bytes(&[body, &[0]].concat()).ok()
     };
     decode().ok_or(TextError::Corrupt { character_count: text.trim().len() })
 }

@@ -29,6 +29,17 @@ pub(super) enum VettingAuthority {
         vetter: PublicKey,
         signature: Signature,
     },
+    /// Like `Founders`, for a generation above 0. Text forms cannot gain fields.
+    LaterFounders {
+        signatures: SignatureSet,
+        generation: u64,
+    },
+    /// Like `Vetter`, for a generation above 0.
+    LaterVetter {
+        vetter: PublicKey,
+        signature: Signature,
+        generation: u64,
+    },
 }
 
 /// What the ledger and certificates record of an invitation that a vetter or an operator has signed.
@@ -59,33 +70,62 @@ impl Vetting {
         vetting.verify_signatures(genesis).is_ok().then_some(vetting)
     }
 
-    pub(super) fn from_vetter(genesis: &Genesis, vetter: &SecretKey, operator: PublicKey, expires_at: u64) -> Self {
-        let signature = vetter.sign(VETTING_DOMAIN, &(genesis.get_run_id(), operator, expires_at));
-        Self {
-            operator,
-            expires_at,
-            authority: VettingAuthority::Vetter { vetter: vetter.get_public_key(), signature },
+    pub(super) fn from_vetter(
+        genesis: &Genesis,
+        key: &SecretKey,
+        operator: PublicKey,
+        expires_at: u64,
+        generation: u64,
+    ) -> Self {
+        let (vetter, content) = (key.get_public_key(), (genesis.get_run_id(), operator, expires_at));
+        let authority = match generation {
+            0 => VettingAuthority::Vetter { vetter, signature: key.sign(VETTING_DOMAIN, &content) },
+            _ => VettingAuthority::LaterVetter {
+                vetter,
+                signature: key.sign(VETTING_DOMAIN, &(content, generation)),
+                generation,
+            },
+        };
+        Self { operator, expires_at, authority }
+    }
+
+    /// Returns the generation for which the operator was vetted.
+    pub(super) fn get_generation(&self) -> u64 {
+        match self.authority {
+            VettingAuthority::LaterFounders { generation, .. } | VettingAuthority::LaterVetter { generation, .. } => {
+                generation
+            }
+            _ => 0,
         }
     }
 
     pub(super) fn get_delegation(&self) -> Delegation {
-        let vetter = if let VettingAuthority::Vetter { vetter, .. } = self.authority { Some(vetter) } else { None };
+        let vetter = match self.authority {
+            VettingAuthority::Vetter { vetter, .. } | VettingAuthority::LaterVetter { vetter, .. } => Some(vetter),
+            _ => None,
+        };
         Delegation { operator: self.operator, vetter, vetting_expires_at: self.expires_at }
     }
 
     /// A vetter's appointment is checked separately, against the proposal that the ledger holds.
     pub(super) fn verify_signatures(&self, genesis: &Genesis) -> Result<(), QuorumError> {
         let (operator, expires_at) = (self.operator, self.expires_at);
+        let content = (genesis.get_run_id(), operator, expires_at);
         match &self.authority {
             VettingAuthority::Genesis => require_signature(genesis.get_voter_keys().contains(&operator)),
-            VettingAuthority::Founders(signatures) => {
-                InvitationTerms::new(operator, true, expires_at).verify_founder_signatures(genesis, signatures)
+            VettingAuthority::Founders(signatures) | VettingAuthority::LaterFounders { signatures, .. } => {
+                let terms = InvitationTerms {
+                    generation: self.get_generation(),
+                    ..InvitationTerms::new(operator, true, expires_at)
+                };
+                terms.verify_founder_signatures(genesis, signatures)
             }
-            VettingAuthority::Vetter { vetter, signature } => require_signature(vetter.verify(
-                VETTING_DOMAIN,
-                &(genesis.get_run_id(), operator, expires_at),
-                signature,
-            )),
+            VettingAuthority::Vetter { vetter, signature } => {
+                require_signature(vetter.verify(VETTING_DOMAIN, &content, signature))
+            }
+            VettingAuthority::LaterVetter { vetter, signature, generation } => {
+                require_signature(vetter.verify(VETTING_DOMAIN, &(content, generation), signature))
+            }
         }
     }
 }
@@ -105,7 +145,13 @@ impl DelegationProof {
         expires_at: u64,
     ) -> Self {
         let delegation = Some(vetting.get_delegation());
-        let terms = InvitationTerms { key: bearer_key, is_vetted: true, expires_at, delegation };
+        let terms = InvitationTerms {
+            key: bearer_key,
+            is_vetted: true,
+            expires_at,
+            delegation,
+            generation: vetting.get_generation(),
+        };
         Self { vetting, operator_signature: Some(operator.sign(MACHINE_DOMAIN, &(genesis.get_run_id(), terms))) }
     }
 
@@ -114,6 +160,7 @@ impl DelegationProof {
         let operator = self.vetting.operator;
         let is_signed = |signature| operator.verify(MACHINE_DOMAIN, &(genesis.get_run_id(), terms), &signature);
         require_signature(terms.is_vetted && terms.delegation == Some(self.vetting.get_delegation()))?;
+        require_signature(terms.generation == self.vetting.get_generation())?;
         require_signature(match self.operator_signature {
             Some(signature) => is_signed(signature),
             None => (terms.key, terms.expires_at) == (operator, self.vetting.expires_at),

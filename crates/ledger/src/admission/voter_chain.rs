@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::draw::Draw;
 use super::proposal::Proposal;
 use super::signatures::SignatureSet;
 use super::state::AdmissionState;
@@ -71,12 +72,27 @@ impl AdmissionState {
     /// Whether the two chains end with different recoveries of one generation.
     pub fn has_rival_recovery(&self, other: &Self) -> bool {
         self.get_chain_generation_number() == other.get_chain_generation_number()
-            && self.find_last_recovery().map(|change| &change.authority)
-                != other.find_last_recovery().map(|change| &change.authority)
+            && self.find_last_recovery() != other.find_last_recovery()
     }
 
-    pub(super) fn find_last_recovery(&self) -> Option<&VoterSetChange> {
-        self.voter_set_changes.iter().rfind(|change| change.get_generation_number().is_some())
+    /// Returns the founders' proposals in the voter chain, oldest first.
+    pub fn list_recoveries(&self) -> impl DoubleEndedIterator<Item = &Proposal> {
+        self.voter_set_changes.iter().filter_map(|change| match &change.authority {
+            ChangeAuthority::Founders(proposal) => Some(proposal),
+            ChangeAuthority::Voters(_) => None,
+        })
+    }
+
+    pub fn find_last_recovery(&self) -> Option<&Proposal> {
+        self.list_recoveries().next_back()
+    }
+
+    /// Makes `toggled` enter or leave the voter set on the authority of the restart `proposal`, and cancels the draw.
+    pub(crate) fn restart_voter_chain(&mut self, proposal: &Proposal, toggled: Vec<PublicKey>, skipped_count: u64) {
+        self.voter_set = self.voter_set.derive_next(&toggled);
+        self.voter_set_changes.push(VoterSetChange { toggled, authority: ChangeAuthority::Founders(proposal.clone()) });
+        (self.pending_change, self.proposed_voters) = Default::default();
+        self.draw = Draw::new(self.draw.round + skipped_count);
     }
 
     pub(super) fn extend_voter_chain(&mut self) {

@@ -24,6 +24,8 @@ pub enum ControlRequest {
     GetLedger,
     /// Passes a founders' proposal, in its text form, toward the ledger. Answered by `()`.
     SubmitProposal(String),
+    /// Reads the ledgers of the reachable members. Answered by `LedgerQueryResult`.
+    QueryLedgers,
     /// Scores the fixed probe inputs. Answered by `Scores`.
     Probe,
     /// Scores validation sequences and records their loss in the ledger. Answered by `Scores`.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use shapeshift_protocol::ledger::admission::Proposal;
+use shapeshift_protocol::status::LedgerQueryResult;
 use shapeshift_protocol::{Input, Ledger};
 
 use super::{Connection, ControlRequest, Listener};
@@ -62,6 +63,7 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inferen
             let reply = tokio::time::timeout(timeout, synchronize_ledger(handle)).await;
             write_reply(connection, reply.unwrap_or(Ok(false))).await
         }
+        ControlRequest::QueryLedgers => write_reply(connection, query_ledgers(handle).await).await,
         ControlRequest::ExportStage => export_stage(connection, handle).await,
         ControlRequest::GetLedger => send_ledger(connection, handle).await,
         ControlRequest::SubmitProposal(text) => {
@@ -94,6 +96,20 @@ async fn synchronize_ledger(handle: &NodeHandle) -> Result<bool, NodeError> {
         tokio::time::sleep(BARRIER_POLL_INTERVAL).await;
     }
     Ok(true)
+}
+
+async fn query_ledgers(handle: &NodeHandle) -> Result<LedgerQueryResult, NodeError> {
+    handle.send_input(Input::QueryLedgers);
+    loop {
+        tokio::time::sleep(BARRIER_POLL_INTERVAL).await;
+        let get_result =
+            |driver: &mut Driver| driver.node.get_ledger().map(|_| driver.node.get_ledger_query_result().cloned());
+        match handle.call_driver(get_result).await? {
+            None => return Err(NodeError::Refused("the node has not joined its run yet".into())),
+            Some(Some(result)) => return Ok(result),
+            Some(None) => {}
+        }
+    }
 }
 
 async fn send_ledger(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! Paces the copies of the ledger that a member sends to applicants and to a recovery.
+//! Paces the copies of the ledger that a member sends to applicants and returning members.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -1,6 +1,5 @@
 //! Admission's role in an admitted node: its own certificate and status, and at stage 0 the voter's duties.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -13,11 +12,9 @@ use super::intake::Intake;
 use super::issuer::Issuer;
 use super::ledger_requests::LedgerRequests;
 use super::pledge_records::PledgeRecords;
-use super::recovery::{SubmittedRecovery, Survey, is_responsible_for_recovery};
 use super::removal_proof::{RemovalVerifier, send_removal_proof};
 use super::renewal::InvitationRenewal;
 use super::signer::BatchSigner;
-use super::suspension::Suspension;
 use crate::context::Context;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
@@ -27,10 +24,9 @@ use crate::ledger::admission::{
     MINIMUM_VOTER_COUNT, Proposal, Redemption, VOTER_SET_DOMAIN, VoterSet, get_majority_size,
 };
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
+use crate::message::{AdmissionMessage, Message, VoterMessage};
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
-use crate::version::Version;
 
 const CERTIFICATE_FILE_NAME: &str = "certificate.log";
 /// Proposals and requests can be lost. They are repeated at this interval until they have had their effect.
@@ -52,16 +48,8 @@ struct Voter {
 pub(crate) enum AdmissionOutcome {
     /// The founders have removed this identity.
     Removed,
-    /// A recovery has built the first ledger of a generation.
-    InstallLedger(Box<Ledger>),
-    /// A witness has answered a recovery's request. The snapshot is not verified yet.
-    InstallSnapshot(PublicKey, Box<Snapshot>),
-    /// An applicant or a recovery asks for the ledger.
+    /// A member asks for the ledger.
     SendSnapshot(MemberId),
-    /// The first voter of a recovery asks the replica to keep a version.
-    RetainVersion { requester: MemberId, version: Option<Version>, promised_index: Option<u64> },
-    /// A peer claims a ledger of a later generation, with this index.
-    RequestLedger(PublicKey, u64),
 }
 
 pub(crate) struct AdmissionRole {
@@ -85,9 +73,6 @@ pub(crate) struct AdmissionRole {
     voter: Option<Voter>,
     /// What voters have pledged to this member of another stage.
     witness_records: Option<PledgeRecords>,
-    survey: Option<Survey>,
-    submitted_recovery: Option<SubmittedRecovery>,
-    suspension: Suspension,
 }
 
 /// Sends `message` to every other voter of the voter chain's last set.
@@ -141,9 +126,6 @@ impl AdmissionRole {
             removal_verifier: RemovalVerifier::default(),
             witness_records: voter.is_none().then(|| PledgeRecords::new(contents)),
             voter,
-            survey: None,
-            submitted_recovery: None,
-            suspension: Suspension::new(context, contents),
         };
         role.verify_stored_certificate(context);
         role
@@ -174,12 +156,14 @@ impl AdmissionRole {
         true
     }
 
-    /// Handles a message from any peer, which need not be a member.
+    /// Handles a message from any peer, which need not be a member. With `is_suspended`, a recovery has stopped this
+    /// node, and the next generation may give the identities of further pledges another stage.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
         peer: PublicKey,
         message: AdmissionMessage,
+        is_suspended: bool,
     ) -> Option<AdmissionOutcome> {
         match (message, context.ledger.find_member_id(&peer)) {
             (AdmissionMessage::Removed(proposal), _) => {
@@ -223,8 +207,6 @@ impl AdmissionRole {
                 report_certificate_error(context, sender, result);
             }
             (AdmissionMessage::Voter(message), Some(sender)) => {
-                // The next generation may lack the pledged assignments, and give their identities another stage.
-                let is_suspended = self.suspension.is_active(context.ledger, context.now);
                 match (&mut self.voter, &mut self.witness_records, message) {
                     (Some(voter), _, message) => voter.handle_message(context, peer, sender, message),
                     (_, Some(records), VoterMessage::Pledge { round, assignments })
@@ -235,113 +217,16 @@ impl AdmissionRole {
                     _ => {}
                 }
             }
-            (AdmissionMessage::Recover(proposal), Some(_)) => match &mut self.survey {
-                Some(survey) => survey.replace_proposal(context, *proposal),
-                None => self.survey = Survey::start(context, *proposal),
-            },
-            (AdmissionMessage::LedgerIndexRequest, Some(sender)) => {
-                context.send(sender, AdmissionMessage::LedgerIndex(context.ledger.index).into());
-            }
-            (AdmissionMessage::LedgerIndex(index), Some(sender)) => {
-                self.survey.iter_mut().for_each(|survey| survey.record_index(context.now, sender, index));
-                let sender_stage = context.ledger.members[&sender].stage_index;
-                let is_source = sender_stage == 0 || [0, sender_stage].contains(&context.stage_index);
-                match context.ledger.compare_generation(index) {
-                    Ordering::Less if is_source => return Some(AdmissionOutcome::RequestLedger(peer, index)),
-                    Ordering::Equal if is_source && self.suspension.needs_newer_ledger(context.ledger, context.now) => {
-                        // If the other members confirm the later entries, this one defers the recovery too.
-                        context.environment.confirmation.is_requested = true;
-                        return Some(AdmissionOutcome::RequestLedger(peer, index));
-                    }
-                    Ordering::Greater => {
-                        context.send(sender, AdmissionMessage::LedgerIndex(context.ledger.index).into())
-                    }
-                    _ => {}
-                }
-            }
-            (
-                AdmissionMessage::RetentionRequest { proposal, version, requires_promise, may_lose_entries },
-                Some(sender),
-            ) if is_responsible_for_recovery(context, sender, &proposal)
-                && !self.survey.as_ref().is_some_and(|survey| survey.outranks_proposal(&proposal))
-                && self.suspension.renew_lease(context, &proposal, may_lose_entries) =>
-            {
-                self.survey.take_if(|_| sender != context.member_id);
-                if requires_promise {
-                    self.suspension.store_promise(context);
-                }
-                let promised_index =
-                    self.suspension.has_durable_promise(context.ledger).then_some(context.ledger.index);
-                return Some(AdmissionOutcome::RetainVersion { requester: sender, version, promised_index });
-            }
-            (AdmissionMessage::RetentionRequest { .. }, _) => self.suspension.record_refusal(context.now),
-            (
-                AdmissionMessage::RetentionReply { retained_version, lineage, promised_index, is_restarted },
-                Some(sender),
-            ) => {
-                let survey = self.survey.as_mut()?;
-                survey.record_retention(context, sender, retained_version, &lineage, promised_index);
-                if is_restarted {
-                    survey.record_restart(sender);
-                }
-            }
-            (AdmissionMessage::Ledger(snapshot), Some(sender)) => {
-                let is_requested =
-                    self.survey.as_ref().is_some_and(|survey| survey.is_newer_witness(context.ledger, sender));
-                return is_requested.then_some(AdmissionOutcome::InstallSnapshot(peer, snapshot));
-            }
             // Late answers to this node's own application, and members that this ledger does not name yet.
             _ => {}
         }
         None
     }
 
-    /// Keeps a recovery from waiting for the ledger of `peer`, which belongs to the other history of a fork.
-    pub fn disregard_ledger(&mut self, ledger: &Ledger, peer: &PublicKey) {
-        if let Some((survey, member_id)) = self.survey.as_mut().zip(ledger.find_member_id(peer)) {
-            survey.record_conflict(member_id);
-        }
-    }
-
-    /// Keeps a recovery from waiting for the ledger of `peer`, which this node defers.
-    pub fn exclude_from_survey(&mut self, ledger: &Ledger, peer: &PublicKey) {
-        if let Some((survey, member_id)) = self.survey.as_mut().zip(ledger.find_member_id(peer)) {
-            survey.exclude_member(member_id);
-        }
-    }
-
-    /// Lets a recovery continue this node's history, although members hold a conflicting one.
-    pub fn accept_fork(&mut self) {
-        self.survey.iter_mut().for_each(Survey::accept_fork);
-    }
-
-    pub fn cancel_recovery(&mut self) {
-        self.survey = None;
-    }
-
-    /// Whether a recovery has stopped this node, so that the ledger that it adopts stays the newest.
-    pub fn is_generation_suspended(&self, ledger: &Ledger, now: Instant) -> bool {
-        self.suspension.is_active(ledger, now)
-    }
-
-    /// Stops the present generation permanently. Returns whether that promise is durable.
-    pub fn end_generation(&mut self, context: &mut Context) -> bool {
-        self.suspension.store_promise(context);
-        self.suspension.has_durable_promise(context.ledger)
-    }
-
     /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
     pub fn submit_proposal(&mut self, context: &mut Context, proposal: Box<Proposal>) {
-        match proposal.get_recovery_voters().and_then(<[_]>::first) {
-            Some(&voter) => {
-                self.submitted_recovery = Some(SubmittedRecovery { proposal: (*proposal).clone(), time: context.now });
-                context.environment.send_public_message(voter, AdmissionMessage::Recover(proposal));
-            }
-            None => {
-                let unix_time = context.environment.get_unix_time().as_secs();
-                context.propose(AdmissionCommand::Execute { proposal, unix_time }.into());
-            }
-        }
+        let unix_time = context.environment.get_unix_time().as_secs();
+        context.propose(AdmissionCommand::Execute { proposal, unix_time }.into());
     }
 
     fn handle_attestation(&mut self, context: &mut Context, sender: MemberId, attestation: Attestation) {
@@ -426,14 +311,7 @@ impl AdmissionRole {
             voter.issuer.handle_tick(context, &voter.signer);
             voter.run_voter_tasks(context);
         }
-        if let Some(recipient) = self.ledger_requests.take_recipient(context) {
-            return Some(AdmissionOutcome::SendSnapshot(recipient));
-        }
-        self.suspension.poll_generation(context);
-        self.survey.take_if(|survey| survey.is_expired(context.ledger, now));
-        let recovered = self.survey.as_mut()?.poll_recovered_ledger(context)?;
-        self.survey = None;
-        Some(AdmissionOutcome::InstallLedger(Box::new(recovered)))
+        self.ledger_requests.take_recipient(context).map(AdmissionOutcome::SendSnapshot)
     }
 
     /// The first request prefers a voter to which this node is already connected.
@@ -463,7 +341,6 @@ impl AdmissionRole {
     }
 
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, is_durable: bool) {
-        self.suspension.handle_storage_result(request_id, is_durable);
         self.voter.iter_mut().for_each(|voter| voter.signer.handle_storage_result(context, request_id, is_durable));
         self.witness_records
             .iter_mut()
@@ -472,11 +349,7 @@ impl AdmissionRole {
 
     /// Replaces the activity of a node that may not receive its stage yet.
     pub fn describe_activity(&self, ledger: &Ledger, member_id: MemberId, now: Instant, status: &mut Status) {
-        status.wait_reasons.extend(self.survey.as_ref().and_then(|survey| survey.describe_wait(ledger, now)));
         status.wait_reasons.extend(self.voter.as_ref().and_then(|voter| voter.signer.describe_wait(now)));
-        self.suspension.describe_wait(ledger, now, self.survey.is_some(), status);
-        let submitted_recovery = self.submitted_recovery.as_ref().filter(|_| self.survey.is_none());
-        status.wait_reasons.extend(submitted_recovery.and_then(|recovery| recovery.describe_wait(ledger, now)));
         status.warnings.extend(self.renewal.as_ref().and_then(InvitationRenewal::describe_refusal));
         let queue = &ledger.admission.queue;
         status.queue_position = queue.iter().position(|queued| *queued == member_id).map(|index| index + 1);

@@ -90,7 +90,7 @@ impl Gate {
             if member_id.is_some_and(|member_id| current.is_voter(member_id)) {
                 return true;
             }
-            // The founders have signed both recoveries. A conflicting ledger only starts a fork survey.
+            // The founders have signed both recoveries. A conflicting ledger only stops this node.
             let is_rival =
                 snapshot.admission.has_rival_recovery(&current.admission) && snapshot.conflicts_with(current);
             // A former voter could otherwise present the chain as it was when it voted.

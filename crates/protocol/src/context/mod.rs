@@ -61,8 +61,6 @@ pub(crate) struct LedgerLogState {
 pub(crate) struct Confirmation {
     pub ledger_index: u64,
     pub saved_position: Option<Position>,
-    /// A quorum has synced this index of a ledger that `has_unconfirmed_recovery`. Users are not told of it.
-    pub recovery_index: u64,
     /// Somebody waits for the confirmation of the present ledger.
     pub is_requested: bool,
     /// A deletion waits until `ledger_index` has reached this.

@@ -7,24 +7,17 @@
 //! A recovery ends a generation with promises, and an old or empty disk has lost its promise. A process is therefore
 //! *verified* only once it knows that no earlier process of its member has promised to end the present generation or a
 //! later one. A confirmation needs enough verified holders to rule out a recovery, and verifies the confirming process.
-//!
-//! A generation's first confirmation only lets the coordinator retire the previous voters. Users wait for the next one,
-//! so that a ledger without that retirement proves that it was never reported.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::context::{Confirmation, Context, Environment};
-use crate::encoding::decode_versioned;
+use crate::context::{Confirmation, Context};
 use crate::feed::{LedgerFeed, MAX_UNSYNCED_ENTRY_COUNT};
-use crate::io::StoredContents;
 use crate::ledger::{Command, ConfirmationQuorum, Ledger, MemberId, SetSelection};
 use crate::message::{FeedMessage, LedgerStateId, Message};
-use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::Position;
 
-const QUORUM_INDEX_LOG_NAME: &str = "confirmation.log";
 /// The status explains an unretired set, or a quorum that cannot rule out a recovery, after this long.
 const WAIT_REASON_DELAY: Duration = Duration::from_secs(5);
 /// After this long the requests are repeated, and twice as many stages are asked.
@@ -34,10 +27,6 @@ const BACKGROUND_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// After this many attempts, the next round starts from the newest ledger, which even a restarted peer recognizes.
 const MAX_ATTEMPT_COUNT: u32 = 10;
 
-pub(crate) fn read_stored_quorum_index(contents: &StoredContents) -> Result<Option<u64>, RecordError> {
-    Ok(contents.decode_records(QUORUM_INDEX_LOG_NAME, decode_versioned::<u64>)?.pop())
-}
-
 struct Round {
     state: LedgerStateId,
     saved_position: Option<Position>,
@@ -45,8 +34,6 @@ struct Round {
     holders: BTreeSet<MemberId>,
     verified_holders: BTreeSet<MemberId>,
     is_background: bool,
-    is_registered: bool,
-    has_unconfirmed_recovery: bool,
     attempt_count: u32,
     next_attempt_time: Instant,
 }
@@ -58,10 +45,6 @@ pub(crate) struct LedgerConfirmer {
     is_verified: bool,
     /// This process has promised to end `generation_number`, so it is verified in later generations.
     has_promised: bool,
-    /// The last index that a quorum has confirmed to this process, even if that is unregistered and may not report it.
-    pub quorum_index: u64,
-    /// The last `quorum_index` that was passed to the store.
-    stored_quorum_index: u64,
     /// Since when quorums have answered that cannot rule out a recovery.
     unverified_quorum_time: Option<Instant>,
     /// The lowest index whose confirmation retires a set, and when this process first saw it.
@@ -73,22 +56,8 @@ pub(crate) struct LedgerConfirmer {
 }
 
 impl LedgerConfirmer {
-    pub fn new(ledger: &Ledger, contents: &StoredContents) -> Self {
-        let stored_index = read_stored_quorum_index(contents).expect(CHECKED_AT_START);
-        let quorum_index = stored_index.filter(|index| ledger.compare_generation(*index).is_eq()).unwrap_or(0);
-        let generation_number = ledger.get_generation_number();
-        Self { generation_number, quorum_index, stored_quorum_index: quorum_index, ..Self::default() }
-    }
-
-    /// Only `quorum_index` keeps a promised member from following an unconfirmed recovery, so it must outlive a restart.
-    pub fn store_quorum_index(&mut self, environment: &mut Environment) {
-        if environment.promised_generation >= Some(self.generation_number)
-            && self.stored_quorum_index != self.quorum_index
-        {
-            self.stored_quorum_index = self.quorum_index;
-            environment.ledger_log.required_index = environment.ledger_log.required_index.max(self.quorum_index);
-            environment.store_record(QUORUM_INDEX_LOG_NAME, &self.quorum_index);
-        }
+    pub fn new(ledger: &Ledger) -> Self {
+        Self { generation_number: ledger.get_generation_number(), ..Self::default() }
     }
 
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
@@ -187,20 +156,9 @@ impl LedgerConfirmer {
         if !sets.get_quorum(SetSelection::All).is_reached(is_holder) {
             self.round = Some(round);
         } else if sets.rules_out_recovery(context.ledger, is_holder, |id| round.verified_holders.contains(&id)) {
-            if !round.has_unconfirmed_recovery {
-                self.quorum_index = state.index;
-            }
-            if !round.is_registered {
-                return;
-            }
             (self.is_verified, self.unverified_quorum_time) = (true, None);
             let confirmation = &mut context.environment.confirmation;
-            if round.has_unconfirmed_recovery {
-                confirmation.recovery_index = state.index;
-                confirmation.is_requested |= !round.is_background;
-            } else {
-                (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);
-            }
+            (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);
         } else {
             self.unverified_quorum_time.get_or_insert(context.now);
             self.round = Some(round);
@@ -228,32 +186,27 @@ impl LedgerConfirmer {
     }
 
     /// Starts a round if one is requested, and sends the requests that are due. An unregistered process confirms
-    /// nothing, because its ledger may be arbitrarily old. After a promise it still needs `quorum_index`.
+    /// nothing, because its ledger may be arbitrarily old.
     pub fn send_requests(&mut self, context: &mut Context) {
         let Context { ledger, now, .. } = *context;
         // Only a successful round clears the wait reason, so a verified process repeats its round too.
         let needs_verification = self.unverified_quorum_time.is_some()
             || (self.needs_verification() && ledger.is_quorum_replica(context.member_id));
-        let has_promised = context.environment.promised_generation >= Some(self.generation_number);
         let (is_registered, confirmation) = (context.is_registered(), &mut context.environment.confirmation);
         self.round.take_if(|round| {
             (round.attempt_count == MAX_ATTEMPT_COUNT && now >= round.next_attempt_time)
                 || (round.is_background && confirmation.is_requested)
         });
-        let awaits_retirement = confirmation.recovery_index > 0 && ledger.has_unconfirmed_recovery();
-        if self.round.is_none() && !awaits_retirement {
+        if self.round.is_none() {
             let is_background = !std::mem::take(&mut confirmation.is_requested);
             let deletion_index = std::mem::take(&mut confirmation.deletion_index);
             let required_index = if is_background && !needs_verification { deletion_index } else { ledger.index };
-            let is_permitted = is_registered || (has_promised && !is_background && self.quorum_index < required_index);
-            self.round = (confirmation.ledger_index < required_index && is_permitted).then(|| Round {
+            self.round = (confirmation.ledger_index < required_index && is_registered).then(|| Round {
                 state: LedgerStateId::from_ledger(ledger),
                 saved_position: ledger.get_saved_position(),
                 holders: BTreeSet::new(),
                 verified_holders: BTreeSet::new(),
                 is_background,
-                is_registered,
-                has_unconfirmed_recovery: ledger.has_unconfirmed_recovery(),
                 attempt_count: 0,
                 next_attempt_time: now,
             });
@@ -277,7 +230,7 @@ impl LedgerConfirmer {
 pub(super) fn decide_retirement(context: &mut Context) -> Option<Command> {
     let retirement_index = context.ledger.get_witness_sets().find_retirement_index()?;
     let confirmation = &mut context.environment.confirmation;
-    let confirmed_index = confirmation.ledger_index.max(confirmation.recovery_index);
+    let confirmed_index = confirmation.ledger_index;
     confirmation.is_requested |= confirmed_index < retirement_index;
     (confirmed_index >= retirement_index).then_some(Command::RetireWitnessSets { confirmed_index })
 }

@@ -37,7 +37,7 @@ use std::time::Duration;
 pub(crate) use self::announcement::read_stored_announcement;
 pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
-pub(crate) use self::confirmation::{LedgerConfirmer, read_stored_quorum_index};
+pub(crate) use self::confirmation::LedgerConfirmer;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::coordinator_route::send_proposals;
 pub(crate) use self::delay_monitor::DelayMonitor;

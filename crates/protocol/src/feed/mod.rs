@@ -15,15 +15,14 @@ use std::time::{Duration, Instant};
 
 use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
-pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, StoredLedger, StoredRecord, read_stored_index, read_stored_ledger};
+pub(crate) use self::stored::{read_endorsed_ledger, read_last_copy, store_copy};
 pub(crate) use self::transfer::{SnapshotDownloads, SnapshotUploads, create_offer};
 use self::writer::LedgerWriter;
 pub(crate) use self::writer::MAX_UNSYNCED_ENTRY_COUNT;
 use crate::context::Environment;
-use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
-use crate::io::{ExitReason, StorageRequest};
+use crate::io::ExitReason;
 use crate::ledger::{Command, Entry, Ledger, MemberId};
 use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, SnapshotKind};
 
@@ -165,13 +164,6 @@ impl LedgerFeed {
             self.claims.remove_fulfilled(self.ledger.index);
         }
         is_newer
-    }
-
-    /// Appends the ledger to the log `name`.
-    pub fn store_copy(&self, environment: &mut Environment, name: &str) {
-        let record = stored::StoredRecord::Snapshot(self.ledger.to_bytes().into(), self.endorsement.clone());
-        let (name, record) = (name.to_owned(), encode_versioned(&record).into());
-        environment.store(StorageRequest::AppendLog { name, record, sync: true });
     }
 
     /// See [`LedgerWriter::flush_log`].

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::EndorsedLedger;
-use crate::encoding::{DecodeError, decode_known_fields, decode_versioned};
-use crate::io::StoredContents;
+use crate::context::Environment;
+use crate::encoding::{DecodeError, decode_known_fields, decode_versioned, encode_versioned};
+use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::{Entry, Ledger};
 use crate::message::Endorsement;
 
@@ -72,4 +73,19 @@ pub fn read_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, D
 /// Returns the index that [`read_stored_ledger`] would reach, without applying entries or verifying their signatures.
 pub fn read_stored_index(contents: &StoredContents) -> Result<Option<u64>, DecodeError> {
     Ok(StoredLedger::from_contents(contents)?.map(|stored| stored.index))
+}
+
+/// Appends `endorsed` to the log `name`.
+pub(crate) fn store_copy(environment: &mut Environment, name: &str, endorsed: &EndorsedLedger) {
+    let record = StoredRecord::Snapshot(endorsed.ledger.to_bytes().into(), endorsed.endorsement.clone());
+    let (name, record) = (name.to_owned(), encode_versioned(&record).into());
+    environment.store(StorageRequest::AppendLog { name, record, sync: true });
+}
+
+/// Returns the last ledger of [`store_copy`], unless an earlier release has written it.
+pub(crate) fn read_last_copy(contents: &StoredContents, name: &str) -> Option<EndorsedLedger> {
+    let StoredRecord::Snapshot(bytes, endorsement) = decode_versioned(contents.logs.get(name)?.last()?).ok()? else {
+        return None;
+    };
+    Some(EndorsedLedger { ledger: Ledger::from_bytes(&bytes).ok()?, endorsement })
 }

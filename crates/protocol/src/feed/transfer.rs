@@ -11,7 +11,9 @@ use rand::Rng;
 use crate::context::Environment;
 use crate::identity::PublicKey;
 use crate::ledger::{Ledger, Lineage};
-use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapshot, SnapshotKind, SnapshotTransfer};
+use crate::message::{
+    AdmissionMessage, Endorsement, FeedMessage, Message, RecoveryMessage, Snapshot, SnapshotKind, SnapshotTransfer,
+};
 use crate::size_limits::MAX_LEDGER_BYTES;
 
 const MAX_UNCHUNKED_BYTES: usize = 1 << 20;
@@ -146,9 +148,11 @@ impl SnapshotDownloads {
 
     pub fn handle_tick(&mut self, environment: &mut Environment, ledger: Option<&Ledger>) {
         let now = environment.now;
-        self.downloads.retain(|_, download| {
+        self.downloads.retain(|(_, kind), download| {
             now - download.progress_time < IDLE_TIMEOUT
-                && ledger.is_none_or(|ledger| is_unknown_state(ledger, download.index, &download.lineage))
+                && ledger.is_none_or(|ledger| {
+                    kind.is_for_restart() || is_unknown_state(ledger, download.index, &download.lineage)
+                })
         });
         for (key, download) in &mut self.downloads {
             self.busy_period.get_or_insert((now, now)).1 = now;
@@ -191,7 +195,8 @@ impl SnapshotDownloads {
         match message {
             SnapshotTransfer::Offer { index, lineage }
                 if lineage.is_bounded()
-                    && ledger.is_none_or(|ledger| is_unknown_state(ledger, index, &lineage))
+                    && ledger
+                        .is_none_or(|ledger| kind.is_for_restart() || is_unknown_state(ledger, index, &lineage))
                     && !self.downloads.contains_key(&key)
                     && self.reserve_download(now, ledger, peer) =>
             {
@@ -247,6 +252,7 @@ impl SnapshotDownloads {
                 Some(match kind {
                     SnapshotKind::Admission => AdmissionMessage::Ledger(snapshot).into(),
                     SnapshotKind::Feed | SnapshotKind::Fork => Message::Feed(FeedMessage::Snapshot(snapshot)),
+                    SnapshotKind::Restart | SnapshotKind::Archive => RecoveryMessage::Ledger(snapshot).into(),
                 })
             }
             _ => None,

@@ -8,13 +8,12 @@ use super::{Priority, Snapshot, SnapshotKind, SnapshotTransfer};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
 use crate::introduction::IntroductionDetails;
+use crate::ledger::MemberId;
 use crate::ledger::admission::{
-    Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, RecoveryProof, Redemption,
+    Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, Redemption,
 };
 use crate::ledger::serving::FinalCharges;
-use crate::ledger::{Lineage, MemberId};
 use crate::message::Message;
-use crate::version::Version;
 
 /// A message about joining, certificates or the draw.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,12 +53,6 @@ pub enum AdmissionMessage {
     /// Asks a peer for its certificate.
     CertificateRequest,
     Certificate(Box<Certificate>),
-    /// A recovery proposal, for the first voter that it names.
-    Recover(Box<Proposal>),
-    /// Asks a witness how new its ledger is.
-    LedgerIndexRequest,
-    /// The answer. It also tells a member of an earlier generation about the sender's.
-    LedgerIndex(u64),
     Voter(VoterMessage),
     /// The coordinator's answer to an expired proposal.
     ProposalExpired(ExpiryNotice),
@@ -69,47 +62,12 @@ pub enum AdmissionMessage {
     },
     /// The answer to a voter's `CertificateRequest` from a vetted replica that has lost its certificate.
     Vetting(Box<Redemption>),
-    /// From the first voter of the recovery `proposal`: stop the present generation, and keep `version` for the next.
-    RetentionRequest {
-        proposal: Box<Proposal>,
-        version: Option<Version>,
-        /// The survey has succeeded, so the recipient stops the present generation permanently.
-        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-        requires_promise: bool,
-        /// The members that have not answered could have confirmed later entries.
-        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-        may_lose_entries: bool,
-    },
-    /// The sender keeps `retained_version` on its disk until the next generation has saved another version.
-    RetentionReply {
-        retained_version: Option<Version>,
-        lineage: Lineage,
-        /// Present once the sender's promise is durable. It has confirmed no entry after this index, and never will.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        promised_index: Option<u64>,
-        /// The sender's process has not registered, so its disk may be old.
-        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-        is_restarted: bool,
-    },
     SnapshotTransfer(SnapshotKind, SnapshotTransfer),
-    /// From a coordinator to an inactive member of stage 0, and the answer to a non-member's `LedgerIndexRequest`.
-    RecoveryProof {
-        proof: Box<RecoveryProof>,
-        /// The sender's ledger names the recipient.
-        is_member: bool,
-    },
     /// To a voter, from a temporary identity of a gateway's replaced process.
     FinalCharges(Box<FinalCharges>),
     /// The sender's ledger has no reservation of the `FinalCharges` that begin with `first_request_id`.
     FinalChargesSettled {
         first_request_id: u64,
-    },
-    /// From a node that defers a recovery, to a replica of that generation.
-    HolderRequest(Version),
-    /// The sender has an intact copy of `version`, which is the requested one or its ledger's saved one.
-    HolderReply {
-        ledger_index: u64,
-        version: Version,
     },
 }
 

@@ -107,6 +107,17 @@ pub enum SnapshotKind {
     Feed,
     /// `FeedMessage::Snapshot` with the other ledger of a recorded fork.
     Fork,
+    /// `RecoveryMessage::Ledger` with the sender's ledger.
+    Restart,
+    /// `RecoveryMessage::Ledger` with the ledger that the sender has archived.
+    Archive,
+}
+
+impl SnapshotKind {
+    /// Whether the first voter of a restart has requested the snapshot, which may be older than its own ledger.
+    pub(crate) fn is_for_restart(self) -> bool {
+        matches!(self, Self::Restart | Self::Archive)
+    }
 }
 
 /// What a member knew to be committed when it received the request of the survey `survey_id`.

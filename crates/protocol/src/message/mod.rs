@@ -5,6 +5,7 @@ mod admission;
 mod control;
 mod feed;
 mod monitoring;
+mod recovery;
 mod seed;
 mod serving;
 mod step;
@@ -25,6 +26,7 @@ pub use self::feed::{
     Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, SnapshotKind, SnapshotTransfer, WitnessReport,
 };
 pub use self::monitoring::{PassCounts, StageMetrics};
+pub use self::recovery::{Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal};
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
 pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
@@ -53,6 +55,7 @@ pub enum Message {
     Admission(AdmissionMessage),
     Serving(ServingMessage),
     Verification(VerificationMessage),
+    Recovery(RecoveryMessage),
 }
 
 /// A message that cannot contain weights, tensors or seeds. Only these may go to a peer that is not a certified member.
@@ -67,6 +70,12 @@ impl From<FeedMessage> for PublicMessage {
 impl From<AdmissionMessage> for PublicMessage {
     fn from(message: AdmissionMessage) -> Self {
         Self(Message::Admission(message))
+    }
+}
+
+impl From<RecoveryMessage> for PublicMessage {
+    fn from(message: RecoveryMessage) -> Self {
+        Self(Message::Recovery(message))
     }
 }
 
@@ -115,6 +124,7 @@ impl Message {
             Self::Serving(content @ ServingMessage::Batch(_)) => encode_variant(6, content),
             Self::Serving(content) => compress_variant(6, content),
             Self::Verification(content) => encode_variant(7, content),
+            Self::Recovery(content) => compress_variant(8, content),
         }
     }
 
@@ -133,6 +143,7 @@ impl Message {
             5 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Admission),
             6 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Serving),
             7 => decode_variant(content, MAX_CONTROL_MESSAGE_BYTES).map(Self::Verification),
+            8 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Recovery),
             _ => Err(DecodeError::UnsupportedVersion(variant_index)),
         }
     }
@@ -162,6 +173,7 @@ impl Message {
             Self::Feed(FeedMessage::Snapshot(_)) => Priority::Serving,
             Self::Admission(message) => message.get_priority(),
             Self::Verification(message) => message.get_priority(),
+            Self::Recovery(message) => message.get_priority(),
             Self::Serving(ServingMessage::Receipt { .. }) => Priority::Control,
             Self::Serving(_) => Priority::Serving,
             _ => Priority::Control,
@@ -199,7 +211,11 @@ impl Message {
             Self::Serving(ServingMessage::Targets { .. }) => Some(Audience::LastStage),
             Self::Serving(ServingMessage::Results { .. }) => Some(Audience::FirstStage),
             Self::Serving(_) => None,
-            Self::Control(_) | Self::Feed(_) | Self::Admission(_) | Self::Seed(SeedMessage::Request { .. }) => None,
+            Self::Control(_)
+            | Self::Feed(_)
+            | Self::Admission(_)
+            | Self::Recovery(_)
+            | Self::Seed(SeedMessage::Request { .. }) => None,
         }
     }
 }

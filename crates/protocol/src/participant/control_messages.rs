@@ -26,7 +26,7 @@ impl Participant {
         sender: MemberId,
         message: ControlMessage,
     ) {
-        // This node may defer the later generation, whose members must then neither lead nor count as available here.
+        // The members of a later generation must neither lead nor count as available in this one.
         if let Some(index) = get_sender_index(&message).filter(|it| self.get_ledger().compare_generation(*it).is_lt()) {
             return self.process.feed.observe_peer_index(environment, peer, index);
         }

@@ -1,12 +1,12 @@
-//! What a node does once it has seen two committed histories.
+//! What a node does once it has seen two committed histories of one generation.
 //!
+//! Two restarts halt it at once. Otherwise Raft has lost entries, which it may do until they are confirmed.
 //! If only one has confirmed entries after the split, the nodes of the other set theirs aside and follow it. If both may
 //! have, which takes more old disks than a restart tolerates, a node keeps its ledger and its stage, stops training and
 //! serving, and shows the proof to its peers, who then stop too. Only a founders' recovery ends that state.
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
-use std::fmt;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,17 +19,14 @@ use crate::context::{Context, Environment};
 use crate::event::Event;
 use crate::feed::{EndorsedLedger, create_offer};
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, ExitReason, StorageRequest, StoredContents};
+use crate::io::{ConsensusRequest, StorageRequest, StoredContents};
 use crate::ledger::{DeliveredHistory, Ledger, Lineage, MemberId};
 use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapshot, SnapshotKind};
+use crate::recovery::announce_newer_addresses;
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const FORK_LOG_NAME: &str = "fork.log";
-/// Each ledger that this node has replaced with one that lacks some of its entries, in the format of `ledger.log`.
-const SUPERSEDED_LEDGER_LOG_NAME: &str = "superseded-ledger.log";
-/// Bounds the size of a status.
-const MAX_LISTED_PROPOSAL_COUNT: usize = 100;
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 const NOTIFIED_VOTER_COUNT: usize = 3;
 
@@ -96,7 +93,7 @@ impl Fork {
         let Some(record) = &self.record else {
             status.wait_reasons = vec![format!(
                 "this node's history, with saved step {}, conflicts with the run's; it follows the run once enough \
-                 replicas have shown that its own entries were never confirmed, and a recovery cannot name it first",
+                 replicas have shown that its own entries were never confirmed",
                 status.saved_step
             )];
             return;
@@ -104,47 +101,9 @@ impl Fork {
         let other_step = record.saved_step.map(|step| format!(", which has step {step}")).unwrap_or_default();
         status.wait_reasons = vec![format!(
             "the ledger has forked: this node's history, with saved step {}, conflicts with another{other_step}; the \
-             run is stopped until the founders choose one with `shapeshift propose recover`, naming first a voter \
-             that holds it",
+             run is stopped until the founders choose one with `shapeshift propose recover`",
             status.saved_step
         )];
-    }
-}
-
-/// A ledger whose last entries the run has given up.
-pub(super) struct SupersededHistory {
-    ledger_index: u64,
-    saved_step: u64,
-    /// A fork resolves itself only if nobody has confirmed those entries, whereas a recovery may not know.
-    is_recovery: bool,
-    lost_proposal_ids: Vec<[u8; 16]>,
-}
-
-impl SupersededHistory {
-    /// Lists the lost proposals that `ledger` has not executed again.
-    pub fn describe_lost_proposals(&self, ledger: &Ledger) -> Option<String> {
-        let ids = Vec::from_iter(self.lost_proposal_ids.iter().filter(|id| !ledger.has_executed_id(**id)));
-        (self.is_recovery && !ids.is_empty()).then(|| {
-            format!(
-                "a recovery has lost {} deposits or other proposals; repeat each `propose` or `top-up` with its --id \
-                 (at most {MAX_LISTED_PROPOSAL_COUNT} are listed): {}",
-                ids.len(),
-                Vec::from_iter(ids.iter().take(MAX_LISTED_PROPOSAL_COUNT).map(hex::encode)).join(", ")
-            )
-        })
-    }
-}
-
-impl fmt::Display for SupersededHistory {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { ledger_index, saved_step, is_recovery, .. } = self;
-        let cause =
-            if *is_recovery { "a recovery has given up" } else { "the run has lost, before their confirmation," };
-        write!(
-            formatter,
-            "{cause} the last entries of this node's ledger, which had index {ledger_index} and saved step \
-             {saved_step}; state/{SUPERSEDED_LEDGER_LOG_NAME} has a copy"
-        )
     }
 }
 
@@ -172,18 +131,14 @@ impl Participant {
         // Ledgers without overlapping lineages do not show where they have split.
         let has_known_split = other.ledger.get_lineage().conflicts_with(self.get_ledger().get_lineage());
         let is_surveyed = self.has_recorded_fork() || self.has_fork_notice;
-        if is_surveyed || !has_known_split {
+        let is_other_restart = other.ledger.admission.has_rival_recovery(&self.get_ledger().admission)
+            || other.ledger.restart_seal != self.get_ledger().restart_seal;
+        if is_surveyed || is_other_restart || !has_known_split {
             self.record_fork(environment, other);
-            self.admission.accept_fork();
         } else if let Some(survey) = &mut self.fork_survey {
             survey.replace_ledger(other, environment.now);
         } else {
-            let ledger = self.process.feed.get_ledger();
-            for (member_id, member) in &other.ledger.members {
-                if ledger.members.get(member_id).is_none_or(|own| own.registration_count < member.registration_count) {
-                    environment.outbox.set_addresses(member.public_key, member.addresses.clone());
-                }
-            }
+            announce_newer_addresses(environment, self.process.feed.get_ledger(), &other.ledger);
             self.fork_survey = Some(ForkSurvey::new(other, environment.now));
             self.process.feed.answer_request(environment, peer, None);
         }
@@ -204,11 +159,6 @@ impl Participant {
         let has_recorded_fork = self.has_recorded_fork();
         let Some(survey) = &mut self.fork_survey else { return };
         let verdict = survey.poll_verdict(&mut self.process.get_context(environment));
-        if survey.awaits_first_answers(environment.now) || survey.describe_refusal().is_some() {
-            self.admission.cancel_recovery();
-        } else {
-            self.admission.accept_fork();
-        }
         // A node's ledger index never decreases, so it waits until the other history is the longer one.
         let is_other_longer = survey.other.ledger.index > self.process.feed.get_ledger().index;
         let resolve_fork = match verdict {
@@ -243,50 +193,10 @@ impl Participant {
         environment.outbox.request_consensus(ConsensusRequest::DiscardLog);
         self.stop_at_fork(environment);
         self.delivered_history = DeliveredHistory::EMPTY;
-        environment.confirmation.recovery_index = 0;
         self.replace_history(environment, other);
     }
 
-    /// Continues with a newer ledger that need not descend from this node's.
-    pub(super) fn replace_history(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
-        let (ledger, other) = (self.process.feed.get_ledger(), &endorsed.ledger);
-        let is_ancestor = other.get_lineage().contains_history(ledger.get_lineage());
-        if is_ancestor != Some(true) || self.fork.is_some() {
-            self.process.feed.store_copy(environment, SUPERSEDED_LEDGER_LOG_NAME);
-        }
-        if is_ancestor == Some(false) {
-            let (saved, other_saved) = (ledger.get_saved_position(), other.get_saved_position());
-            environment.emit_event(Event::HistorySetAside { saved, other_saved });
-            let (ledger_index, saved_step) = (ledger.index, ledger.get_saved_step());
-            let is_recovery = ledger.compare_generation(other.index).is_lt() || ledger.has_unconfirmed_recovery();
-            let lost_proposal_ids = ledger.list_proposals_missing_from(other);
-            self.superseded_history =
-                Some(SupersededHistory { ledger_index, saved_step, is_recovery, lost_proposal_ids });
-        }
-        if self.process.feed.install_ledger(environment, endorsed) {
-            let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
-            // A repeated draw can give this identity the same `member_id` in another stage.
-            if ledger.find_member_id(&environment.public_key) != Some(member_id)
-                || ledger.get_member_stage(member_id) != Some(self.process.stage_index)
-            {
-                return self.request_exit(environment, ExitReason::AdmissionLost);
-            }
-            (self.coordinator, self.witness_survey) = (None, None);
-            (self.fork, self.fork_survey, self.has_fork_notice) = (None, None, false);
-            (self.deferred_recovery, self.admission_loss) = (None, None);
-            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(true));
-            // The new history may lack this process's registration, although no other has replaced it.
-            self.is_registered &= self.process.get_context(environment).is_registered();
-            self.address_book.clear();
-            if is_ancestor != Some(true) {
-                self.history_id = self.history_id.wrapping_add(1);
-                self.serving.discard_history(&mut self.process.get_context(environment));
-            }
-            self.handle_ledger_change(environment);
-        }
-    }
-
-    /// Handles every message but those of admission, which carries the recovery, while this node is stopped.
+    /// Handles every message but those of admission and recovery while this node is stopped.
     pub(super) fn handle_message_after_fork(
         &mut self,
         environment: &mut Environment,
@@ -319,12 +229,16 @@ impl Participant {
         }
     }
 
-    /// Returns the segments and the endorsement of this node's ledger, or of the other one of its fork.
+    /// Returns the segments and the endorsement of the ledger that `kind` names.
     pub fn encode_snapshot(
         &mut self,
         environment: &Environment,
         kind: SnapshotKind,
     ) -> Option<(Vec<Bytes>, Endorsement)> {
+        if kind == SnapshotKind::Archive {
+            let archived = self.recovery.superseded.get_archived_ledger()?;
+            return Some((archived.ledger.to_segments(), archived.endorsement.clone()?));
+        }
         if kind == SnapshotKind::Fork {
             let Snapshot { bytes, endorsement } = self.fork.as_ref()?.record.as_ref()?.snapshot.clone()?;
             return Some((vec![bytes], endorsement));

@@ -8,7 +8,7 @@ use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason};
 use crate::ledger::{Command, DeliveredHistory, Entry, Ledger, MemberId};
-use crate::message::{AdmissionMessage, Endorsement, EntryBatch, FeedMessage, Message, Snapshot, WitnessReport};
+use crate::message::{Endorsement, EntryBatch, FeedMessage, Message, Snapshot, WitnessReport};
 
 impl Participant {
     pub(super) fn handle_feed_message(
@@ -23,7 +23,7 @@ impl Participant {
             FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
             FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
             FeedMessage::WitnessRequest { .. }
-                if sender_stage != 0 || self.admission.is_generation_suspended(self.get_ledger(), environment.now) => {}
+                if sender_stage != 0 || self.recovery.is_generation_suspended(self.get_ledger(), environment.now) => {}
             FeedMessage::WitnessRequest { survey_id } => {
                 let (ledger_index, announcement) =
                     (self.get_ledger().index, self.group.announcements.get_witnessed_announcement());
@@ -59,7 +59,7 @@ impl Participant {
                 self.record_lineage(&peer, lineage)
             }
             FeedMessage::DurabilityRequest(state) if self.get_ledger().compare_generation(state.index).is_gt() => {
-                environment.send_public_message(peer, AdmissionMessage::LedgerIndex(self.get_ledger().index))
+                self.recovery.send_handshake(&mut self.process.get_context(environment), peer, true);
             }
             FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),
             FeedMessage::Durable(state) | FeedMessage::DurableAfterRestart(state) => {
@@ -134,11 +134,7 @@ impl Participant {
     pub(super) fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
         match self.process.feed.verify_snapshot(environment, &snapshot) {
             Ok(Some(other)) if other.ledger.conflicts_with(self.get_ledger()) => {
-                self.admission.disregard_ledger(self.process.feed.get_ledger(), &peer);
                 self.handle_conflicting_ledger(environment, peer, other);
-            }
-            Ok(Some(other)) if self.must_defer_recovery(environment, peer, &other.ledger) => {
-                self.defer_recovery(environment, peer, other)
             }
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}
@@ -217,6 +213,7 @@ impl Participant {
         self.pending_reports.handle_ledger_change(context);
         self.confirmer.handle_ledger_change(context);
         self.admission.handle_ledger_change(context);
+        self.recovery.handle_ledger_change(context);
         self.serving.handle_ledger_change(context, |version| self.replica.find_state(version));
         self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
         if let Some(coordinator) = &mut self.coordinator {

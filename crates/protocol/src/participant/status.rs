@@ -1,7 +1,6 @@
 //! Collects the status of an admitted node from its ledger and its roles.
 
 use super::Participant;
-use super::former_voters::ADMISSION_LOSS_WAIT_REASON;
 use crate::context::Environment;
 use crate::control::{
     describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
@@ -36,7 +35,7 @@ impl Participant {
             status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
             status.wait_reasons.extend(self.describe_lost_ledger());
             match self.group.announcements.get_consensus_leader().and_then(|leader_id| ledger.members.get(&leader_id)) {
-                Some(leader) if !self.admission.is_generation_suspended(ledger, environment.now) => {
+                Some(leader) if !self.recovery.is_generation_suspended(ledger, environment.now) => {
                     describe_late_coordinator(&mut status, leader.public_key)
                 }
                 _ => describe_outage(&mut status, ledger, environment.now - self.contact_time),
@@ -48,13 +47,6 @@ impl Participant {
                 .push("this node's event loop stalls repeatedly; check the machine's load and memory".into());
         }
         status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));
-        status.wait_reasons.extend(self.fork_survey.as_ref().and_then(|survey| survey.describe_refusal()));
-        status.warnings.extend(self.superseded_history.as_ref().map(ToString::to_string));
-        status.warnings.extend(
-            self.superseded_history.as_ref().and_then(|history| history.describe_lost_proposals(self.get_ledger())),
-        );
-        status.warnings.extend(self.deferred_recovery.as_ref().map(|deferred| deferred.describe_conflict(ledger)));
-        status.wait_reasons.splice(..0, self.admission_loss.as_ref().map(|_| ADMISSION_LOSS_WAIT_REASON.to_owned()));
         status.warnings.extend(self.false_evidence.as_ref().map(|(ledger_index, error)| {
             format!("the voters have refused a command of the coordinator in ledger entry {ledger_index}: {error}")
         }));
@@ -83,6 +75,7 @@ impl Participant {
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
         status.wait_reasons.extend(self.serving.list_wait_reasons(ledger, environment.now));
+        self.recovery.describe_activity(ledger, environment.now, &mut status);
         status.wait_reasons.extend(self.list_removal_waits(environment.now));
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);

@@ -6,7 +6,6 @@
 use std::time::{Duration, Instant};
 
 use super::Participant;
-use super::former_voters::send_recovery_proof;
 use crate::admission::{RecentPeers, send_introduction};
 use crate::context::Environment;
 use crate::genesis::Contact;
@@ -126,11 +125,6 @@ impl Participant {
         if search.round_time.is_some() && peer != context.environment.public_key {
             search.recent_peers.record_peer(peer);
         }
-        if let (Some(loss), Message::Admission(AdmissionMessage::LedgerIndex(index))) =
-            (&mut self.admission_loss, &message)
-        {
-            loss.record_index(ledger, &peer, *index);
-        }
         match message {
             Message::Admission(AdmissionMessage::IntroductionRequest) if ledger.find_member_id(&peer).is_some() => {
                 let records = self.address_book.list_records(context);
@@ -145,26 +139,6 @@ impl Participant {
                 if has_newer_voters && search.round_time.is_some() {
                     self.request_ledger(environment, peer);
                 }
-            }
-            // The run may have begun and replaced all voters that this node knows.
-            Message::Admission(AdmissionMessage::LedgerIndexRequest) if ledger.index == 0 => {
-                self.request_ledger(environment, peer);
-                return Some(message);
-            }
-            Message::Admission(AdmissionMessage::LedgerIndexRequest) if ledger.find_member_id(&peer).is_none() => {
-                // Without a coordinator, the ledger does not show which holders are running.
-                if search.round_time.is_none() {
-                    send_recovery_proof(context, peer)
-                }
-            }
-            Message::Admission(AdmissionMessage::HolderRequest(version)) => {
-                self.answer_holder_request(environment, peer, version)
-            }
-            Message::Admission(AdmissionMessage::HolderReply { ledger_index, version }) => {
-                self.record_holder_reply(environment, peer, ledger_index, version)
-            }
-            Message::Admission(AdmissionMessage::RecoveryProof { proof, is_member }) => {
-                self.handle_recovery_proof(environment, peer, &proof, is_member)
             }
             Message::Admission(AdmissionMessage::Ledger(snapshot))
                 if search.ledger_sources.list_peers().any(|source| source == peer) =>

@@ -84,8 +84,6 @@ pub(super) struct Archive {
     /// The digest that is being loaded, and its file unless the bytes came from elsewhere.
     load: Option<(Digest, Option<ArchiveKey>)>,
     load_failure_time: Option<Instant>,
-    /// The digest that the last successful load has verified.
-    pub last_loaded_digest: Option<Digest>,
     /// Each with the time of its last use.
     loaded_states: BTreeMap<Digest, (ArchivedState, Instant)>,
 }
@@ -235,7 +233,6 @@ impl Archive {
                 (Some((digest, key)), Ok(state)) => {
                     self.files.extend(key.map(|key| (key, true)));
                     self.loaded_states.insert(digest, (state, context.now));
-                    self.last_loaded_digest = Some(digest);
                 }
                 (Some((_, Some(key))), Err(JobError::Model(error))) => {
                     let reason = format!("{} is damaged: {error}", key.get_file_name());

@@ -121,6 +121,17 @@ impl Persistence {
         self.unsaved_versions.get(&version).map(|segment| segment.select_state(&context.ledger.genesis, version))
     }
 
+    /// Reads the disk again if `version` may belong to the history that the last recovery has superseded.
+    pub fn reload_superseded_segments(&mut self, context: &mut Context, version: Version) {
+        if matches!(self.activity, Activity::Idle)
+            && !self.superseded_segments.is_empty()
+            && !self.unsaved_versions.contains_key(&version)
+        {
+            self.activity = Activity::Reloading;
+            context.environment.read_contents();
+        }
+    }
+
     /// Keeps the segments from before a recovery until its generation saves a version. A restarted process cannot tell
     /// whether that has happened, so it waits for the next save.
     fn update_superseded_segments(&mut self, context: &Context) {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::Replica;
 use super::archive::{ArchiveKey, ArchivedState};
 use crate::context::Context;
-use crate::ledger::Ledger;
 use crate::version::Version;
 
 /// A recovery that has not asked for this long, and has no promise of this node, cannot rely on its file.
@@ -18,32 +17,12 @@ impl Replica {
     /// After a promise, the file outlives restarts and any further saves of the present generation.
     pub fn retain_for_recovery(&mut self, context: &mut Context, version: Version) -> bool {
         let key = ArchiveKey { version, generation_number: Some(context.ledger.get_generation_number()) };
-        self.recovery_key = Some((key, context.now));
+        let is_new_request = self.recovery_key.replace((key, context.now)).is_none_or(|(previous, _)| previous != key);
+        if is_new_request && self.chain.find(version).is_none() && self.archive.find_file(version.digest).is_none() {
+            self.persistence.reload_superseded_segments(context, version);
+        }
         self.update_archive(context);
         self.archive.is_verified(key)
-    }
-
-    /// Whether the archive has a checkpoint that `ledger` lists.
-    pub fn has_checkpoint_of(&self, ledger: &Ledger, stage_index: usize) -> bool {
-        let mut checkpoints = ledger.checkpoints.retained.iter();
-        checkpoints.any(|checkpoint| self.has_archived_version(checkpoint.get_version(stage_index)))
-    }
-
-    pub fn has_archived_version(&self, version: Version) -> bool {
-        self.archive.find_file(version.digest).is_some()
-    }
-
-    /// Returns whether this process has an intact copy of `version`. An unregistered process has restored none, so it
-    /// starts to load its file. The caller polls.
-    pub fn verify_held_version(&mut self, context: &mut Context, version: Version) -> bool {
-        let is_in_memory = self.find_state(version).is_some();
-        if is_in_memory || context.is_registered() {
-            return is_in_memory;
-        }
-        if self.archive.last_loaded_digest == Some(version.digest) {
-            return true;
-        }
-        self.acquire_stored_state(context, version).is_some()
     }
 
     /// Also runs in an unregistered process, which is all that a recovery may find.
@@ -60,13 +39,15 @@ impl Replica {
         let has_promised = context.environment.promised_generation >= Some(generation_number);
         self.archive.update_files(context, |key| match key.generation_number {
             _ if recovery_key == Some(key) => true,
-            Some(number) if number == generation_number && has_promised => true,
+            Some(number) if number <= generation_number && has_promised => true,
             Some(number) if number > generation_number => newest_key.is_none(),
             _ if saved.is_some_and(|saved| saved.digest == key.version.digest) => true,
             Some(_) => false,
             // The ledger of an unregistered process may be older than its files.
+            // The founders can return to the previous history until the generation has saved.
             None => {
                 !is_registered
+                    || !ledger.has_saved_in_generation()
                     || ledger
                         .checkpoints
                         .retained

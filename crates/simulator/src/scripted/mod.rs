@@ -384,6 +384,7 @@ impl TestCluster {
             && !self.is_generation_pinned
         {
             (self.term, self.ledger, self.leader) = (recovered.index, recovered.clone(), None);
+            self.run.generation_number = self.ledger.get_generation_number();
         }
         let mut voters = self.list_voters();
         let voter_count = voters.len();

@@ -42,6 +42,8 @@ pub struct TestRun {
     pub voters: Vec<SecretKey>,
     /// Fixes the initial weights.
     pub weight_seed: Option<u64>,
+    /// The generation for which the founders issue invitations.
+    pub generation_number: u64,
 }
 
 impl TestRun {
@@ -59,7 +61,7 @@ impl TestRun {
             dataset_digest: [0; 32],
             nonce: rng.random(),
         });
-        Self { rng, genesis: Arc::new(genesis), founders, voters, weight_seed: None }
+        Self { rng, genesis: Arc::new(genesis), founders, voters, weight_seed: None, generation_number: 0 }
     }
 
     pub fn create_key(&mut self) -> SecretKey {
@@ -82,7 +84,8 @@ impl TestRun {
         let mut token = match invitee {
             Some(identity) => InvitationToken::new_vetted(&self.genesis, identity, expires_at),
             None => InvitationToken::new_open(&self.genesis, self.rng.random(), expires_at),
-        };
+        }
+        .with_generation(self.generation_number);
         self.founders[..signer_count].iter().for_each(|founder| token.sign(&self.genesis, founder).unwrap());
         token
     }

@@ -4,17 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
-use shapeshift_protocol::ledger::admission::{
-    ChangeAuthority, FounderAction, RecoveryProof, VOTER_SET_DOMAIN, VoterSet, VoterSetChange,
-};
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, Entry, Ledger};
-use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, Snapshot};
+use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, RecoveryMessage, Snapshot};
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
-use super::forgery::sign_by_all;
-use super::recovery::submit_recovery;
+use super::recovery::{carries_ledger, submit_recovery, wait_for_refusal};
 
 pub fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_process(index).unwrap().get_ledger().unwrap().conflicts_with(&cluster.ledger)
@@ -68,7 +65,10 @@ fn recovery_is_refused_if_only_the_other_history_may_be_confirmed() {
     cluster.edit_disk(witnesses[2], |contents| *contents = old_disk);
     witnesses[2..].iter().for_each(|index| cluster.restart_node(*index));
     cluster.partition.clear();
-    assert_recovery_is_refused(&mut cluster);
+    submit_recovery(&mut cluster, &[2]);
+    let reason = wait_for_refusal(&mut cluster, 2);
+    assert!(reason.contains("holds another history") && reason.contains("--accept-loss"), "{reason}");
+    assert_eq!(cluster.ledger.total_steps, 20_000);
 }
 
 #[test]
@@ -85,28 +85,10 @@ fn recovery_of_the_confirmed_history_needs_no_ledger_of_the_other() {
     cluster.list_replicas(1)[1..].iter().chain(&[1]).for_each(|index| cluster.stop_node(*index));
     cluster.is_consensus_stopped = true;
     cluster.partition.clear();
-    cluster.interceptor = Box::new(|sender, recipient, message| {
-        !([sender, recipient].contains(&2)
-            && matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_))))
-    });
-    cluster.execute_action(
-        0,
-        FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] },
-    );
+    cluster.interceptor =
+        Box::new(|sender, recipient, message| !([sender, recipient].contains(&2) && carries_ledger(message)));
+    cluster.execute_action(0, FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true));
     assert_eq!(cluster.ledger.total_steps, 20_000);
-}
-
-/// Names voter 2 first, whose history lacks an extension to 20,000 steps.
-fn assert_recovery_is_refused(cluster: &mut TestCluster) {
-    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[2].identity] };
-    let proposal = cluster.run.create_proposal(action, 2);
-    for _ in 0..40 {
-        cluster.handle_input(2, Input::SubmitProposal(Box::new(proposal.clone())));
-        cluster.run_for(Duration::from_secs(1));
-    }
-    assert_eq!(cluster.ledger.total_steps, 20_000);
-    let reasons = cluster.get_status(2).wait_reasons.join("; ");
-    assert!(reasons.contains("a recovery cannot name this node first"), "{reasons}");
 }
 
 #[test]
@@ -127,10 +109,8 @@ fn recovered_run_tells_the_voters_that_it_has_dropped_about_its_generation() {
 }
 
 fn recover_with_voter(cluster: &mut TestCluster, index: usize, generation: u64) {
-    cluster.execute_action(
-        index,
-        FounderAction::RecoverAcceptingLoss { generation, voters: vec![cluster.nodes[index].identity] },
-    );
+    cluster
+        .execute_action(index, FounderAction::create_recovery(generation, vec![cluster.nodes[index].identity], true));
 }
 
 /// Admits volunteers until each stage has `replica_count` of them, and returns them.
@@ -198,7 +178,7 @@ fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledge
 }
 
 #[test]
-fn member_that_has_missed_a_recovery_waits_for_it_after_the_proof_of_another() {
+fn member_that_has_missed_a_recovery_waits_for_it_after_the_document_of_another() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
     cluster.partition = minority.clone();
@@ -220,7 +200,7 @@ fn member_that_has_missed_a_recovery_waits_for_it_after_the_proof_of_another() {
     minority.into_iter().for_each(|index| cluster.stop_node(index));
     cluster.partition.clear();
     (cluster.ledger, cluster.leader) = (majority_ledger, None);
-    recover_with_voter(&mut cluster, 0, 1);
+    recover_with_voter(&mut cluster, 0, 2);
     cluster.wait_until(|cluster| cluster.is_serving(newcomer));
     assert!(!cluster.get_status(newcomer).wait_reasons.join("; ").contains("lacks this admission"));
 }
@@ -297,18 +277,14 @@ fn generation_ends_through_the_only_shared_member_of_stage_zero() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only a member of stage 0 in both ledgers reveals a recovery")]
-fn known_issue_generation_ends_without_a_shared_member_of_stage_zero() {
+fn generation_ends_without_a_shared_member_of_stage_zero() {
     let (mut cluster, newcomers) = create_partition_with_one_shared_voter();
     evict_voters(&mut cluster, &[2]);
-    assert!(
-        detect_recovery_after_partition(&mut cluster, &newcomers),
-        "known issue: only a member of stage 0 in both ledgers reveals a recovery"
-    );
+    assert!(detect_recovery_after_partition(&mut cluster, &newcomers));
 }
 
-/// Replaces voter 0, which has recovered without voters 1 and 2, with newcomers. Outside a fork survey, those two
-/// then reach only the newcomers.
+/// Replaces voter 0, which has recovered without voters 1 and 2, with newcomers. Those two then
+/// reach only the newcomers.
 fn heal_partition_after_voter_replacement(cluster: &mut TestCluster) {
     let newcomers = admit_newcomers(cluster, 3);
     cluster.stop_node(0);
@@ -318,7 +294,6 @@ fn heal_partition_after_voter_replacement(cluster: &mut TestCluster) {
         let is_introduction = matches!(message, Message::Admission(AdmissionMessage::Introduction { .. }));
         let pair = [sender, recipient];
         !pair.iter().any(|index| [1, 2].contains(index))
-            || matches!(message, Message::Feed(FeedMessage::LineageRequest | FeedMessage::Lineage(_)))
             || (pair.iter().any(|index| newcomers.contains(index)) && !is_introduction)
     });
     cluster.partition.clear();
@@ -339,7 +314,7 @@ fn create_two_recoveries() -> TestCluster {
     let witness = cluster.list_replicas(1)[2];
     cluster.partition = [1, 2, witness].into();
     recover_with_voter(&mut cluster, 0, 1);
-    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[1].identity] };
+    let action = FounderAction::create_recovery(1, vec![cluster.nodes[1].identity], true);
     let proposal = cluster.run.create_proposal(action, 2);
     for _ in 0..60 {
         cluster.handle_input(1, Input::SubmitProposal(Box::new(proposal.clone())));
@@ -354,7 +329,7 @@ fn create_two_recoveries() -> TestCluster {
 fn recovered_voter_detects_another_recovery_whose_voters_it_does_not_know() {
     let mut cluster = create_two_recoveries();
     heal_partition_after_voter_replacement(&mut cluster);
-    cluster.wait_until(|cluster| !holds_lost_entry(cluster, 1) || cluster.get_status(1).activity.contains("forked"));
+    cluster.wait_until(|cluster| cluster.get_status(1).activity.contains("forked"));
 }
 
 #[test]
@@ -397,44 +372,11 @@ fn follower_that_a_fork_has_stopped_polls_for_the_next_generation() {
     // The notices go only to the voters of the follower's ledger, which need not have the next generation.
     let mut has_polled = false;
     cluster.interceptor = Box::new(move |sender, recipient, message| {
-        has_polled |= sender == follower && matches!(message, Message::Admission(AdmissionMessage::LedgerIndexRequest));
+        has_polled |= sender == follower && matches!(message, Message::Recovery(RecoveryMessage::Handshake(_)));
         has_polled || ![sender, recipient].contains(&follower)
     });
     cluster.partition.clear();
     cluster.wait_until(|cluster| cluster.get_status(follower).ledger_index >> 40 == 1 && cluster.is_serving(follower));
-}
-
-#[test]
-fn unused_recovery_ends_a_generation_only_through_a_voter_that_it_names() {
-    let mut cluster = TestCluster::form(create_config(2, 4));
-    let (witnesses, outsider_key) = (cluster.list_replicas(1), cluster.run.create_key());
-    let (named_voter, outsider) = (cluster.nodes[2].identity, outsider_key.get_public_key());
-    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![named_voter] };
-    let create_proof =
-        |recovery| RecoveryProof { founder_changes: vec![], recovery, voter_set_index: 1, changes: vec![] };
-    let unsigned_proof = create_proof(cluster.run.create_proposal(action.clone(), 1));
-    let signed_proof = create_proof(cluster.run.create_proposal(action, 2));
-    let named_set = VoterSet { run_id: cluster.ledger.get_run_id(), index: 1, voters: vec![named_voter] };
-    let next_set = named_set.derive_next(&[named_voter, outsider]);
-    let signatures = sign_by_all(&named_set, &[cluster.nodes[2].key.clone()], VOTER_SET_DOMAIN, &next_set);
-    let change =
-        VoterSetChange { toggled: vec![named_voter, outsider], authority: ChangeAuthority::Voters(signatures) };
-    let extended_proof = RecoveryProof { changes: vec![change], ..signed_proof.clone() };
-    assert!(extended_proof.verify_sender(&cluster.ledger, &outsider));
-    let assert_proof_is_ignored = |cluster: &mut TestCluster, peer, proof: &RecoveryProof| {
-        let message = AdmissionMessage::RecoveryProof { proof: Box::new(proof.clone()), is_member: false }.into();
-        cluster.handle_input(0, Input::Message { peer, message });
-        assert!(!cluster.read_disk(0).logs.contains_key("promise.log"));
-    };
-
-    assert_proof_is_ignored(&mut cluster, named_voter, &unsigned_proof);
-    for peer in [cluster.nodes[1].identity, cluster.nodes[witnesses[0]].identity, outsider] {
-        assert_proof_is_ignored(&mut cluster, peer, &signed_proof);
-    }
-    cluster.execute_action(0, FounderAction::RemoveIdentity(named_voter));
-    assert_proof_is_ignored(&mut cluster, named_voter, &signed_proof);
-    assert_proof_is_ignored(&mut cluster, outsider, &extended_proof);
-    cluster.wait_for_steps(5);
 }
 
 #[test]

@@ -126,10 +126,7 @@ fn member_replaces_a_certificate_whose_voter_set_a_recovery_has_abandoned() {
     cluster.restart_node(member);
     cluster.wait_until(has_valid_certificate);
 
-    cluster.execute_action(
-        0,
-        FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] },
-    );
+    cluster.execute_action(0, FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true));
     assert!(!has_valid_certificate(&cluster));
     cluster.partition.clear();
     cluster.wait_until(has_valid_certificate);

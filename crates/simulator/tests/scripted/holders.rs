@@ -75,7 +75,7 @@ fn restart_with_only_checkpoints(cluster: &mut TestCluster, index: usize) {
 /// Continues the run with node 0 as its only voter, and gives that node a peer with which it can save.
 fn recover_run(cluster: &mut TestCluster) {
     let voters = vec![cluster.nodes[0].identity];
-    cluster.execute_action(0, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
+    cluster.execute_action(0, FounderAction::create_recovery(1, voters, true));
     cluster.restart_node(1);
     cluster.wait_until(|cluster| cluster.is_serving(1));
 }

@@ -108,37 +108,3 @@ fn known_issue_withholder_stalls_the_run_only_once() {
     }
     assert!(stall_count < 2, "known issue: a withholder gets work again after each quarantine");
 }
-
-#[test]
-#[should_panic(expected = "known issue: a recovery has given up an admission, and its identity has a second stage")]
-fn known_issue_identity_keeps_its_stage_after_a_recovery_without_its_admission() {
-    let mut config = create_config(3, 3);
-    config.membership.eviction_timeout = Duration::from_secs(3600);
-    let mut cluster = TestCluster::form(config);
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-    let survivors = [0, 1, 2].map(|stage_index| cluster.list_replicas(stage_index)[0]);
-    cluster.partition = survivors.into();
-    // One joiner could draw the same stage again.
-    let joiners = [(); 9].map(|()| cluster.invite_node(true));
-    let wait_for_certified_stages = |cluster: &mut TestCluster| {
-        cluster.wait_until(|it| joiners.iter().all(|index| it.read_disk(*index).logs.contains_key("certificate.log")));
-        joiners.map(|index| cluster.nodes[index].stage_index)
-    };
-    let first_stages = wait_for_certified_stages(&mut cluster);
-
-    (0..cluster.nodes.len()).filter(|index| !survivors.contains(index)).for_each(|index| cluster.stop_node(index));
-    let voters = vec![cluster.nodes[survivors[0]].identity];
-    cluster.execute_action(survivors[0], FounderAction::RecoverAcceptingLoss { generation: 1, voters });
-    assert!(joiners.iter().all(|index| cluster.get_member_id(*index).is_none()));
-    cluster.partition.clear();
-    for index in joiners {
-        cluster.wipe_disk(index);
-        cluster.restart_node(index);
-    }
-    assert_eq!(
-        wait_for_certified_stages(&mut cluster),
-        first_stages,
-        "known issue: a recovery has given up an admission, and its identity has a second stage"
-    );
-}

@@ -60,7 +60,7 @@ fn create_appointment(vetter: &SecretKey, quota: usize, stage_indices: BTreeSet<
 /// Returns an invitation for a machine of a new operator that `vetter` has vetted.
 fn invite_vetted_machine(run: &mut TestRun, vetter: &SecretKey) -> InvitationToken {
     let operator = run.create_key();
-    let token = InvitationToken::from_vetter(&run.genesis, vetter, operator.get_public_key(), DEFAULT_EXPIRY);
+    let token = InvitationToken::from_vetter(&run.genesis, vetter, operator.get_public_key(), DEFAULT_EXPIRY, 0);
     invite_machine(run, &operator, token.get_vetting().unwrap())
 }
 

@@ -7,19 +7,20 @@ use std::time::Duration;
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, ProposalTerms};
-use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
+use shapeshift_protocol::ledger::recovery::RestartDocument;
+use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage, RecoveryMessage};
 use shapeshift_protocol::{Input, Ledger, Message, PublicKey, StoredContents};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
 use super::ledger_driver::LedgerDriver;
 
-fn holds_saved_version(cluster: &TestCluster, index: usize) -> bool {
+pub fn holds_saved_version(cluster: &TestCluster, index: usize) -> bool {
     let version = cluster.get_process(index).unwrap().get_saved_state().map(|(version, _)| version);
     version == cluster.ledger.get_saved_version(cluster.nodes[index].stage_index.unwrap())
 }
 
-fn get_generation_number(cluster: &TestCluster, index: usize) -> u64 {
+pub fn get_generation_number(cluster: &TestCluster, index: usize) -> u64 {
     cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation_number()
 }
 
@@ -67,7 +68,7 @@ fn recover_run(cluster: &mut TestCluster, voter: usize) {
 
 fn recover_accepting_loss(cluster: &mut TestCluster, voter: usize) {
     let voters = vec![cluster.nodes[voter].identity];
-    cluster.execute_action(voter, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
+    cluster.execute_action(voter, FounderAction::create_recovery(1, voters, true));
 }
 
 #[test]
@@ -121,11 +122,7 @@ fn stage_whose_ledger_names_only_lost_voters_finds_the_recovered_run() {
     let (mut cluster, learner) = create_cluster_without_voters();
     let replicas: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
     cluster.interceptor = Box::new(move |_, recipient, message| {
-        !replicas.contains(&recipient)
-            || matches!(
-                message,
-                Message::Admission(AdmissionMessage::LedgerIndexRequest | AdmissionMessage::RetentionRequest { .. })
-            )
+        !replicas.contains(&recipient) || matches!(message, Message::Recovery(RecoveryMessage::Prepare { .. }))
     });
     recover_accepting_loss(&mut cluster, learner);
     replicas.into_iter().for_each(|index| cluster.stop_node(index));
@@ -176,6 +173,12 @@ pub fn submit_recovery(cluster: &mut TestCluster, voters: &[usize]) {
     submit_recovery_action(cluster, voters, false);
 }
 
+/// Returns the reason for which the first voter refuses the recovery that node `index` has submitted.
+pub fn wait_for_refusal(cluster: &mut TestCluster, index: usize) -> String {
+    cluster.wait_until(|cluster| cluster.get_status(index).recovery_refusal.is_some());
+    cluster.get_status(index).recovery_refusal.unwrap().reason
+}
+
 fn submit_recovery_action(cluster: &mut TestCluster, voters: &[usize], accepts_loss: bool) {
     let identities = voters.iter().map(|index| cluster.nodes[*index].identity).collect();
     let proposal = cluster.run.create_proposal(FounderAction::create_recovery(1, identities, accepts_loss), 2);
@@ -183,7 +186,7 @@ fn submit_recovery_action(cluster: &mut TestCluster, voters: &[usize], accepts_l
 }
 
 #[test]
-fn recovery_is_refused_until_every_stage_holds_its_version() {
+fn recovery_waits_until_every_stage_holds_its_version() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let [damaged, holder, lost] = cluster.list_replicas(2).try_into().unwrap();
     cluster.is_consensus_stopped = true;
@@ -195,48 +198,40 @@ fn recovery_is_refused_until_every_stage_holds_its_version() {
     });
     cluster.restart_node(damaged);
     cluster.is_consensus_stopped = false;
-    submit_recovery(&mut cluster, &[0]);
+    submit_recovery_action(&mut cluster, &[0], true);
     cluster.run_for(Duration::from_secs(30));
     assert_eq!(cluster.ledger.get_generation_number(), 0);
-    let reasons = cluster.get_status(0).wait_reasons.join("; ");
-    assert!(reasons.contains("refused while no running replica of stage 2"), "{reasons}");
+    let reason = cluster.get_status(0).wait_reasons.join("; ");
+    assert!(reason.contains("no running replica of stage 2 has retained"), "{reason}");
 
-    // Stage 2 has lacked a majority, so the recovery has warned and needs another submission.
     cluster.restart_node(holder);
     recover_run(&mut cluster, 0);
     assert_eq!(cluster.ledger.get_saved_position(), saved);
     cluster.wait_until(|cluster| holds_saved_version(cluster, damaged));
 }
 
-/// Returns the first voter's wait reasons during a recovery in which stage 1 drops every `RetentionRequest`.
-fn describe_recovery_without_retention_replies() -> String {
-    let mut cluster = TestCluster::start(create_config(2, 3));
-    cluster.complete_formation();
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-    let drop_requests = |cluster: &mut TestCluster, recipients: Vec<usize>| {
+#[test]
+fn recovery_waits_while_a_stage_does_not_retain_its_version() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let omit_versions = |cluster: &mut TestCluster, recipients: Vec<usize>| {
         cluster.interceptor = Box::new(move |_, recipient, message| {
-            !recipients.contains(&recipient)
-                || !matches!(message, Message::Admission(AdmissionMessage::RetentionRequest { .. }))
+            if let Message::Recovery(RecoveryMessage::Prepare { version, .. }) = message {
+                version.take_if(|_| recipients.contains(&recipient));
+            }
+            true
         });
     };
     let replicas = cluster.list_replicas(1);
-    drop_requests(&mut cluster, replicas.clone());
+    omit_versions(&mut cluster, replicas.clone());
     (1..3).for_each(|index| cluster.stop_node(index));
     submit_recovery(&mut cluster, &[0]);
     cluster.run_for(Duration::from_secs(10));
-    let reasons = cluster.get_status(0).wait_reasons.join("; ");
+    let reason = cluster.get_status(0).wait_reasons.join("; ");
+    assert!(reason.contains("no running replica of stage 1 has retained"), "{reason}");
 
-    drop_requests(&mut cluster, replicas[1..].to_vec());
+    omit_versions(&mut cluster, replicas[1..].to_vec());
     cluster.restart_node(replicas[0]);
     recover_run(&mut cluster, 0);
-    reasons
-}
-
-#[test]
-fn recovery_is_refused_while_a_stage_does_not_retain_its_version() {
-    let reasons = describe_recovery_without_retention_replies();
-    assert!(reasons.contains("refused") && !reasons.contains("upgrade"), "{reasons}");
 }
 
 #[test]
@@ -254,7 +249,7 @@ fn only_one_of_two_concurrent_recoveries_starts_a_generation() {
 }
 
 #[test]
-fn request_of_an_outranked_recovery_does_not_cancel_a_survey_before_its_first_tick() {
+fn request_of_an_outranked_recovery_does_not_cancel_another_before_its_first_tick() {
     let mut cluster = create_paused_cluster(2, 3);
     cluster.stop_node(2);
     let identities = [0, 1, 2].map(|index| cluster.nodes[index].identity);
@@ -270,13 +265,12 @@ fn request_of_an_outranked_recovery_does_not_cancel_a_survey_before_its_first_ti
     cluster.handle_input(0, Input::SubmitProposal(outranked.clone()));
     cluster.run_for(Duration::from_secs(2));
 
-    let request = AdmissionMessage::RetentionRequest {
-        proposal: outranked,
+    let request = RecoveryMessage::Prepare {
+        document: Box::new(RestartDocument::from_proposal(&cluster.ledger, *outranked)),
         version: cluster.ledger.get_saved_version(0),
         requires_promise: false,
-        may_lose_entries: false,
     };
-    for message in [AdmissionMessage::Recover(proposal), request] {
+    for message in [RecoveryMessage::Submit(proposal), request] {
         cluster.handle_input(1, Input::Message { peer: identities[0], message: message.into() });
     }
     cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
@@ -304,7 +298,7 @@ fn recovery_that_another_has_overtaken_releases_the_members() {
 }
 
 /// Returns a paused run without evictions, in which every replica holds the saved version.
-fn create_paused_cluster(stage_count: usize, replica_count: usize) -> TestCluster {
+pub fn create_paused_cluster(stage_count: usize, replica_count: usize) -> TestCluster {
     let mut config = create_config(stage_count, replica_count);
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config);
@@ -320,7 +314,7 @@ fn crash_after_recovery(cluster: &mut TestCluster, voters: &[usize]) {
     cluster.stop_node(voters[0]);
 }
 
-fn has_superseded_ledger(cluster: &TestCluster, index: usize) -> bool {
+pub fn has_superseded_ledger(cluster: &TestCluster, index: usize) -> bool {
     cluster.read_disk(index).logs.contains_key("superseded-ledger.log")
         && cluster.get_status(index).warnings.iter().any(|warning| warning.contains("superseded-ledger.log"))
 }
@@ -369,10 +363,12 @@ fn previous_generation_gives_no_stage_to_a_joiner_once_a_recovery_has_finished()
 }
 
 #[test]
-fn joiner_of_an_ended_generation_exits_once_the_next_has_started() {
+fn joiner_of_an_ended_generation_exits_once_the_next_has_saved() {
     let (mut cluster, joiner) = admit_joiner_in_ended_generation();
     cluster.restart_node(0);
     cluster.wait_until(|cluster| (0..joiner).all(|index| cluster.is_serving(index)));
+    cluster.wait_until(|cluster| cluster.get_status(joiner).wait_reasons.concat().contains("lacks this admission"));
+    cluster.execute_action(0, FounderAction::Resume);
     assert_eq!(cluster.wait_for_exit(joiner), ExitReason::AdmissionLost);
 }
 
@@ -389,7 +385,7 @@ fn members_that_have_promised_answer_a_recovery_that_names_a_later_joiner() {
 
         let voters = if is_joiner_first { [joiner, 1] } else { [1, joiner] };
         let voters = voters.map(|index| cluster.nodes[index].identity).into();
-        cluster.execute_action(1, FounderAction::Recover { generation: 1, voters });
+        cluster.execute_action(1, FounderAction::Recover { generation: 2, voters });
     }
 }
 
@@ -430,7 +426,7 @@ fn ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise() {
 }
 
 #[test]
-fn recovery_warns_if_a_registered_witness_may_have_lost_its_promise() {
+fn recovery_is_refused_if_a_registered_witness_may_have_lost_its_promise() {
     for is_holder_evicted in [false, true] {
         let mut cluster = create_paused_cluster(2, 3);
         let [restored, holder, stale] = cluster.list_replicas(1).try_into().unwrap();
@@ -445,8 +441,8 @@ fn recovery_warns_if_a_registered_witness_may_have_lost_its_promise() {
             cluster.wait_until(|cluster| !cluster.list_replicas(1).contains(&holder));
         }
         submit_recovery(&mut cluster, &[1, 2]);
-        cluster.wait_until(|cluster| has_warning(cluster, 1) || get_generation_number(cluster, 1) == 1);
-        assert!(has_warning(&cluster, 1), "is_holder_evicted={is_holder_evicted}");
+        cluster.wait_until(|cluster| is_loss_refused(cluster, 1) || get_generation_number(cluster, 1) == 1);
+        assert!(is_loss_refused(&cluster, 1), "is_holder_evicted={is_holder_evicted}");
     }
 }
 
@@ -522,8 +518,8 @@ fn ended_generation_confirms_nothing_after_two_restarts_and_a_crash() {
     cluster.partition = [1, 2, running].into();
     let (old_ledger, old_disks) = (cluster.ledger.clone(), [0, restored].map(|it| (it, cluster.read_disk(it))));
     submit_recovery(&mut cluster, &[0]);
-    cluster.wait_until(|cluster| has_warning(cluster, 0) || cluster.ledger.get_generation_number() == 1);
-    assert!(!has_warning(&cluster, 0));
+    cluster.wait_until(|cluster| is_loss_refused(cluster, 0) || cluster.ledger.get_generation_number() == 1);
+    assert!(!is_loss_refused(&cluster, 0));
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
     assert!(confirm_ledger(&mut cluster, 0));
 
@@ -555,7 +551,7 @@ fn each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm()
             "propose remove" => cluster.execute_action(0, FounderAction::RemoveIdentity(identities[1])),
             _ => {
                 let voters = cluster.nodes[..3].iter().map(|node| node.identity).collect();
-                cluster.execute_action(0, FounderAction::RecoverAcceptingLoss { generation: 1, voters });
+                cluster.execute_action(0, FounderAction::create_recovery(1, voters, true));
             }
         }
         assert!(running.iter().all(|index| confirm_ledger(&mut cluster, *index)), "remedy={remedy}");
@@ -633,11 +629,11 @@ fn wait_for_a_verified_quorum_ends_when_an_absent_witness_returns() {
 }
 
 #[test]
-fn recovery_without_a_majority_of_one_stage_warns() {
+fn recovery_without_a_majority_of_one_stage_is_refused() {
     let mut cluster = create_paused_cluster(3, 3);
     cluster.list_replicas(2)[1..].iter().chain(&[1, 2]).for_each(|index| cluster.stop_node(*index));
     submit_recovery(&mut cluster, &[0]);
-    cluster.wait_until(|cluster| has_warning(cluster, 0));
+    cluster.wait_until(|cluster| is_loss_refused(cluster, 0));
 }
 
 #[test]
@@ -651,95 +647,6 @@ fn recovery_is_confirmed_only_once_other_stages_have_its_ledger() {
         assert!(!confirm_ledger(&mut cluster, 0), "{voters:?}");
         cluster.interceptor = Box::new(|_, _, _| true);
         assert!(confirm_ledger(&mut cluster, 0), "{voters:?}");
-    }
-}
-
-#[test]
-fn voter_of_an_unconfirmed_recovery_follows_another_of_the_same_generation() {
-    let mut cluster = create_paused_cluster(2, 3);
-    cluster.stop_node(2);
-    cluster.is_consensus_stopped = true;
-    crash_after_recovery(&mut cluster, &[0, 1]);
-    cluster.run_for(Duration::from_secs(5));
-    cluster.is_consensus_stopped = false;
-    recover_run(&mut cluster, 1);
-    cluster.execute_action(1, FounderAction::Resume);
-
-    cluster.restart_node(0);
-    cluster.wait_for_steps(2);
-    assert_eq!(cluster.get_process(0).unwrap().get_ledger().unwrap().get_generation(), cluster.ledger.get_generation());
-    assert!(has_superseded_ledger(&cluster, 0));
-}
-
-#[test]
-fn voter_of_an_unconfirmed_recovery_from_sole_survivors_follows_another_of_the_same_generation() {
-    for first_voters in [&[0][..], &[0, 1, 2]] {
-        let mut cluster = create_paused_cluster(2, 3);
-        let lost_witnesses = cluster.list_replicas(1).split_off(1);
-        lost_witnesses.iter().copied().chain(first_voters.len()..3).for_each(|index| cluster.stop_node(index));
-        cluster.is_consensus_stopped = true;
-        let voters = first_voters.iter().map(|index| cluster.nodes[*index].identity).collect();
-        let proposal = cluster.run.create_proposal(FounderAction::RecoverAcceptingLoss { generation: 1, voters }, 2);
-        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
-        cluster.wait_until(|cluster| has_warning(cluster, 0));
-        cluster.run_for(Duration::from_secs(8));
-        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
-        cluster.wait_until(|cluster| get_generation_number(cluster, 0) == 1);
-        cluster.stop_node(0);
-
-        cluster.restart_node(1);
-        cluster.run_for(Duration::from_secs(5));
-        cluster.is_consensus_stopped = false;
-        recover_accepting_loss(&mut cluster, 1);
-        lost_witnesses.iter().chain(&[2]).for_each(|index| cluster.restart_node(*index));
-        cluster.execute_action(1, FounderAction::Resume);
-        cluster.wait_for_steps(2);
-
-        cluster.restart_node(0);
-        let has_fork = |cluster: &TestCluster| (0..6).any(|it| cluster.read_disk(it).logs.contains_key("fork.log"));
-        cluster.wait_until(|cluster| has_superseded_ledger(cluster, 0) || has_fork(cluster));
-        assert!(!has_fork(&cluster), "first_voters={first_voters:?}");
-        cluster.wait_until(|cluster| cluster.is_serving(0));
-        cluster.wait_for_steps(2);
-    }
-}
-
-#[test]
-fn confirmed_recovery_from_sole_survivors_with_old_disks_forks_from_another_of_the_same_generation() {
-    let mut cluster = create_paused_cluster(2, 3);
-    let witnesses = cluster.list_replicas(1);
-    witnesses[1..].iter().chain(&[1, 2]).for_each(|index| cluster.stop_node(*index));
-    let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(witnesses[0]));
-    recover_accepting_loss(&mut cluster, 0);
-    assert!(confirm_ledger(&mut cluster, 0));
-
-    [0, witnesses[0]].into_iter().for_each(|index| cluster.stop_node(index));
-    cluster.edit_disk(witnesses[0], |contents| *contents = old_disk);
-    (cluster.ledger, cluster.leader) = (old_ledger, None);
-    [1, witnesses[0]].into_iter().for_each(|index| cluster.restart_node(index));
-    recover_accepting_loss(&mut cluster, 1);
-    assert!(confirm_ledger(&mut cluster, 1));
-    cluster.restart_node(0);
-    cluster.wait_until(|cluster| [0, 1].iter().all(|index| cluster.read_disk(*index).logs.contains_key("fork.log")));
-}
-
-/// A fork survey relies on this to recognize a ledger of which no user was told.
-#[test]
-fn generation_confirms_nothing_to_users_until_an_entry_records_its_confirmation() {
-    for voters in [&[0][..], &[0, 1, 2]] {
-        let mut cluster = create_paused_cluster(2, 3);
-        cluster.is_consensus_stopped = true;
-        submit_recovery(&mut cluster, voters);
-        cluster.wait_until(|cluster| (0..6).all(|index| get_generation_number(cluster, index) == 1));
-        let witness = cluster.list_replicas(1)[0];
-        assert!(!confirm_ledger(&mut cluster, 0) && !confirm_ledger(&mut cluster, witness), "voters={voters:?}");
-
-        // The requests are still pending.
-        cluster.is_consensus_stopped = false;
-        let first_index = cluster.get_status(0).ledger_index;
-        cluster.wait_until(|cluster| {
-            [0, witness].iter().all(|index| cluster.get_status(*index).confirmed_ledger_index > first_index)
-        });
     }
 }
 
@@ -759,6 +666,15 @@ fn first_save_of_a_generation_is_a_fold_even_after_an_abort() {
     cluster.wait_for_steps(2);
 }
 
+pub fn carries_ledger(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Feed(_)
+            | Message::Admission(AdmissionMessage::Ledger(_))
+            | Message::Recovery(RecoveryMessage::Ledger(_))
+    )
+}
+
 /// Confirms an extension without voter 0 and one replica of stage 1. Returns stage 1's replicas, that one first.
 fn confirm_entry_without_minority(cluster: &mut TestCluster) -> Vec<usize> {
     let witnesses = cluster.list_replicas(1);
@@ -774,10 +690,8 @@ fn recovery_waits_for_the_only_holder_of_a_confirmed_entry() {
     let witnesses = confirm_entry_without_minority(&mut cluster);
     [1, 2, witnesses[2]].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.partition.clear();
-    cluster.interceptor = Box::new(|_, _, message| {
-        !matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_)))
-    });
-    let action = FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] };
+    cluster.interceptor = Box::new(|_, _, message| !carries_ledger(message));
+    let action = FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true);
     let proposal = cluster.run.create_proposal(action, 2);
     for _ in 0..30 {
         cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
@@ -788,33 +702,21 @@ fn recovery_waits_for_the_only_holder_of_a_confirmed_entry() {
     assert_eq!(cluster.ledger.total_steps, 20_000);
 }
 
-pub fn has_warning(cluster: &TestCluster, index: usize) -> bool {
+pub fn is_loss_refused(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_status(index).warnings.iter().any(|warning| warning.contains("cannot rule out"))
 }
 
 #[test]
-fn recovery_that_is_interrupted_after_its_warning_does_not_continue_when_the_silent_nodes_return() {
+fn refused_recovery_does_not_continue_when_the_silent_nodes_return() {
     let mut cluster = create_paused_cluster(2, 3);
     confirm_entry_without_minority(&mut cluster);
-    submit_recovery_action(&mut cluster, &[0], true);
-    cluster.wait_until(|cluster| has_warning(cluster, 0));
+    submit_recovery(&mut cluster, &[0]);
+    wait_for_refusal(&mut cluster, 0);
     cluster.partition.clear();
     cluster.run_for(Duration::from_secs(70));
     assert_eq!(cluster.ledger.get_generation_number(), 0);
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(2);
-}
-
-#[test]
-fn recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted() {
-    let mut cluster = create_paused_cluster(2, 3);
-    let witnesses = confirm_entry_without_minority(&mut cluster);
-    submit_recovery_action(&mut cluster, &[0], true);
-    cluster.wait_until(|cluster| has_warning(cluster, 0) && has_warning(cluster, witnesses[0]));
-    cluster.wait_until(|cluster| !has_warning(cluster, 0));
-    cluster.partition.clear();
-    cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witnesses[0]));
-    assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.total_steps), (0, 20_000));
 }
 
 #[test]
@@ -828,8 +730,7 @@ fn recovery_from_minorities_is_refused_and_keeps_confirmed_entries() {
         cluster.run_for(Duration::from_secs(1));
     }
     assert_eq!(get_generation_number(&cluster, 0), 0);
-    assert!(cluster.get_status(0).wait_reasons.iter().any(|reason| reason.contains("--accept-loss")));
-    cluster.wait_until(|cluster| !has_warning(cluster, 0));
+    assert!(wait_for_refusal(&mut cluster, 0).contains("--accept-loss"));
     cluster.partition.clear();
     cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witnesses[0]));
     assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.total_steps), (0, 20_000));
@@ -855,6 +756,10 @@ fn recovery_that_accepts_a_loss_supersedes_confirmed_entries() {
             .find(|warning| warning.contains("has lost 1 deposits or other proposals"))
     };
     let expected_id = String::from_iter(lost_id.map(|byte| format!("{byte:02x}")));
+    assert!(find_warning(&cluster).unwrap().ends_with(&expected_id));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_until(|cluster| cluster.ledger.has_saved_in_generation());
+    cluster.restart_node(1);
     assert!(find_warning(&cluster).unwrap().ends_with(&expected_id));
 }
 

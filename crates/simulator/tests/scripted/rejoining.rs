@@ -106,10 +106,7 @@ fn member_with_a_new_invitation_is_a_witness_of_its_stored_ledger() {
     cluster.partition.clear();
 
     let terms = restart_with_new_invitation(&mut cluster, witnesses[1], DEFAULT_EXPIRY + 1);
-    cluster.execute_action(
-        0,
-        FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] },
-    );
+    cluster.execute_action(0, FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true));
     assert_eq!(cluster.ledger.total_steps, 20_000);
     let member_id = cluster.get_member_id(witnesses[1]).unwrap();
     cluster

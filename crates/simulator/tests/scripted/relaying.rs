@@ -7,7 +7,7 @@ use shapeshift_protocol::ledger::admission::{ChangeAuthority, FounderAction, Ver
 use shapeshift_protocol::ledger::{Command, Entry, MemberId};
 use shapeshift_protocol::message::{
     AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Endorsement, EntryBatch,
-    FeedMessage, Snapshot, StageReport,
+    FeedMessage, RecoveryMessage, Snapshot, StageReport,
 };
 use shapeshift_protocol::{Ledger, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -306,10 +306,10 @@ fn recovery_ignores_a_byzantine_witness_and_ends_the_authority_of_the_lost_voter
         forge_state(&cluster, base.clone(), byzantine_member, cluster.get_member_id(byzantine_member).unwrap());
     cluster.interceptor = Box::new(move |sender, recipient, message| {
         match message {
-            Message::Admission(AdmissionMessage::LedgerIndex(index)) if sender == byzantine_member => {
-                *index = FALSE_COUNTER
+            Message::Recovery(RecoveryMessage::Report(report)) if sender == byzantine_member => {
+                report.ledger.id.index = FALSE_COUNTER
             }
-            Message::Admission(AdmissionMessage::Ledger(snapshot)) if sender == byzantine_member => {
+            Message::Recovery(RecoveryMessage::Ledger(snapshot)) if sender == byzantine_member => {
                 **snapshot = forgery.clone()
             }
             Message::Feed(_) => return recipient != survivor,

@@ -10,7 +10,7 @@ use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
 use super::forks::{holds_lost_entry, split_history};
-use super::recovery::{has_warning, submit_recovery};
+use super::recovery::{is_loss_refused, submit_recovery};
 
 /// Returns a paused run of three stages without a coordinator. Only voter 2 has the last entry, behind a partition, and
 /// a quorum of witnesses has just allowed the restarted voter 0 to continue without it.
@@ -98,7 +98,7 @@ fn bare_majorities_with_old_disks_do_not_resume_without_a_confirmed_entry() {
     submit_recovery(&mut cluster, &[0, 1]);
     cluster.run_for(Duration::from_secs(30));
     assert_eq!(cluster.ledger.get_generation_number(), 0, "a recovery has lost the entry without a warning");
-    assert!(has_warning(&cluster, 0));
+    assert!(is_loss_refused(&cluster, 0));
 }
 
 /// Confirms an entry, and then restarts only `restored`, with its disks from before the entry, and `lagging`.
@@ -122,10 +122,7 @@ fn recover_with_sole_survivors() -> (TestCluster, usize) {
     cluster.run_for(Duration::from_secs(2));
     let witness = cluster.list_replicas(1)[0];
     (1..cluster.nodes.len()).filter(|index| *index != witness).for_each(|index| cluster.stop_node(index));
-    cluster.execute_action(
-        0,
-        FounderAction::RecoverAcceptingLoss { generation: 1, voters: vec![cluster.nodes[0].identity] },
-    );
+    cluster.execute_action(0, FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true));
     cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witness));
     cluster.run_for(Duration::from_secs(3));
     (cluster, witness)
@@ -159,10 +156,7 @@ fn restarted_sole_survivors_advise_the_recovery_that_resumes_them() {
     for reasons in [0, witness].map(|index| cluster.get_status(index).wait_reasons.join("; ")) {
         assert!(reasons.contains("propose recover") && !reasons.contains("missing voters"), "{reasons}");
     }
-    cluster.execute_action(
-        0,
-        FounderAction::RecoverAcceptingLoss { generation: 2, voters: vec![cluster.nodes[0].identity] },
-    );
+    cluster.execute_action(0, FounderAction::create_recovery(2, vec![cluster.nodes[0].identity], true));
     cluster.is_consensus_stopped = false;
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(3);

@@ -294,7 +294,9 @@ impl Supervisor {
 
     /// Prepares the directory of the manifest's newest node, and supervises that node from now on.
     pub(super) fn invite_node(&mut self, node_index: usize) -> anyhow::Result<()> {
-        let identity = self.cluster.prepare_node(node_index, &self.list_contacts())?;
+        let ledger_indices = self.nodes.iter().filter_map(|node| Some(node.status.as_ref()?.status.ledger_index));
+        let generation = shapeshift_protocol::Ledger::find_generation_number(ledger_indices.max().unwrap_or(0));
+        let identity = self.cluster.prepare_node(node_index, &self.list_contacts(), generation)?;
         self.nodes.push(ClusterNode::new(identity, self.cluster.directory.get_node_directory(node_index))?);
         Ok(())
     }

@@ -23,6 +23,7 @@ pub trait ClusterHost: Sync {
         genesis: &Genesis,
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
+        generation: u64,
     ) -> anyhow::Result<InvitationToken>;
 
     /// Runs on the thread that is about to start `node_count` processes.

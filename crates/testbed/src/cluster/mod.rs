@@ -99,12 +99,12 @@ impl Cluster {
 
     /// Writes the key, invitation and settings of every node that has not departed. Returns all identities.
     fn prepare_nodes(&self) -> anyhow::Result<Vec<PublicKey>> {
-        let prepare_node = |node_index| self.prepare_node(node_index, &self.genesis.voters);
+        let prepare_node = |node_index| self.prepare_node(node_index, &self.genesis.voters, 0);
         (0..self.manifest.nodes.len()).into_par_iter().map(prepare_node).collect()
     }
 
-    /// Updates a node's directory for this session. A new invitation names `contacts`.
-    fn prepare_node(&self, node_index: usize, contacts: &[Contact]) -> anyhow::Result<PublicKey> {
+    /// Updates a node's directory for this session. A new invitation is for `generation`, and names `contacts`.
+    fn prepare_node(&self, node_index: usize, contacts: &[Contact], generation: u64) -> anyhow::Result<PublicKey> {
         let directory = self.directory.get_node_directory(node_index);
         let identity = self.host.ensure_identity(&directory)?;
         let is_first_voter = self.genesis.voters.iter().any(|voter| voter.public_key == identity);
@@ -114,7 +114,8 @@ impl Cluster {
             write_json(&directory.get_genesis_path(), &self.genesis)?;
         } else if invitation.is_none() {
             let invitee = self.manifest.nodes[node_index].is_vetted.then_some(identity);
-            invitation = Some(self.host.issue_invitation(&self.genesis, invitee, contacts.to_vec())?.to_string());
+            invitation =
+                Some(self.host.issue_invitation(&self.genesis, invitee, contacts.to_vec(), generation)?.to_string());
         }
         let profile = self.get_profile(node_index);
         let faults = self.scenario.faults.iter().enumerate();

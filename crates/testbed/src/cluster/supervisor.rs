@@ -237,7 +237,7 @@ impl Supervisor {
         self.cluster.directory.write_manifest(&self.cluster.manifest)?;
         let node_index = self.cluster.get_gateway_index();
         self.nodes[node_index].kill_process();
-        self.cluster.prepare_node(node_index, &self.cluster.genesis.voters)?;
+        self.cluster.prepare_node(node_index, &self.cluster.genesis.voters, 0)?;
         self.nodes[node_index].start_process(&self.cluster)
     }
 

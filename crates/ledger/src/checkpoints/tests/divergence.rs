@@ -26,7 +26,7 @@ impl TestRun {
         for key in (6..9).map(|index| create_key(index).get_public_key()) {
             let (member_id, mut record) =
                 (ledger.add_member(key, 1, Vec::new()), ledger.admission.records[&MemberId(0)].clone());
-            record.invitation = Some(InvitationTerms { key, is_vetted: false, expires_at: 0, delegation: None });
+            record.invitation = Some(InvitationTerms::new(key, false, 0));
             ledger.admission.records.insert(member_id, record);
             ledger.replicas[1].insert(member_id);
             ledger.set_availability(member_id, true);

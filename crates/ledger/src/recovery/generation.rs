@@ -3,13 +3,10 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use super::command::AdmissionRefusal;
-use super::draw::Draw;
-use super::proposal::{FounderAction, Proposal};
-use super::state::AdmissionStatus;
-use super::voter_chain::{ChangeAuthority, VoterSetChange};
-use crate::identity::PublicKey;
-use crate::{Ledger, MemberId, extend_history};
+use super::RestartSeal;
+use crate::admission::{AdmissionRefusal, AdmissionStatus, Proposal};
+use crate::identity::{PublicKey, Signer};
+use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, extend_history};
 
 /// A generation's first ledger index and consensus term are its number times this.
 const GENERATION_SPAN: u64 = 1 << 40;
@@ -22,7 +19,7 @@ const SKIPPED_EPOCH_COUNT: u64 = 1_000_000;
 /// The consensus group that orders a ledger's entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Generation {
-    /// 0 from the genesis; each recovery adds 1.
+    /// 0 from the genesis; each restart raises it.
     pub number: u64,
     /// The first voters.
     pub voters: Vec<PublicKey>,
@@ -31,36 +28,75 @@ pub struct Generation {
 }
 
 impl Ledger {
-    /// Returns the number of recoveries that precede this ledger.
+    /// Returns the generation of the entry at `index`.
+    pub fn find_generation_number(index: u64) -> u64 {
+        index / GENERATION_SPAN
+    }
+
     pub fn get_generation_number(&self) -> u64 {
-        self.index / GENERATION_SPAN
+        Self::find_generation_number(self.index)
     }
 
     /// Compares this ledger's generation with that of the entry at `index`.
     pub fn compare_generation(&self, index: u64) -> Ordering {
-        self.get_generation_number().cmp(&(index / GENERATION_SPAN))
+        self.get_generation_number().cmp(&Self::find_generation_number(index))
     }
 
     /// Returns the generation that this ledger belongs to.
     pub fn get_generation(&self) -> Generation {
-        let recovered_voters =
-            self.admission.voter_set_changes.iter().rev().find_map(|change| match &change.authority {
-                ChangeAuthority::Founders(proposal) => proposal.get_recovery_voters().map(<[_]>::to_vec),
-                ChangeAuthority::Voters(_) => None,
-            });
+        let recovered_voters = self.admission.find_last_recovery().and_then(Proposal::get_recovery_voters);
         let number = self.get_generation_number();
-        let voters = recovered_voters.unwrap_or_else(|| self.genesis.get_voter_keys());
+        let voters = recovered_voters.map_or_else(|| self.genesis.get_voter_keys(), <[_]>::to_vec);
         Generation { number, voters, first_index: number * GENERATION_SPAN }
     }
 
+    /// Whether the saved version is of this generation. Until then, replicas keep the versions of the previous one.
+    pub fn has_saved_in_generation(&self) -> bool {
+        self.get_saved_position().is_some_and(|saved| saved.epoch >= self.generation_epoch)
+    }
+
+    /// Counts the quorum replicas that satisfy `has_answered`, or the vetted learners if the stage has no replica yet.
+    pub fn count_answering_replicas(&self, stage_index: usize, has_answered: impl Fn(MemberId) -> bool) -> usize {
+        let replicas = &self.replicas[stage_index];
+        let learners = self.members.iter().filter(|(_, member)| member.stage_index == stage_index).map(|(id, _)| id);
+        let members =
+            Vec::from_iter(if replicas.is_empty() { Vec::from_iter(learners) } else { replicas.iter().collect() });
+        self.count_quorum_members(members.into_iter().filter(|id| has_answered(**id)))
+    }
+
+    /// Returns the first ledger of the generation that `proposal` starts from this one. The members that satisfy
+    /// `has_answered` have promised to follow it, and `signer` is its first voter.
+    pub fn create_first_ledger(
+        &self,
+        proposal: &Proposal,
+        unix_time: u64,
+        has_answered: impl Fn(MemberId) -> bool,
+        signer: &Signer,
+    ) -> Result<Self, Refusal> {
+        let mut first = self.clone();
+        first.execute_proposal(proposal, unix_time)?;
+        // A stage without a quorum is spared the eviction timeout. Its silent replicas stay in the replica set until
+        // the coordinator sees that the others hold the saved version, and they can return.
+        let stages = (1..self.get_stage_count())
+            .filter(|index| self.count_answering_replicas(*index, &has_answered) < self.get_quorum_size(*index));
+        let replicas = stages.flat_map(|stage_index| self.get_quorum_replicas(stage_index));
+        replicas.filter(|id| !has_answered(*id)).for_each(|id| first.deactivate_lost_replica(id));
+        first.reset_witness_sets(self, has_answered);
+        // The digest covers the whole state, so that two restarts from one ledger conflict.
+        first.history_digest = extend_history(first.history_digest, first.index, &first.to_bytes());
+        first.extend_lineage();
+        first.restart_seal = Some(RestartSeal::new(proposal, first.history_digest, signer));
+        Ok(first)
+    }
+
     /// Withdraws work and access from a replica that did not answer a recovery. It may return.
-    pub fn deactivate_lost_replica(&mut self, member_id: MemberId) {
+    pub(crate) fn deactivate_lost_replica(&mut self, member_id: MemberId) {
         self.set_availability(member_id, false);
         self.deactivate_member(member_id, AdmissionStatus::Inactive);
     }
 
     /// Restores the access of a replica that has answered a recovery, unless it is removed or suspended.
-    pub fn activate_returned_replica(&mut self, member_id: MemberId) {
+    pub(crate) fn activate_returned_replica(&mut self, member_id: MemberId) {
         let status = self.admission.get_status(member_id);
         if matches!(status, Some(AdmissionStatus::Inactive | AdmissionStatus::Waiting))
             && self.get_suspension_end(member_id).is_none()
@@ -70,15 +106,16 @@ impl Ledger {
     }
 
     /// Turns this ledger into the first one of `generation`, in which `voters` are the replicas of stage 0.
-    pub fn begin_generation(
+    pub(crate) fn begin_generation(
         &mut self,
         proposal: &Proposal,
         generation: u64,
         voters: &[PublicKey],
     ) -> Result<(), AdmissionRefusal> {
-        let expected_generation = self.get_generation_number() + 1;
-        if generation != expected_generation {
-            let requirement = format!("{expected_generation}, which follows the run's current generation");
+        let generations = self.get_generation_number() + 1..MAX_COUNTER / GENERATION_SPAN;
+        if !generations.contains(&generation) {
+            let (min, max) = (generations.start, generations.end - 1);
+            let requirement = format!("from {min}, which follows the run's current generation, to {max}");
             return Err(AdmissionRefusal::InvalidValue {
                 name: "generation",
                 value: generation.to_string(),
@@ -97,10 +134,12 @@ impl Ledger {
             return Err(AdmissionRefusal::InvalidValue { name: "voters", value: format!("{voters:?}"), requirement });
         };
 
-        self.index = generation.saturating_mul(GENERATION_SPAN);
-        self.next_epoch += SKIPPED_EPOCH_COUNT;
+        // The generations in between may have begun from this history too.
+        let generation_count = generation - self.get_generation_number();
+        (self.index, self.restart_seal) = (generation * GENERATION_SPAN, None);
+        self.next_epoch += generation_count * SKIPPED_EPOCH_COUNT;
         self.generation_epoch = self.next_epoch;
-        self.attempt += SKIPPED_NUMBER_COUNT;
+        self.attempt += generation_count * SKIPPED_NUMBER_COUNT;
         self.abort_attempt();
         if let Some(saved) = &mut self.saved {
             saved.stages[0].holders.retain(|holder| survivors.contains(holder));
@@ -111,22 +150,8 @@ impl Ledger {
         // The entry that activated a survivor may have been lost too.
         survivors.iter().for_each(|survivor| self.activate_member(*survivor));
         let toggled = self.get_toggled_voters(&self.replicas[0]);
-        let admission = &mut self.admission;
-        admission.voter_set = admission.voter_set.derive_next(&toggled);
-        admission
-            .voter_set_changes
-            .push(VoterSetChange { toggled, authority: ChangeAuthority::Founders(proposal.clone()) });
-        (admission.pending_change, admission.proposed_voters) = Default::default();
-        admission.draw = Draw::new(admission.draw.round + SKIPPED_NUMBER_COUNT);
+        self.admission.restart_voter_chain(proposal, toggled, generation_count * SKIPPED_NUMBER_COUNT);
         Ok(())
-    }
-
-    /// Completes a generation's first ledger. Its digest covers the whole state, so that two recoveries from one ledger
-    /// conflict.
-    pub fn seal_generation(&mut self) {
-        self.reset_witness_sets();
-        self.history_digest = extend_history(self.history_digest, self.index, &self.to_bytes());
-        self.extend_lineage();
     }
 
     /// Follows every abort, and thereby every change of the schedule, so that a fold into an epoch of this generation
@@ -137,26 +162,6 @@ impl Ledger {
             self.get_saved_position().filter(|saved| has_updates && saved.epoch < self.generation_epoch)
         {
             self.begin_rotation(self.next_epoch, saved.step).expect("an abort leaves no unsaved rotation");
-        }
-    }
-}
-
-impl Proposal {
-    /// Returns the new voters if this is a recovery. The first of them carries it out.
-    pub fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
-        self.get_recovery_terms().map(|(_, voters)| voters)
-    }
-
-    /// Returns the number of the generation that this proposal starts, if it is a recovery.
-    pub(super) fn get_recovery_generation(&self) -> Option<u64> {
-        self.get_recovery_terms().map(|(generation, _)| generation)
-    }
-
-    fn get_recovery_terms(&self) -> Option<(u64, &[PublicKey])> {
-        match &self.terms.action {
-            FounderAction::Recover { generation, voters }
-            | FounderAction::RecoverAcceptingLoss { generation, voters } => Some((*generation, voters)),
-            _ => None,
         }
     }
 }

@@ -1,0 +1,84 @@
+//! `shapeshift propose recover`: reads the ledgers of the reachable nodes, and writes the restart that founders sign.
+
+use std::fmt::Write;
+use std::path::Path;
+
+use anyhow::Context;
+use shapeshift_node::control::{ControlClient, ControlRequest};
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::recovery::{LedgerId, RestartTerms};
+use shapeshift_protocol::status::LedgerQueryResult;
+
+#[derive(clap::Args)]
+pub struct RecoveryOptions {
+    /// Print the histories that the reachable nodes hold and who is silent, and change nothing. Needs --data-dir.
+    #[arg(long)]
+    pub dry_run: bool,
+    /// A surviving replica of stage 0. Name every one that is running.
+    #[arg(long = "voter", value_name = "PUBLIC_KEY", required_unless_present = "dry_run")]
+    voters: Vec<PublicKey>,
+    /// The history to continue, as --dry-run prints it. [default: that of the first --voter]
+    #[arg(long, value_name = "LEDGER")]
+    ledger: Option<LedgerId>,
+    /// A number above those of the run's earlier recoveries. [default: the next one with --data-dir, else 1]
+    #[arg(long, value_name = "N")]
+    generation: Option<u64>,
+    /// Recover even if silent nodes or another history may have later saves, deposits, charges or revocations, which are
+    /// then lost. Unused invitations become void. Without it, such a recovery is refused.
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+impl RecoveryOptions {
+    /// With `directory`, its node's query supplies the ledger and the generation that the options omit.
+    pub fn create_action(self, directory: Option<&Path>) -> anyhow::Result<FounderAction> {
+        let Self { voters, mut ledger, mut generation, accept_loss: accepts_loss, .. } = self;
+        if let Some(directory) = directory {
+            let result = query_ledgers(directory)?;
+            eprint!("{}", describe_ledgers(&result));
+            generation.get_or_insert(result.next_generation);
+            if ledger.is_none() {
+                let history = result.find_history(&voters[0]).with_context(|| {
+                    format!("the first voter {} does not determine one history; name one with --ledger", voters[0])
+                })?;
+                ledger = Some(history.newest_ledger.clone());
+            }
+        }
+        let terms = RestartTerms { generation: generation.unwrap_or(1), voters, ledger, accepts_loss };
+        Ok(FounderAction::Restart(Box::new(terms)))
+    }
+}
+
+pub fn print_ledgers(directory: &Path) -> anyhow::Result<()> {
+    print!("{}", describe_ledgers(&query_ledgers(directory)?));
+    Ok(())
+}
+
+fn query_ledgers(directory: &Path) -> anyhow::Result<LedgerQueryResult> {
+    crate::runtime::block_on(async {
+        let node_directory = crate::target::find_node(directory).await?;
+        Ok(ControlClient::query_node(&node_directory, &ControlRequest::QueryLedgers).await?)
+    })
+}
+
+fn describe_ledgers(result: &LedgerQueryResult) -> String {
+    let mut text = String::new();
+    let mut write_line = |line: String| writeln!(text, "{line}").expect("a string accepts every write");
+    for history in &result.histories {
+        let kind = if history.is_archived { "Archived history" } else { "History" };
+        write_line(format!("{kind} up to {}", history.newest_ledger.describe_ledger()));
+        write_line(format!("  --ledger {}", history.newest_ledger));
+        let (voters, others): (Vec<_>, Vec<_>) = history.holders.iter().partition(|(_, index)| *index == 0);
+        voters.iter().for_each(|(voter, _)| write_line(format!("  --voter {voter}")));
+        write_line(format!("  and {} vetted members of other stages", others.len()));
+    }
+    for (identity, stage_index) in &result.silent_replicas {
+        write_line(format!("Silent in stage {stage_index}: {identity}"));
+    }
+    write_line(format!("Next generation: {}", result.next_generation));
+    if let Some(cause) = &result.possible_loss {
+        write_line(format!("A recovery needs --accept-loss while {cause}."));
+    }
+    text
+}

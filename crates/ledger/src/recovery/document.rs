@@ -1,0 +1,91 @@
+//! The proof of a restart, which any node can relay and any member can verify without the new ledger.
+//!
+//! The founders' signatures alone prove only a request, which the run may have refused. The first voter's seal shows
+//! that the generation has begun, and fixes its first ledger.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+use crate::admission::Proposal;
+use crate::identity::{PublicKey, Signature, Signer};
+use crate::version::Digest;
+
+const SEAL_DOMAIN: &str = "shapeshift restart seal v1";
+
+/// The first voter's signature over the restart and its result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestartSeal {
+    /// The history digest of the generation's first ledger, which covers its whole state.
+    pub first_digest: Digest,
+    signature: Signature,
+}
+
+impl RestartSeal {
+    pub fn new(proposal: &Proposal, first_digest: Digest, signer: &Signer) -> Self {
+        Self { first_digest, signature: signer.sign(SEAL_DOMAIN, &(proposal.run_id, &proposal.terms, first_digest)) }
+    }
+}
+
+/// A restart with the signatures that authorize it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestartDocument {
+    /// The replacements of founders, whose new keys may have signed `proposal`.
+    pub founder_changes: Vec<Proposal>,
+    pub proposal: Proposal,
+    /// `None` while the first voter prepares the restart.
+    pub seal: Option<RestartSeal>,
+}
+
+impl RestartDocument {
+    /// Returns the unsealed document of a restart that the founders of `ledger` have signed.
+    pub fn from_proposal(ledger: &Ledger, proposal: Proposal) -> Self {
+        Self { founder_changes: ledger.amendments.founder_changes.clone(), proposal, seal: None }
+    }
+
+    /// Returns the document that has begun the generation of `ledger`. Releases up to 0.4.0 have sealed none.
+    pub fn from_ledger(ledger: &Ledger) -> Option<Self> {
+        let seal = Some(ledger.restart_seal.clone()?);
+        Some(Self { seal, ..Self::from_proposal(ledger, ledger.admission.find_last_recovery()?.clone()) })
+    }
+
+    /// Returns 0 if `proposal` is no restart.
+    pub fn get_generation_number(&self) -> u64 {
+        self.proposal.get_recovery_generation().unwrap_or(0)
+    }
+
+    pub fn get_first_voter(&self) -> Option<PublicKey> {
+        self.proposal.get_recovery_voters()?.first().copied()
+    }
+
+    /// Whether both documents begin the same history. They may carry different sets of signatures.
+    pub fn is_same_restart(&self, other: &Self) -> bool {
+        let [digest, other_digest] = [self, other].map(|it| it.seal.as_ref().map(|seal| seal.first_digest));
+        self.proposal.terms == other.proposal.terms && digest == other_digest
+    }
+
+    /// Whether the present founders of `ledger`, or their successors, have signed a restart whose first voter `ledger`
+    /// has not removed.
+    pub fn verify_proposal(&self, ledger: &Ledger) -> bool {
+        let is_removed = |voter| ledger.find_member_id(&voter).is_some_and(|id| ledger.admission.is_removed(id));
+        // A restart that has given up a replacement needs the present founders of `ledger`.
+        let later_changes =
+            self.founder_changes.strip_prefix(&ledger.amendments.founder_changes[..]).unwrap_or_default();
+        let apply_changes = || {
+            (later_changes.iter())
+                .try_fold((*ledger.genesis).clone(), |genesis, change| genesis.apply_founder_change(change).ok())
+        };
+        self.get_first_voter().is_some_and(|voter| !is_removed(voter))
+            && self.proposal.run_id == ledger.get_run_id()
+            && apply_changes().is_some_and(|genesis| {
+                let mut founder_sets = genesis.list_founder_sets().take(later_changes.len() + 1);
+                founder_sets.any(|founders| self.proposal.verify_signatures(founders).is_ok())
+            })
+    }
+
+    /// Like [`Self::verify_proposal`], and the first voter has sealed the restart.
+    pub fn verify_seal(&self, ledger: &Ledger) -> bool {
+        let Some((voter, seal)) = self.get_first_voter().zip(self.seal.as_ref()) else { return false };
+        let content = (self.proposal.run_id, &self.proposal.terms, seal.first_digest);
+        voter.verify(SEAL_DOMAIN, &content, &seal.signature) && self.verify_proposal(ledger)
+    }
+}

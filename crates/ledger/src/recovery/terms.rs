@@ -1,0 +1,152 @@
+//! What the founders sign for a restart.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::admission::{FounderAction, Proposal, TextError, VOTER_SET_DOMAIN, decode_text, encode_text};
+use crate::identity::{PublicKey, compute_digest};
+use crate::version::Digest;
+use crate::{Ledger, Lineage, MemberId};
+
+const LEDGER_ID_PREFIX: &str = "ledger1_";
+
+/// Names the ledger after one entry of one history. Its text form is one line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedgerId {
+    pub index: u64,
+    pub history_digest: Digest,
+    pub saved_step: u64,
+    /// The last range of the lineage, by which a later ledger shows that it descends from this one.
+    last_range: Lineage,
+    /// Lets a node of another history verify this ledger and its descendants.
+    voter_set_digest: [u8; 32],
+}
+
+/// Enough of a ledger to compare its history with another's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LedgerSummary {
+    pub id: LedgerId,
+    pub lineage: Lineage,
+}
+
+impl LedgerSummary {
+    pub fn from_ledger(ledger: &Ledger) -> Self {
+        let (index, history_digest, lineage) = (ledger.index, ledger.history_digest, ledger.get_lineage().clone());
+        let (saved_step, last_range) = (ledger.get_saved_step(), lineage.get_last_range());
+        let voter_set_digest = compute_digest(VOTER_SET_DOMAIN, &ledger.admission.voter_set);
+        Self { id: LedgerId { index, history_digest, saved_step, last_range, voter_set_digest }, lineage }
+    }
+
+    /// Whether the ledger is `other` or descends from it. A ledger that precedes the lineage counts as an ancestor.
+    pub fn contains_ledger(&self, other: &LedgerId) -> bool {
+        if self.id.index == other.index {
+            return self.id.history_digest == other.history_digest;
+        }
+        self.id.index > other.index && self.lineage.contains_history(&other.last_range) != Some(false)
+    }
+
+    /// Whether each of the two ledgers has an entry that the other lacks.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        !self.contains_ledger(&other.id) && !other.contains_ledger(&self.id)
+    }
+}
+
+/// The signed part of a restart.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestartTerms {
+    /// Exceeds the generation of every earlier restart, completed or not.
+    pub generation: u64,
+    /// The surviving members of stage 0, which become the voters. The first one carries the restart out.
+    pub voters: Vec<PublicKey>,
+    /// The restart continues from this ledger, or from its newest descendant. `None` stands for the first voter's.
+    pub ledger: Option<LedgerId>,
+    /// Whether the restart may give up final entries that it cannot obtain, or that conflict with `ledger`.
+    pub accepts_loss: bool,
+}
+
+impl FounderAction {
+    /// Returns a restart from the history of the first of `voters`.
+    pub fn create_recovery(generation: u64, voters: Vec<PublicKey>, accepts_loss: bool) -> Self {
+        Self::Restart(Box::new(RestartTerms { generation, voters, ledger: None, accepts_loss }))
+    }
+
+    /// Returns `None` unless this is a restart.
+    pub fn get_restart_terms(&self) -> Option<RestartTerms> {
+        match self {
+            Self::Restart(terms) => Some((**terms).clone()),
+            Self::Recover { generation, voters } => Some(RestartTerms {
+                generation: *generation,
+                voters: voters.clone(),
+                ledger: None,
+                accepts_loss: false,
+            }),
+            _ => None,
+        }
+    }
+}
+
+impl Proposal {
+    /// Returns the new voters if this is a restart.
+    pub fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
+        match &self.terms.action {
+            FounderAction::Restart(terms) => Some(&terms.voters),
+            FounderAction::Recover { voters, .. } => Some(voters),
+            _ => None,
+        }
+    }
+
+    /// Returns the number of the generation that this proposal starts, if it is a restart.
+    pub fn get_recovery_generation(&self) -> Option<u64> {
+        self.terms.action.get_restart_terms().map(|terms| terms.generation)
+    }
+
+    /// Whether this is a restart that may give up final entries.
+    pub fn accepts_loss(&self) -> bool {
+        matches!(&self.terms.action, FounderAction::Restart(terms) if terms.accepts_loss)
+    }
+}
+
+impl LedgerId {
+    /// Whether `ledger` has the voters of this one, and `member_id` is among them.
+    pub fn has_voter(&self, ledger: &Ledger, member_id: MemberId) -> bool {
+        let voter_set = &ledger.admission.voter_set;
+        compute_digest(VOTER_SET_DOMAIN, voter_set) == self.voter_set_digest
+            && ledger.members.get(&member_id).is_some_and(|member| voter_set.contains(&member.public_key))
+    }
+
+    /// Returns the description that a founder compares before signing.
+    pub fn describe_ledger(&self) -> String {
+        let digest = hex::encode(&self.history_digest.0[..8]);
+        format!("ledger {digest} (index {}, saved step {})", self.index, self.saved_step)
+    }
+}
+
+impl fmt::Display for RestartTerms {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let voters = Vec::from_iter(self.voters.iter().map(PublicKey::to_string)).join(", ");
+        write!(formatter, "recover as generation {} with the voters {voters}", self.generation)?;
+        if let Some(ledger) = &self.ledger {
+            write!(formatter, " from {}", ledger.describe_ledger())?;
+        }
+        if self.accepts_loss {
+            formatter.write_str(", and accept the loss of confirmed saves, deposits, charges and revocations")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for LedgerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&encode_text(LEDGER_ID_PREFIX, self))
+    }
+}
+
+impl FromStr for LedgerId {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        decode_text(LEDGER_ID_PREFIX, text)
+    }
+}

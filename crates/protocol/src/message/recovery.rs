@@ -1,0 +1,81 @@
+//! The messages of the founders' recovery.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Message, Priority, Snapshot};
+use crate::ledger::admission::Proposal;
+use crate::ledger::recovery::{LedgerSummary, RestartDocument};
+use crate::version::Version;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryMessage {
+    /// Asks for a `Report`, and changes nothing.
+    Query,
+    /// A signed restart, for the first voter that it names.
+    Submit(Box<Proposal>),
+    /// The first voter's answer to `Submit`.
+    Refused(RecoveryRefusal),
+    /// From the first voter: suspend the run, archive `version`, and send a `Report`.
+    Prepare {
+        document: Box<RestartDocument>,
+        version: Option<Version>,
+        /// The recipient also ends every earlier generation permanently.
+        requires_promise: bool,
+    },
+    Report(Box<LedgerReport>),
+    /// From the first voter, for the recipient's present or archived ledger.
+    LedgerRequest {
+        is_archived: bool,
+    },
+    Ledger(Box<Snapshot>),
+    Handshake(Box<Handshake>),
+}
+
+/// What a node holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LedgerReport {
+    pub ledger: LedgerSummary,
+    /// The ledger that the last restart has replaced, until its generation saves a version.
+    pub archived_ledger: Option<LedgerSummary>,
+    /// The restarts of the highest generation that the node has promised or seen.
+    pub restarts: Vec<Proposal>,
+    /// The process has not ruled out that its disk is old.
+    pub is_restarted: bool,
+    /// The requested version, once the node has verified it and written a separate copy.
+    pub retained_version: Option<Version>,
+    /// The ID of the restart for which the node's promise is durable. Nothing after `ledger` becomes final with it.
+    pub promised_id: Option<[u8; 16]>,
+}
+
+/// Tells a peer, which need not be a member, which generation the sender is in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handshake {
+    /// The sealed restart of the highest generation that the sender knows, or two if they conflict.
+    pub documents: Vec<RestartDocument>,
+    pub ledger_index: u64,
+    /// The sender's ledger names the recipient.
+    pub is_member: bool,
+    /// The sender's generation has saved a version, so the founders can no longer return to the previous one.
+    pub has_saved: bool,
+    pub is_reply: bool,
+}
+
+/// Why a restart has not taken effect, and will not unless it is submitted again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct RecoveryRefusal {
+    pub proposal_id: [u8; 16],
+    pub reason: String,
+}
+
+impl RecoveryMessage {
+    pub(crate) fn get_priority(&self) -> Priority {
+        if matches!(self, Self::Ledger(_)) { Priority::Serving } else { Priority::Control }
+    }
+}
+
+impl From<RecoveryMessage> for Message {
+    fn from(message: RecoveryMessage) -> Self {
+        Self::Recovery(message)
+    }
+}

@@ -1,0 +1,115 @@
+//! Carries out what the recovery role needs from the feed and the replica, and replaces this node's history.
+
+use std::time::Duration;
+
+use super::Participant;
+use crate::context::Environment;
+use crate::feed::{EndorsedLedger, create_offer};
+use crate::identity::PublicKey;
+use crate::io::{ConsensusRequest, ExitReason};
+use crate::message::{RecoveryMessage, Snapshot, SnapshotKind};
+use crate::recovery::{CoordinatorContact, RecoveryOutcome};
+use crate::status::LedgerQueryResult;
+
+/// An election takes less time than this.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Participant {
+    pub fn get_ledger_query_result(&self) -> Option<&LedgerQueryResult> {
+        self.recovery.get_query_result()
+    }
+
+    /// Whether a restart that this node carries out has asked `peer` for its ledger.
+    pub fn is_restart_source(&self, peer: &PublicKey) -> bool {
+        self.recovery.is_ledger_source(peer)
+    }
+
+    pub(super) fn advance_recovery(&mut self, environment: &mut Environment) {
+        // A fork stops the heartbeats that would show the loss of contact.
+        let is_lost = self.fork.is_some()
+            || environment.now - self.contact_time >= CONTACT_TIMEOUT + 2 * environment.timeout_margin;
+        let contact = match (&self.coordinator, is_lost) {
+            (Some(_), _) => CoordinatorContact::IsCoordinator,
+            (None, true) => CoordinatorContact::Lost,
+            (None, false) => CoordinatorContact::Connected,
+        };
+        let outcome = self.recovery.handle_tick(&mut self.process.get_context(environment), contact);
+        self.handle_recovery_outcome(environment, outcome);
+    }
+
+    pub(super) fn handle_recovery_outcome(&mut self, environment: &mut Environment, outcome: Option<RecoveryOutcome>) {
+        let context = &mut self.process.get_context(environment);
+        match outcome {
+            Some(RecoveryOutcome::SendReport { has_promised, peer, version }) => {
+                let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
+                let is_restarted = !self.is_registered || self.confirmer.needs_verification();
+                self.recovery.send_report(context, peer, retained_version, is_restarted);
+                if has_promised {
+                    self.confirmer.record_promise();
+                }
+            }
+            Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),
+            Some(RecoveryOutcome::RequestLedger { peer, index }) => {
+                let peer_stage =
+                    context.ledger.find_member_id(&peer).and_then(|id| context.ledger.get_member_stage(id));
+                // The feed accepts a ledger only from stage 0 and from this node's own stage.
+                match peer_stage.filter(|stage| *stage == 0 || [0, *stage].contains(&context.stage_index)) {
+                    Some(_) => self.process.feed.observe_peer_index(environment, peer, index),
+                    None => self.request_ledger(environment, peer),
+                }
+            }
+            Some(RecoveryOutcome::InstallLedger(ledger)) => self.install_ledger(environment, (*ledger).into()),
+            Some(RecoveryOutcome::AdmissionLost) => self.request_exit(environment, ExitReason::AdmissionLost),
+            None => {}
+        }
+    }
+
+    /// Sends the present or the archived ledger to the first voter of a restart.
+    fn send_base(&mut self, environment: &mut Environment, peer: PublicKey, is_archived: bool) {
+        let (ledger, endorsement, kind) = match self.recovery.superseded.get_archived_ledger() {
+            Some(archived) if is_archived => (&archived.ledger, archived.endorsement.clone(), SnapshotKind::Archive),
+            _ => {
+                let endorsement = self.process.feed.get_endorsement(environment);
+                (self.process.feed.get_ledger(), endorsement, SnapshotKind::Restart)
+            }
+        };
+        match (create_offer(ledger, kind), endorsement) {
+            (_, None) => {}
+            (Some(offer), _) => environment.send_public_message(peer, offer),
+            (None, Some(endorsement)) => {
+                let snapshot = Box::new(Snapshot::new(ledger, endorsement));
+                environment.send_public_message(peer, RecoveryMessage::Ledger(snapshot))
+            }
+        }
+    }
+
+    /// Continues with a newer ledger that need not descend from this node's.
+    pub(super) fn replace_history(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
+        let is_ancestor = endorsed.ledger.get_lineage().contains_history(self.get_ledger().get_lineage()) == Some(true);
+        if !is_ancestor || self.fork.is_some() {
+            let endorsement = self.process.feed.get_endorsement(environment);
+            let own = EndorsedLedger { ledger: self.get_ledger().clone(), endorsement };
+            self.recovery.superseded.archive_ledger(environment, own, &endorsed.ledger);
+        }
+        if self.process.feed.install_ledger(environment, endorsed) {
+            let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
+            // A repeated draw can give this identity the same `member_id` in another stage.
+            if ledger.find_member_id(&environment.public_key) != Some(member_id)
+                || ledger.get_member_stage(member_id) != Some(self.process.stage_index)
+            {
+                return self.request_exit(environment, ExitReason::AdmissionLost);
+            }
+            (self.coordinator, self.witness_survey) = (None, None);
+            (self.fork, self.fork_survey, self.has_fork_notice) = (None, None, false);
+            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(true));
+            // The new history may lack this process's registration, although no other has replaced it.
+            self.is_registered &= self.process.get_context(environment).is_registered();
+            self.address_book.clear();
+            if !is_ancestor {
+                self.history_id = self.history_id.wrapping_add(1);
+                self.serving.discard_history(&mut self.process.get_context(environment));
+            }
+            self.handle_ledger_change(environment);
+        }
+    }
+}

@@ -1,0 +1,392 @@
+//! The founders' recovery, as a signed restart. No node chooses between two histories.
+//!
+//! 1. A [`query`] shows the founders which histories the reachable members hold, and who is silent.
+//! 2. They sign a generation, a ledger, the voters, and whether they accept a loss.
+//! 3. The first voter checks those conditions, collects promises, and seals the generation's first ledger ([`restart`]).
+//! 4. [`handshakes`] carry the sealed document. A node that sees it stops ([`suspension`]), archives its ledger
+//!    ([`superseded`]) and follows. Two documents of one generation halt it.
+//!
+//! The role does not depend on how entries are ordered. The other roles only have to make nothing final while
+//! [`RecoveryRole::is_generation_suspended`].
+
+mod base;
+mod handshakes;
+mod query;
+mod reports;
+mod restart;
+mod superseded;
+mod suspension;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+pub(crate) use self::base::announce_newer_addresses;
+pub(crate) use self::handshakes::CoordinatorContact;
+use self::handshakes::{HandshakeSchedule, select_ledger_sources};
+use self::query::LedgerQuery;
+use self::reports::is_vetted_member;
+use self::restart::{Restart, RestartOutcome};
+use self::superseded::{SupersededHistory, read_lost_proposals};
+use self::suspension::{Suspension, get_restart_rank, read_stored_promise};
+use crate::context::Context;
+use crate::identity::PublicKey;
+use crate::io::StoredContents;
+use crate::ledger::Ledger;
+use crate::ledger::admission::Proposal;
+use crate::ledger::recovery::{LedgerSummary, RestartDocument};
+use crate::message::{Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal};
+use crate::status::{LedgerQueryResult, Status};
+use crate::stored_records::RecordError;
+use crate::version::Version;
+
+/// A refusal answers the submissions of this long after it, so that one in transit starts no further attempt.
+const REFUSAL_DURATION: Duration = Duration::from_secs(3);
+/// `status` mentions a submission or a refusal for this long.
+const NOTICE_DURATION: Duration = Duration::from_secs(60);
+
+pub(crate) fn check_recovery_records(contents: &StoredContents) -> Result<(), RecordError> {
+    read_stored_promise(contents)?;
+    read_lost_proposals(contents).map(drop)
+}
+
+/// What the rest of the node must do after the role has handled an input.
+pub(crate) enum RecoveryOutcome {
+    /// Archive `version`, and call [`RecoveryRole::send_report`]. With `has_promised`, this process has just promised
+    /// to a restart that has not begun, so no earlier process can have ended that restart's generation.
+    SendReport { has_promised: bool, peer: PublicKey, version: Option<Version> },
+    /// The first voter of a restart asks for the present or the archived ledger.
+    SendLedger { peer: PublicKey, is_archived: bool },
+    /// `peer` claims a ledger with `index`, which supersedes this node's.
+    RequestLedger { peer: PublicKey, index: u64 },
+    /// This node has sealed the first ledger of a generation.
+    InstallLedger(Box<Ledger>),
+    /// A generation that lacks this node's admission has saved a version.
+    AdmissionLost,
+}
+
+/// A restart that this node has passed to its first voter.
+struct Submission {
+    proposal: Proposal,
+    time: Instant,
+    refusal: Option<(RecoveryRefusal, Instant)>,
+}
+
+pub(crate) struct RecoveryRole {
+    query: Option<LedgerQuery>,
+    query_result: Option<LedgerQueryResult>,
+    submission: Option<Submission>,
+    restart: Option<Restart>,
+    /// The node that has last submitted `restart`.
+    submitter: Option<PublicKey>,
+    /// The last restart that this node has refused as its first voter.
+    refusal: Option<(RecoveryRefusal, Instant)>,
+    suspension: Suspension,
+    handshakes: HandshakeSchedule,
+    pub superseded: SupersededHistory,
+    /// A peer has reported that this generation, which is later than the ledger's, lacks this node's admission.
+    excluding_generation: u64,
+}
+
+impl RecoveryRole {
+    pub fn new(context: &mut Context, contents: &StoredContents) -> Self {
+        Self {
+            query: None,
+            query_result: None,
+            submission: None,
+            restart: None,
+            submitter: None,
+            refusal: None,
+            suspension: Suspension::new(context.environment, contents),
+            handshakes: HandshakeSchedule::new(context.now),
+            superseded: SupersededHistory::new(context.ledger, contents),
+            excluding_generation: 0,
+        }
+    }
+
+    /// Whether this node must not help to make any further entry of its generation final.
+    pub fn is_generation_suspended(&self, ledger: &Ledger, now: Instant) -> bool {
+        self.suspension.get_lease(ledger, now).is_some() || self.suspension.has_ended_generation(ledger)
+    }
+
+    /// Starts a query unless one is running.
+    pub fn start_query(&mut self, context: &Context) {
+        self.query_result = None;
+        self.query.get_or_insert_with(|| LedgerQuery::new(context));
+    }
+
+    pub fn get_query_result(&self) -> Option<&LedgerQueryResult> {
+        self.query_result.as_ref()
+    }
+
+    /// Passes a restart to its first voter. It may be lost, so the submitter repeats it.
+    pub fn submit_restart(&mut self, context: &mut Context, proposal: Box<Proposal>) {
+        let Some(&first_voter) = proposal.get_recovery_voters().and_then(<[_]>::first) else { return };
+        let previous = self.submission.take().filter(|previous| previous.proposal.terms == proposal.terms);
+        let refusal = previous.and_then(|it| it.refusal).filter(|(_, time)| context.now - *time < REFUSAL_DURATION);
+        self.submission = Some(Submission { proposal: (*proposal).clone(), time: context.now, refusal });
+        context.environment.send_public_message(first_voter, RecoveryMessage::Submit(proposal));
+    }
+
+    /// Whether the running restart has asked `peer` for its ledger.
+    pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {
+        self.restart.as_ref().is_some_and(|restart| restart.is_ledger_source(peer))
+    }
+
+    /// Handles a message from any peer that is not removed.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        peer: PublicKey,
+        message: RecoveryMessage,
+    ) -> Option<RecoveryOutcome> {
+        let (ledger, now) = (context.ledger, context.now);
+        let is_member = ledger.find_member_id(&peer).is_some();
+        let is_first_voter = |proposal: &Proposal| proposal.get_recovery_voters().and_then(<[_]>::first) == Some(&peer);
+        match message {
+            RecoveryMessage::Query if is_member => {
+                return Some(RecoveryOutcome::SendReport { has_promised: false, peer, version: None });
+            }
+            RecoveryMessage::Submit(proposal) if is_member => self.handle_submission(context, peer, *proposal),
+            RecoveryMessage::Refused(refusal) => {
+                let submission = self.submission.as_mut()?;
+                if is_first_voter(&submission.proposal) && submission.proposal.terms.id == refusal.proposal_id {
+                    submission.refusal = Some((refusal, now));
+                }
+            }
+            RecoveryMessage::Prepare { document, version, requires_promise } if is_first_voter(&document.proposal) => {
+                return self.handle_preparation(context, &document, version, requires_promise);
+            }
+            RecoveryMessage::Report(report) => {
+                self.query
+                    .iter_mut()
+                    .for_each(|query| query.reports.insert_report(ledger, now, peer, (*report).clone()));
+                self.restart.as_mut()?.insert_report(context, peer, *report);
+            }
+            RecoveryMessage::LedgerRequest { is_archived }
+                if self.suspension.get_lease(ledger, now).is_some_and(is_first_voter) =>
+            {
+                return Some(RecoveryOutcome::SendLedger { peer, is_archived });
+            }
+            RecoveryMessage::Ledger(snapshot) if self.is_ledger_source(&peer) => {
+                self.restart.as_mut()?.handle_snapshot(context, peer, &snapshot)
+            }
+            RecoveryMessage::Handshake(handshake) => return self.handle_handshake(context, peer, *handshake),
+            _ => {}
+        }
+        None
+    }
+
+    fn handle_submission(&mut self, context: &mut Context, peer: PublicKey, proposal: Proposal) {
+        if let Some((refusal, time)) = &self.refusal
+            && refusal.proposal_id == proposal.terms.id
+            && context.now - *time < REFUSAL_DURATION
+        {
+            return context.environment.send_public_message(peer, RecoveryMessage::Refused(refusal.clone()));
+        }
+        let proposal_id = proposal.terms.id;
+        // A later proposal may correct one that names a voter which never answers.
+        let get_order = |proposal: &Proposal| (proposal.get_recovery_generation(), proposal.terms.expires_at);
+        let is_replaceable =
+            |running: &Proposal| running.terms.id != proposal.terms.id && get_order(running) <= get_order(&proposal);
+        if proposal.get_recovery_generation() > Some(context.ledger.get_generation_number())
+            && self.restart.as_ref().is_none_or(|restart| is_replaceable(restart.get_proposal()))
+        {
+            let archived = self.superseded.get_archived_ledger().map(|archived| &archived.ledger);
+            self.restart = Restart::start(context, proposal, archived).or(self.restart.take());
+        }
+        if self.restart.as_ref().is_some_and(|restart| restart.get_proposal().terms.id == proposal_id) {
+            self.submitter = Some(peer);
+        }
+    }
+
+    fn handle_preparation(
+        &mut self,
+        context: &mut Context,
+        document: &RestartDocument,
+        version: Option<Version>,
+        requires_promise: bool,
+    ) -> Option<RecoveryOutcome> {
+        let (proposal, peer) = (&document.proposal, document.get_first_voter()?);
+        // This node's own restart holds no lease until its first request arrives.
+        let is_outranked = |restart: &Restart| get_restart_rank(restart.get_proposal()) > get_restart_rank(proposal);
+        if self.restart.as_ref().is_some_and(is_outranked)
+            || context.environment.get_unix_time().as_secs() > proposal.terms.expires_at
+            || !document.verify_proposal(context.ledger)
+        {
+            return None;
+        }
+        if self.suspension.prepare_restart(context, proposal, requires_promise) {
+            self.restart.take_if(|restart| restart.get_proposal().terms.id != proposal.terms.id);
+            return Some(RecoveryOutcome::SendReport { has_promised: requires_promise, peer, version });
+        }
+        // The report shows which restart has used the generation.
+        Some(RecoveryOutcome::SendReport { has_promised: false, peer, version: None })
+    }
+
+    pub fn send_report(
+        &self,
+        context: &mut Context,
+        peer: PublicKey,
+        retained_version: Option<Version>,
+        is_restarted: bool,
+    ) {
+        let (ledger, suspension) = (context.ledger, &self.suspension);
+        let promised = suspension.get_promised_restart();
+        let promised = promised.filter(|_| suspension.is_promise_durable() && suspension.has_ended_generation(ledger));
+        let report = LedgerReport {
+            ledger: LedgerSummary::from_ledger(ledger),
+            archived_ledger: self.superseded.get_archived_ledger().map(|it| LedgerSummary::from_ledger(&it.ledger)),
+            restarts: suspension.list_restarts(ledger),
+            is_restarted,
+            retained_version,
+            promised_id: promised.map(|proposal| proposal.terms.id),
+        };
+        context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));
+    }
+
+    /// Returns false, and sends nothing, before the generation's first ledger is durable: a crash could seal another.
+    pub fn send_handshake(&self, context: &mut Context, peer: PublicKey, is_reply: bool) -> bool {
+        let ledger = context.ledger;
+        let is_durable = ledger.compare_generation(context.environment.ledger_log.durable_index).is_eq();
+        if is_durable {
+            let handshake = Handshake {
+                documents: self.suspension.get_documents().to_vec(),
+                ledger_index: ledger.index,
+                is_member: ledger.find_member_id(&peer).is_some(),
+                has_saved: ledger.has_saved_in_generation(),
+                is_reply,
+            };
+            context.environment.send_public_message(peer, RecoveryMessage::Handshake(Box::new(handshake)));
+        }
+        is_durable
+    }
+
+    fn handle_handshake(
+        &mut self,
+        context: &mut Context,
+        peer: PublicKey,
+        handshake: Handshake,
+    ) -> Option<RecoveryOutcome> {
+        let (ledger, Handshake { documents, ledger_index: index, is_member, has_saved, is_reply }) =
+            (context.ledger, handshake);
+        for document in documents.iter().take(2) {
+            if document.get_generation_number() >= ledger.get_generation_number().max(1)
+                && self.suspension.is_new_document(document)
+                && document.verify_seal(ledger)
+            {
+                self.suspension.follow_document(context, document.clone());
+                self.handshakes.handle_new_document();
+            }
+        }
+        let known = self.suspension.get_documents();
+        let is_unknown_to_peer = |own: &RestartDocument| !documents.iter().any(|it| it.is_same_restart(own));
+        if !is_reply && (ledger.compare_generation(index).is_gt() || known.iter().any(is_unknown_to_peer)) {
+            self.send_handshake(context, peer, true);
+        }
+        // A run that has not formed may be a second one of first voters that have lost all their files.
+        let may_be_second_run = ledger.saved.is_none() && index > 0 && ledger.find_member_id(&peer).is_none();
+        if !(ledger.compare_generation(index).is_lt() || may_be_second_run)
+            || self.suspension.has_conflicting_documents()
+        {
+            return None;
+        }
+        if is_member {
+            return Some(RecoveryOutcome::RequestLedger { peer, index });
+        }
+        // Any peer can relay a document, but these two claims are not signed.
+        let document =
+            known.first().filter(|it| it.get_generation_number() == Ledger::find_generation_number(index))?;
+        let is_trusted = is_vetted_member(ledger, &peer) || document.proposal.get_recovery_voters()?.contains(&peer);
+        self.excluding_generation = is_trusted.then(|| document.get_generation_number())?;
+        (has_saved && self.suspension.is_promise_durable()).then_some(RecoveryOutcome::AdmissionLost)
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, contact: CoordinatorContact) -> Option<RecoveryOutcome> {
+        if self.handshakes.start_round(context.now) {
+            self.suspension.retry_write(context);
+            self.send_due_handshakes(context, contact);
+        }
+        if let Some(result) = self.query.as_mut().and_then(|query| query.poll_result(context)) {
+            (self.query, self.query_result) = (None, Some(result));
+        }
+        let outcome = self.restart.as_mut()?.poll_outcome(context)?;
+        let proposal_id = self.restart.take()?.get_proposal().terms.id;
+        match outcome {
+            RestartOutcome::Sealed(ledger) => return Some(RecoveryOutcome::InstallLedger(ledger)),
+            RestartOutcome::Refused(reason) => {
+                let refusal = RecoveryRefusal { proposal_id, reason };
+                self.refusal = Some((refusal.clone(), context.now));
+                context.environment.send_public_message(self.submitter?, RecoveryMessage::Refused(refusal));
+            }
+            RestartOutcome::Abandoned => {}
+        }
+        None
+    }
+
+    fn send_due_handshakes(&mut self, context: &mut Context, contact: CoordinatorContact) {
+        let ledger = context.ledger;
+        let mut peers = BTreeSet::from_iter(self.handshakes.select_absent_members(context, contact));
+        if self.suspension.has_ended_generation(ledger) {
+            peers.extend(select_ledger_sources(context));
+            let restarts = self.suspension.list_restarts(ledger);
+            peers.extend(restarts.iter().filter_map(|proposal| proposal.get_recovery_voters()?.first()));
+        }
+        if !self.suspension.get_documents().is_empty() {
+            let is_removed =
+                |peer: &PublicKey| ledger.find_member_id(peer).is_some_and(|it| ledger.admission.is_removed(it));
+            peers.extend(self.handshakes.take_new_peers(context).into_iter().filter(|peer| !is_removed(peer)));
+        }
+        peers.remove(&context.environment.public_key);
+        if !peers.into_iter().all(|peer| self.send_handshake(context, peer, false)) {
+            self.handshakes.handle_new_document();
+        }
+    }
+
+    pub fn handle_ledger_change(&mut self, context: &mut Context) {
+        let generation_number = Some(context.ledger.get_generation_number());
+        self.restart.take_if(|restart| restart.get_proposal().get_recovery_generation() <= generation_number);
+        self.superseded.handle_ledger_change(context.ledger);
+        if self.suspension.handle_ledger_change(context) {
+            self.handshakes.handle_new_document();
+        }
+    }
+
+    pub fn handle_storage_result(&mut self, request_id: u64, is_durable: bool) {
+        self.suspension.handle_storage_result(request_id, is_durable);
+    }
+
+    pub fn describe_activity(&self, ledger: &Ledger, now: Instant, status: &mut Status) {
+        let admission_loss = (self.excluding_generation > ledger.get_generation_number()).then(|| {
+            "a recovery has continued a history that lacks this admission; unless the founders return to this node's \
+             history, join with a new key and invitation"
+                .to_owned()
+        });
+        let restart_wait = self.restart.as_ref().and_then(|restart| restart.describe_wait(now));
+        let reasons =
+            admission_loss.into_iter().chain(restart_wait.or_else(|| self.suspension.describe_wait(ledger, now)));
+        status.wait_reasons.splice(..0, reasons);
+        if self.suspension.has_conflicting_documents() {
+            "stopped: the ledger has forked".clone_into(&mut status.activity);
+        }
+        status.warnings.extend(self.superseded.list_warnings(ledger));
+        let is_pending =
+            |proposal: &Proposal| proposal.get_recovery_generation() > Some(ledger.get_generation_number());
+        let submission =
+            self.submission.as_ref().filter(|it| now - it.time < NOTICE_DURATION && is_pending(&it.proposal));
+        match submission {
+            Some(Submission { refusal: Some((refusal, time)), .. }) => {
+                status.warnings.push(format!("the last recovery was refused: {refusal}"));
+                status.recovery_refusal = (now - *time < REFUSAL_DURATION).then(|| refusal.clone());
+            }
+            Some(Submission { proposal, .. }) if self.restart.is_none() => {
+                let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
+                status.wait_reasons.extend(first_voter.map(|voter| {
+                    format!(
+                        "the recovery waits for its first voter {voter}; if that node is running, its status says why"
+                    )
+                }));
+            }
+            _ => {}
+        }
+    }
+}

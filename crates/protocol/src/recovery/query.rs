@@ -1,0 +1,82 @@
+//! Reads the ledgers of the reachable members for the founders. It changes nothing on any node.
+
+use std::cmp::Reverse;
+use std::time::{Duration, Instant};
+
+use super::reports::{LedgerReports, is_vetted_member, list_recipients};
+use crate::context::Context;
+use crate::identity::PublicKey;
+use crate::ledger::Ledger;
+use crate::ledger::recovery::LedgerSummary;
+use crate::message::RecoveryMessage;
+use crate::status::{HistoryStatus, LedgerQueryResult};
+
+/// The query ends after this long, or once every recipient has answered.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) struct LedgerQuery {
+    pub reports: LedgerReports,
+    deadline: Instant,
+    next_request_time: Instant,
+}
+
+impl LedgerQuery {
+    pub fn new(context: &Context) -> Self {
+        let deadline = context.now + QUERY_TIMEOUT + context.environment.timeout_margin;
+        Self { reports: LedgerReports::default(), deadline, next_request_time: context.now }
+    }
+
+    pub fn poll_result(&mut self, context: &mut Context) -> Option<LedgerQueryResult> {
+        let mut recipients = list_recipients(context.environment, context.ledger);
+        recipients.insert(context.environment.public_key, context.stage_index);
+        recipients.retain(|peer, _| self.reports.get_report(peer).is_none());
+        if recipients.is_empty() || context.now >= self.deadline {
+            return Some(self.create_result(context.ledger));
+        }
+        if context.now >= self.next_request_time {
+            self.next_request_time = context.now + REQUEST_INTERVAL;
+            for peer in recipients.into_keys() {
+                context.environment.send_public_message(peer, RecoveryMessage::Query);
+            }
+        }
+        None
+    }
+
+    fn create_result(&self, ledger: &Ledger) -> LedgerQueryResult {
+        let replicas = (0..ledger.get_stage_count()).flat_map(|stage_index| ledger.get_quorum_replicas(stage_index));
+        let replicas = replicas.map(|id| (ledger.members[&id].public_key, ledger.members[&id].stage_index));
+        LedgerQueryResult {
+            histories: self.list_histories(ledger),
+            silent_replicas: replicas.filter(|(peer, _)| self.reports.get_report(peer).is_none()).collect(),
+            next_generation: self.reports.find_used_generation(None).max(ledger.get_generation_number()) + 1,
+            possible_loss: self.reports.describe_possible_loss(ledger, None, |_| true),
+        }
+    }
+
+    /// Returns each reported ledger that no other one contains.
+    fn list_histories(&self, ledger: &Ledger) -> Vec<HistoryStatus> {
+        let mut claims: Vec<(&PublicKey, &LedgerSummary, bool)> = Vec::new();
+        for (peer, report) in self.reports.list_reports().filter(|(peer, _)| is_vetted_member(ledger, peer)) {
+            claims.push((peer, &report.ledger, false));
+            claims.extend(report.archived_ledger.iter().map(|archived| (peer, archived, true)));
+        }
+        claims.sort_by_key(|(_, summary, is_archived)| (*is_archived, Reverse(summary.id.index)));
+        let mut newest: Vec<(&LedgerSummary, bool)> = Vec::new();
+        for (_, summary, is_archived) in &claims {
+            if !newest.iter().any(|(other, _)| other.contains_ledger(&summary.id)) {
+                newest.push((summary, *is_archived));
+            }
+        }
+        let create_status = |(newest, is_archived): (&LedgerSummary, bool)| {
+            let holders = claims.iter().filter(|(_, summary, is_archived_claim)| {
+                newest.contains_ledger(&summary.id) && (is_archived || !is_archived_claim)
+            });
+            let get_stage = |peer| ledger.get_member_stage(ledger.find_member_id(peer)?);
+            let mut holders = Vec::from_iter(holders.filter_map(|(peer, ..)| Some((**peer, get_stage(peer)?))));
+            holders.sort_by_key(|(peer, stage_index)| (*stage_index, *peer));
+            HistoryStatus { newest_ledger: newest.id.clone(), holders, is_archived }
+        };
+        newest.into_iter().map(create_status).collect()
+    }
+}

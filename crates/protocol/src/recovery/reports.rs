@@ -1,0 +1,110 @@
+//! The members' reports of their ledgers, and what they rule out.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use crate::context::Environment;
+use crate::identity::PublicKey;
+use crate::ledger::admission::Proposal;
+use crate::ledger::recovery::LedgerSummary;
+use crate::ledger::{Ledger, MemberId};
+use crate::message::LedgerReport;
+
+/// A node knows the restarts of its ledger, of its promise and of two documents.
+const MAX_REPORTED_RESTART_COUNT: usize = 4;
+
+/// Returns the members that may hold a ledger or a saved version, each with its stage.
+pub(super) fn list_recipients(environment: &Environment, ledger: &Ledger) -> BTreeMap<PublicKey, usize> {
+    // An evicted member may have its stage's last copy. It connects to the voters when it returns.
+    let is_returning = |id, identity| ledger.is_quorum_member(id) && environment.links.contains_key(identity);
+    let members = ledger.members.iter().filter(|(id, member)| {
+        !ledger.admission.is_removed(**id)
+            && (ledger.is_replica(**id) || ledger.admission.is_active(**id) || is_returning(**id, &member.public_key))
+    });
+    members.map(|(_, member)| (member.public_key, member.stage_index)).collect()
+}
+
+pub(super) fn is_vetted_member(ledger: &Ledger, identity: &PublicKey) -> bool {
+    ledger.find_member_id(identity).is_some_and(|id| ledger.is_quorum_member(id))
+}
+
+#[derive(Default)]
+pub(super) struct LedgerReports {
+    /// Each member's latest report, and when it arrived.
+    reports: BTreeMap<PublicKey, (LedgerReport, Instant)>,
+    /// The authentic restarts that vetted members have promised or seen, by proposal ID.
+    restarts: BTreeMap<[u8; 16], Proposal>,
+}
+
+impl LedgerReports {
+    /// Ignores a `peer` that `ledger` does not name.
+    pub fn insert_report(&mut self, ledger: &Ledger, now: Instant, peer: PublicKey, mut report: LedgerReport) {
+        let is_bounded = report.archived_ledger.iter().chain([&report.ledger]).all(|it| it.lineage.is_bounded());
+        if !is_bounded || ledger.find_member_id(&peer).is_none() {
+            return;
+        }
+        for proposal in std::mem::take(&mut report.restarts).into_iter().take(MAX_REPORTED_RESTART_COUNT) {
+            if !self.restarts.contains_key(&proposal.terms.id)
+                && is_vetted_member(ledger, &peer)
+                && ledger.genesis.verify_with_any_founders(|genesis| proposal.verify_signatures(genesis)).is_ok()
+            {
+                self.restarts.insert(proposal.terms.id, proposal);
+            }
+        }
+        self.reports.insert(peer, (report, now));
+    }
+
+    pub fn get_report(&self, peer: &PublicKey) -> Option<&LedgerReport> {
+        self.reports.get(peer).map(|(report, _)| report)
+    }
+
+    pub fn get_report_time(&self, peer: &PublicKey) -> Option<Instant> {
+        self.reports.get(peer).map(|(_, time)| *time)
+    }
+
+    pub fn list_reports(&self) -> impl Iterator<Item = (&PublicKey, &LedgerReport)> {
+        self.reports.iter().map(|(peer, (report, _))| (peer, report))
+    }
+
+    /// Returns the restarts other than the one with `own_id`.
+    fn list_other_restarts(&self, own_id: Option<[u8; 16]>) -> impl Iterator<Item = &Proposal> {
+        self.restarts.values().filter(move |proposal| Some(proposal.terms.id) != own_id)
+    }
+
+    /// Returns the highest generation that a restart other than the one with `own_id` has used.
+    pub fn find_used_generation(&self, own_id: Option<[u8; 16]>) -> u64 {
+        self.list_other_restarts(own_id).filter_map(Proposal::get_recovery_generation).max().unwrap_or(0)
+    }
+
+    /// Says why the restart with `own_id` could give up a final entry, if it continues `base` with the reports of the
+    /// members that satisfy `has_answered`.
+    pub fn describe_possible_loss(
+        &self,
+        base: &Ledger,
+        own_id: Option<[u8; 16]>,
+        has_answered: impl Fn(&PublicKey) -> bool,
+    ) -> Option<String> {
+        let summary = LedgerSummary::from_ledger(base);
+        let is_conflicting = |(peer, report): &(&PublicKey, &LedgerReport)| {
+            is_vetted_member(base, peer) && report.ledger.conflicts_with(&summary)
+        };
+        if let Some((peer, report)) = self.list_reports().find(is_conflicting) {
+            return Some(format!("{peer} holds another history, with {}", report.ledger.id.describe_ledger()));
+        }
+        // Such a restart may have left quorums that none of the members that answer belongs to.
+        let lossy_restarts = self.list_other_restarts(own_id).filter(|proposal| proposal.accepts_loss());
+        let generation = lossy_restarts.filter_map(Proposal::get_recovery_generation).max();
+        if let Some(generation) = generation.filter(|generation| *generation > base.get_generation_number()) {
+            return Some(format!("the restart as generation {generation} may have continued among the silent nodes"));
+        }
+        let get_report = |id: MemberId| {
+            let identity = &base.members.get(&id)?.public_key;
+            self.get_report(identity).filter(|_| has_answered(identity))
+        };
+        let is_current = |id| get_report(id).is_some_and(|report| !report.is_restarted);
+        (!base.rules_out_later_entries(|id| get_report(id).is_some(), is_current)).then(|| {
+            "silent nodes, or restarted ones with an old disk, may have confirmed later saves, deposits or charges"
+                .to_owned()
+        })
+    }
+}

@@ -1,0 +1,281 @@
+//! How the first voter carries out a signed restart. It checks the founders' conditions, and chooses nothing.
+//!
+//! In the first round, the members suspend the run, report their ledgers and archive the saved version. A refusal ends
+//! the restart there, and the run resumes. In the second round they promise to end every earlier generation, and the
+//! conditions are checked again with only the members that have promised.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use super::base::{RestartBase, announce_newer_addresses};
+use super::reports::{LedgerReports, is_vetted_member, list_recipients};
+use crate::context::Context;
+use crate::identity::PublicKey;
+use crate::ledger::admission::{Proposal, get_majority_size};
+use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument, RestartTerms};
+use crate::ledger::{Ledger, MemberId};
+use crate::message::{LedgerReport, RecoveryMessage, Snapshot};
+
+/// The lost voters' last entries may still be in transit, so the first round lasts at least this long.
+const MIN_ROUND_DURATION: Duration = Duration::from_secs(3);
+/// With reports from only a majority of some stage, a round waits this long for the rest.
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
+/// With reports from only a minority of some stage, the restart waits this long, which covers a redial of every peer.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(12);
+/// A member that does not supply the ledger that it claims within this time counts as silent.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Replaces `DELIVERY_TIMEOUT` for a vetted member that may be the last holder of a final entry. After it, the holder
+/// of a checkpoint also substitutes for a holder of the saved version.
+const HOLDER_TIMEOUT: Duration = Duration::from_secs(40);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(50);
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+const PROMISE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) enum RestartOutcome {
+    /// The new generation's first ledger.
+    Sealed(Box<Ledger>),
+    /// No member has promised anything to this attempt.
+    Refused(String),
+    /// Some members may have promised, so the run may stay stopped until the next submission.
+    Abandoned,
+}
+
+/// Why the restart cannot continue yet.
+enum Obstacle {
+    /// Further reports may remove it.
+    Wait(String),
+    Refusal(String),
+}
+
+struct PromiseRound {
+    start_time: Instant,
+    /// The members that have answered the first round.
+    expected_members: BTreeSet<PublicKey>,
+}
+
+pub(super) struct Restart {
+    document: RestartDocument,
+    terms: RestartTerms,
+    start_time: Instant,
+    next_request_time: Instant,
+    next_fetch_time: Instant,
+    reports: LedgerReports,
+    base: RestartBase,
+    promise_round: Option<PromiseRound>,
+}
+
+impl Restart {
+    /// Returns `None` unless `proposal` is an authentic restart that this node has to carry out.
+    pub fn start(context: &Context, proposal: Proposal, archived: Option<&Ledger>) -> Option<Self> {
+        let (ledger, now) = (context.ledger, context.now);
+        let terms = proposal.terms.action.get_restart_terms()?;
+        let document = RestartDocument::from_proposal(ledger, proposal);
+        if document.get_first_voter() != Some(context.environment.public_key) || !document.verify_proposal(ledger) {
+            return None;
+        }
+        let mut base = RestartBase::new(terms.ledger.clone().unwrap_or_else(|| LedgerSummary::from_ledger(ledger).id));
+        let _ = base.offer_ledger(ledger) || archived.is_some_and(|archived| base.offer_ledger(archived));
+        let (reports, promise_round) = (LedgerReports::default(), None);
+        let (start_time, next_request_time, next_fetch_time) = (now, now, now);
+        Some(Self { document, terms, start_time, next_request_time, next_fetch_time, reports, base, promise_round })
+    }
+
+    pub fn get_proposal(&self) -> &Proposal {
+        &self.document.proposal
+    }
+
+    pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {
+        self.base.is_source(peer)
+    }
+
+    pub fn insert_report(&mut self, context: &Context, peer: PublicKey, report: LedgerReport) {
+        let base = self.base.get_ledger().filter(|base| base.find_member_id(&peer).is_some());
+        self.reports.insert_report(base.unwrap_or(context.ledger), context.now, peer, report);
+    }
+
+    pub fn handle_snapshot(&mut self, context: &mut Context, peer: PublicKey, snapshot: &Snapshot) {
+        let (own, environment) = (context.ledger, &mut *context.environment);
+        let ledger = match Ledger::from_bytes(&snapshot.bytes) {
+            Ok(ledger) => ledger,
+            Err(error) => return environment.reject_message(peer, error),
+        };
+        // This node's voters may be those of another history. The founders have then vouched for the signer.
+        let is_named_voter = |named: &LedgerId| named.has_voter(&ledger, snapshot.endorsement.signer);
+        let needs_known_ledger =
+            self.base.get_ledger().is_some() || !self.terms.ledger.as_ref().is_some_and(is_named_voter);
+        let known_ledger = needs_known_ledger.then(|| self.base.get_ledger().unwrap_or(own));
+        match snapshot.verify(&ledger, own.get_run_id(), known_ledger, &mut environment.gate) {
+            Err(error) => environment.reject_message(peer, error),
+            // This node follows that generation through its handshakes.
+            Ok(()) if ledger.get_generation_number() >= self.terms.generation => {}
+            Ok(()) if self.base.offer_ledger(&ledger) => announce_newer_addresses(environment, own, &ledger),
+            Ok(()) => {}
+        }
+    }
+
+    pub fn poll_outcome(&mut self, context: &mut Context) -> Option<RestartOutcome> {
+        let now = context.now;
+        self.base.offer_ledger(context.ledger);
+        self.send_requests(context);
+        let unix_time = context.environment.get_unix_time().as_secs();
+        let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT;
+        let result = self.check_conditions(now).and_then(|base| {
+            let has_answered = |id| self.has_answered(&base.members[&id].public_key);
+            let first_ledger =
+                base.create_first_ledger(self.get_proposal(), unix_time, has_answered, &context.environment.signer);
+            first_ledger.map_err(|refusal| Obstacle::Refusal(refusal.to_string()))
+        });
+        match (result, &self.promise_round) {
+            (Ok(ledger), Some(_)) => Some(RestartOutcome::Sealed(Box::new(ledger))),
+            (Ok(_), None) => {
+                let expected_members = self.list_answers().map(|(peer, _)| *peer).collect();
+                self.promise_round = Some(PromiseRound { start_time: now, expected_members });
+                self.next_request_time = now;
+                None
+            }
+            (Err(Obstacle::Refusal(reason)), None) => Some(RestartOutcome::Refused(reason)),
+            (Err(Obstacle::Wait(reason)), None) => is_expired.then_some(RestartOutcome::Refused(reason)),
+            (Err(_), Some(_)) => is_expired.then_some(RestartOutcome::Abandoned),
+        }
+    }
+
+    pub fn describe_wait(&self, now: Instant) -> Option<String> {
+        let (Obstacle::Wait(reason) | Obstacle::Refusal(reason)) = self.check_conditions(now).err()?;
+        Some(format!("the recovery waits: {reason}"))
+    }
+
+    fn send_requests(&mut self, context: &mut Context) {
+        let now = context.now;
+        if now >= self.next_fetch_time {
+            self.next_fetch_time = now + REQUEST_INTERVAL;
+            self.base.request_ledgers(context, &self.reports);
+        }
+        if now < self.next_request_time {
+            return;
+        }
+        self.next_request_time =
+            now + if self.awaits_promises(now) { PROMISE_REQUEST_INTERVAL } else { REQUEST_INTERVAL };
+        let base = self.base.get_ledger();
+        let mut recipients = list_recipients(context.environment, context.ledger);
+        recipients.extend(base.into_iter().flat_map(|base| list_recipients(context.environment, base)));
+        recipients.extend(self.terms.voters.iter().map(|voter| (*voter, 0)));
+        for (peer, stage_index) in recipients {
+            let request = RecoveryMessage::Prepare {
+                document: Box::new(self.document.clone()),
+                version: base.and_then(|base| base.get_saved_version(stage_index)),
+                requires_promise: self.promise_round.is_some(),
+            };
+            context.environment.send_public_message(peer, request);
+        }
+    }
+
+    /// Whether the base has everything that `peer` claims, and in the second round, `peer` has promised.
+    fn has_answered(&self, peer: &PublicKey) -> bool {
+        self.reports.get_report(peer).is_some_and(|report| {
+            self.base.find_missing_ledger(report).is_none()
+                && (self.promise_round.is_none() || report.promised_id == Some(self.get_proposal().terms.id))
+        })
+    }
+
+    fn list_answers(&self) -> impl Iterator<Item = (&PublicKey, &LedgerReport)> {
+        self.reports.list_reports().filter(|(peer, _)| self.has_answered(peer))
+    }
+
+    fn awaits_promises(&self, now: Instant) -> bool {
+        self.promise_round.as_ref().is_some_and(|round| {
+            now - round.start_time < MAJORITY_TIMEOUT && !round.expected_members.iter().all(|it| self.has_answered(it))
+        })
+    }
+
+    /// Returns the base once the restart may continue from it.
+    fn check_conditions(&self, now: Instant) -> Result<&Ledger, Obstacle> {
+        let check_wait = |reason: Option<String>| reason.map_or(Ok(()), |reason| Err(Obstacle::Wait(reason)));
+        let (elapsed, own_id) = (now - self.start_time, Some(self.get_proposal().terms.id));
+        let used_generation = self.reports.find_used_generation(own_id);
+        if used_generation >= self.terms.generation {
+            return Err(Obstacle::Refusal(format!(
+                "another recovery has used generation {used_generation}; sign this one with --generation {}",
+                used_generation.saturating_add(1)
+            )));
+        }
+        self.base.describe_conflict().map_or(Ok(()), |reason| Err(Obstacle::Refusal(reason)))?;
+        check_wait((elapsed < MIN_ROUND_DURATION).then(|| "the members report their ledgers".to_owned()))?;
+        check_wait(self.awaits_promises(now).then(|| "the members end the previous generation".to_owned()))?;
+        let base = self.base.get_ledger().ok_or_else(|| Obstacle::Wait(self.base.describe_missing_ledger()))?;
+        let possible_loss = self.reports.describe_possible_loss(base, own_id, |peer| self.has_answered(peer));
+        check_wait(self.describe_missing_ledger(base, now, possible_loss.is_some()))?;
+        if let Some(cause) = possible_loss.filter(|_| !self.terms.accepts_loss) {
+            check_wait((elapsed < MAJORITY_TIMEOUT).then(|| cause.clone()))?;
+            return Err(Obstacle::Refusal(format!(
+                "the recovery cannot rule out a loss, because {cause}; start the missing nodes, or to give those \
+                 entries up, sign `propose recover --accept-loss`"
+            )));
+        }
+        check_wait(self.describe_missing_answer(base, elapsed))?;
+        check_wait(self.describe_missing_version(base, elapsed))?;
+        Ok(base)
+    }
+
+    fn describe_missing_ledger(&self, base: &Ledger, now: Instant, may_lose_entries: bool) -> Option<String> {
+        let is_awaited = |(peer, report): &(&PublicKey, &LedgerReport)| {
+            let is_running = self.reports.get_report_time(peer).is_some_and(|time| now - time <= DELIVERY_TIMEOUT);
+            let is_needed = may_lose_entries && is_running && is_vetted_member(base, peer);
+            self.base.find_missing_ledger(report).is_some()
+                && self.base.get_wait_duration(peer, now) <= if is_needed { HOLDER_TIMEOUT } else { DELIVERY_TIMEOUT }
+        };
+        self.reports.list_reports().find(is_awaited).map(|(peer, _)| format!("{peer} has not supplied its ledger"))
+    }
+
+    fn describe_missing_answer(&self, base: &Ledger, elapsed: Duration) -> Option<String> {
+        if let Some(voter) = self.terms.voters.iter().find(|voter| !self.has_answered(voter)) {
+            return Some(format!("its voter {voter} has not answered"));
+        }
+        let answered_ids = BTreeSet::from_iter(self.list_answers().filter_map(|(peer, _)| base.find_member_id(peer)));
+        (1..base.get_stage_count()).find_map(|stage_index| {
+            let replica_count = base.get_quorum_replicas(stage_index).count();
+            let is_witness =
+                |id: &MemberId| base.get_member_stage(*id) == Some(stage_index) && base.is_quorum_member(*id);
+            let replica_answer_count = base.count_answering_replicas(stage_index, |id| answered_ids.contains(&id));
+            // Without any answer the stage could not continue, and the base may be arbitrarily old. A learner or a
+            // secondary machine has no vote, but suffices as the last one.
+            let (answer_count, required_count) = match elapsed {
+                _ if elapsed < MAJORITY_TIMEOUT => (replica_answer_count, replica_count.max(1)),
+                _ if elapsed < MINORITY_TIMEOUT => (replica_answer_count, get_majority_size(replica_count)),
+                _ => (answered_ids.iter().filter(|id| is_witness(id)).count(), 1),
+            };
+            (answer_count < required_count).then(|| {
+                format!("stage {stage_index} has {answer_count} of the {required_count} answers that it needs")
+            })
+        })
+    }
+
+    fn describe_missing_version(&self, base: &Ledger, elapsed: Duration) -> Option<String> {
+        let (position, summary) = (base.get_saved_position()?, LedgerSummary::from_ledger(base));
+        let has_other_history = self.reports.list_reports().any(|(_, report)| report.ledger.conflicts_with(&summary));
+        let accepts_checkpoint = !has_other_history && elapsed >= HOLDER_TIMEOUT;
+        let get_held_stage = |(peer, report): (&PublicKey, &LedgerReport)| {
+            let member_id = base.find_member_id(peer)?;
+            let stage_index = base.get_member_stage(member_id)?;
+            // The claim of an open replica must not supersede another history.
+            let is_source = match stage_index {
+                0 => self.terms.voters.contains(peer),
+                _ => base.is_quorum_member(member_id) || (base.is_replica(member_id) && !has_other_history),
+            };
+            let is_holder = report.retained_version == base.get_saved_version(stage_index)
+                || (accepts_checkpoint && base.may_hold_complete_checkpoint(member_id));
+            (is_source && is_holder).then_some(stage_index)
+        };
+        let held_stages = BTreeSet::from_iter(self.list_answers().filter_map(get_held_stage));
+        let stage_index = (0..base.get_stage_count()).find(|stage_index| !held_stages.contains(stage_index))?;
+        let holder = if stage_index == 0 { "named voter" } else { "running replica" };
+        let alternative = if has_other_history {
+            ", or choose another history".to_owned()
+        } else {
+            format!("; after {HOLDER_TIMEOUT:?} the holder of a checkpoint suffices, and a rollback must follow")
+        };
+        Some(format!(
+            "no {holder} of stage {stage_index} has retained step {} of epoch {}; add one that holds it{alternative}",
+            position.step, position.epoch
+        ))
+    }
+}

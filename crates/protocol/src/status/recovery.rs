@@ -1,0 +1,39 @@
+//! What the founders read before they sign a restart.
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::PublicKey;
+use crate::ledger::recovery::LedgerId;
+
+/// The ledgers of the vetted members that one node can reach.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedgerQueryResult {
+    /// The present histories, highest index first, and then the archived ones.
+    pub histories: Vec<HistoryStatus>,
+    /// The vetted replicas that have not answered, each with its stage.
+    pub silent_replicas: Vec<(PublicKey, usize)>,
+    /// The lowest generation that no restart has used.
+    pub next_generation: u64,
+    /// Why a restart from the querying node's history would need `accepts_loss`.
+    pub possible_loss: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    pub newest_ledger: LedgerId,
+    /// The members that hold `newest_ledger` or an ancestor, each with its stage.
+    pub holders: Vec<(PublicKey, usize)>,
+    /// A restart has replaced this history on every node that has reported its newest ledger.
+    pub is_archived: bool,
+}
+
+impl LedgerQueryResult {
+    /// Returns the only present history, or the only one that `first_voter` holds.
+    pub fn find_history(&self, first_voter: &PublicKey) -> Option<&HistoryStatus> {
+        let mut histories = Vec::from_iter(self.histories.iter().filter(|history| !history.is_archived));
+        if histories.len() > 1 {
+            histories.retain(|history| history.holders.iter().any(|(holder, _)| holder == first_voter));
+        }
+        if let [history] = histories[..] { Some(history) } else { None }
+    }
+}

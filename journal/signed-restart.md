@@ -1,0 +1,42 @@
+# Recovery as a signed restart
+
+**Problem.** Nodes chose between histories. A node ignored a later generation until that was confirmed and its holders
+had answered, a survey of lineages judged rival recoveries, and the first voter refused some histories that the founders
+had chosen. Those rules depended on witnesses and confirmations, which Tendermint replaces, and had three expected
+failures. An identity could also draw a second stage with the invitation that a lost entry had spent.
+
+**Decision.** The founders sign the generation, a ledger, the voters and any loss. The first voter checks those
+conditions and seals the result. A node that sees the sealed document follows, and two documents of one generation halt
+it. The options below were reasoned, not measured.
+
+| Option | Verdict |
+| --- | --- |
+| The founders sign the exact first ledger, and nodes follow on sight | Rejected. Signing takes hours, and a generation that still commits, or whose voters return, makes the document stale: its saved version is deleted, and confirmed entries are lost without `--accept-loss`. A run that trains but confirms nothing could never be recovered |
+| The query stops the run until the founders have signed | Rejected. An unsigned request would stop a run, and the query must change nothing |
+| The founders sign an ancestor, and the first voter takes its newest descendant | **Chosen.** Two descendants that conflict are a refusal. Release 0.4.0's proposal is the case in which the ancestor is the first voter's ledger |
+| Followers defer a generation that has no holders | Deleted. They follow and keep their ledger and segments until it saves, and the founders can sign a return to that history |
+| A repeated recovery reuses the generation number | Deleted. A promise names its restart, so the number works as a Paxos ballot. A crashed first voter's ledger is superseded, where it was a fork to be surveyed |
+| The document is a voter's proof through the voter chain | Replaced by the first voter's seal. Any member can relay that, so the two sides of a partition need no shared member of stage 0 |
+| Invitations carry their time of issue | Rejected: safety would depend on clocks. They carry a generation, and only a restart that accepts a loss voids them, so no procedure of release 0.4.0 gains a step without that option |
+
+**Costs.** A recovery with `--accept-loss` that its first voter had hidden by a crash stops a healthy run when that voter
+returns. Its saved version then replaces the later one as soon as every stage can save, unless the founders have signed
+a higher generation first. Two recoveries of one generation always need the founders, even if no user saw one of them.
+
+**What remains of Raft.** The `recovery` modules use it in three places:
+
+| Call | With Tendermint |
+| --- | --- |
+| `Ledger::rules_out_later_entries` | More than `n - q + f` validators have promised |
+| `Ledger::reset_witness_sets` | The committee of the new generation |
+| `is_generation_suspended`, which stops reports and confirmations | Stops votes |
+
+Fork surveys remain only for the unconfirmed entries that Raft loses within one generation. The first voter is trusted
+to include the entries after the signed ledger; with commit certificates, each follower can check that.
+
+**Tests.** `signed_restarts::*`, `recovery::*` and `forks::*` in the scripted tests; `forks::*` and `lost_deposits::*`
+on real processes; and `simulate --recovery-crashes`, whose founders query, name a ledger and supersede a crashed restart.
+
+**Found by the simulator.** In one of 150 seeds, the sole voter of a crashed restart could not verify the previous
+generation's ledger that the founders had named, because none of its own voters had signed it. The signed ledger ID now
+includes the digest of its voter set.
