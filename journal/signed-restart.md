@@ -40,3 +40,7 @@ on real processes; and `simulate --recovery-crashes`, whose founders query, name
 **Found by the simulator.** In one of 150 seeds, the sole voter of a crashed restart could not verify the previous
 generation's ledger that the founders had named, because none of its own voters had signed it. The signed ledger ID now
 includes the digest of its voter set.
+
+**Found by independent testing.** A lost top-up was listed by its derived ID, which `top-up --id` hashed again, so the
+replay and the payment server's retry both counted. The ledger now keeps each top-up's reference, 17 bytes, and the list
+names the command. It still has no accounts or amounts, which would enlarge every ledger.

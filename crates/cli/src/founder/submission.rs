@@ -202,6 +202,10 @@ fn execute_proposal(
         return record.remove().map(|()| Execution::Confirmed { submitted_at });
     }
     eprintln!("Committed: {description}.");
+    // A recovery lists a lost proposal only by this value.
+    let replay_id =
+        if let FounderAction::TopUp { reference, .. } = proposal.terms.action { hex::encode(reference) } else { id };
+    eprintln!("Its --id is {replay_id}.");
     record.remove().map(|()| Execution::Committed)
 }
 

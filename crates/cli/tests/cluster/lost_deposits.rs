@@ -14,6 +14,9 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     for action in ["account alice --api-key-file alice.key --deposit 100", "rotation-interval 1h", "pause"] {
         propose_action(action);
     }
+    let billing_key = workspace.run_successfully("keygen --output billing.key");
+    propose_action(&format!("billing-key {billing_key} --allowance 1000"));
+    let account_id = &workspace.query_json("usage", "cluster").unwrap()["members"][0]["account_id"];
     let stages = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
     let [minority, majority] = [0..1, 1..3].map(|range| [&stages[0][range.clone()], &stages[1][range]].concat());
     for node in &minority {
@@ -26,6 +29,11 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
     let deposit = "account alice --deposit 5000";
     workspace.run_successfully(&format!("propose {deposit} --data-dir {} {keys}", majority[0].data_dir));
+    let create_top_up = |directory: &str, id: &str| {
+        let account = account_id.as_str().unwrap();
+        format!("top-up --data-dir {directory} --billing-key billing.key --account {account} --deposit 30 --id {id}")
+    };
+    let top_up_output = workspace.run_command(&create_top_up(&majority[0].data_dir, "transfer-1"));
     kill_nodes(&majority);
 
     let invitee = workspace.run_successfully("keygen --output early.key");
@@ -51,14 +59,19 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
         Some(warnings.find(|warning| warning.contains("with its --id"))?.rsplit_once(": ")?.1.to_owned())
     };
     let directory = &majority[0].data_dir;
-    let id = wait_for("the lost deposit's ID", || find_lost_ids(&workspace.query_json("status", directory)?));
+    let commands = wait_for("the lost deposits' IDs", || find_lost_ids(&workspace.query_json("status", directory)?));
     majority.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
     drop(returned);
     let _restarted = Vec::from_iter(majority.iter().map(|node| workspace.restart_node(node)));
-    assert_eq!(find_lost_ids(&workspace.wait_for_available_replica(directory)), Some(id.clone()));
+    assert_eq!(find_lost_ids(&workspace.wait_for_available_replica(directory)), Some(commands.clone()));
+    let [id, top_up_id] = ["propose --id ", "top-up --id "]
+        .map(|prefix| commands.split(", ").find_map(|command| command.strip_prefix(prefix)).expect(&commands));
+    assert!(String::from_utf8_lossy(&top_up_output.stderr).contains(top_up_id), "{top_up_output:?}");
+    workspace.run_successfully(&create_top_up("cluster", top_up_id));
+    workspace.assert_failure(&create_top_up("cluster", "transfer-1"), "already executed");
     propose_action(&format!("{deposit} --id {id}"));
     workspace.assert_failure(&format!("propose {deposit} --id {id} --data-dir cluster"), "already executed");
-    assert_eq!(get_balance(), 5100);
+    assert_eq!(get_balance(), 5130);
     workspace.wait_for_status(directory, |status| find_lost_ids(status).is_none());
 
     // The lost entries may have spent an earlier invitation.

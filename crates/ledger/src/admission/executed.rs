@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 
 use super::proposal::{FounderAction, Proposal};
@@ -11,8 +12,16 @@ use crate::identity::{PublicKey, compute_digest};
 
 type ShortDigest = ByteArray<8>;
 
-/// By proposal ID, the digests of the executed action's effect and of the ID of the account that it has named.
-pub(super) type ExecutedActions = BTreeMap<ByteArray<16>, (ShortDigest, Option<ShortDigest>)>;
+/// The digests of an executed action's effect and of the ID of the account that it has named, and a top-up's reference.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ExecutedAction(
+    ShortDigest,
+    Option<ShortDigest>,
+    #[serde(default, skip_serializing_if = "Option::is_none")] Option<ByteArray<16>>,
+);
+
+/// By proposal ID.
+pub(super) type ExecutedActions = BTreeMap<ByteArray<16>, ExecutedAction>;
 
 fn truncate_digest(digest: [u8; 32]) -> ShortDigest {
     ByteArray::new(std::array::from_fn(|index| digest[index]))
@@ -46,7 +55,7 @@ impl Ledger {
     /// Whether the ID of `proposal` was executed with an action that is not equivalent. It is false for an ID that was
     /// executed by release 0.2.0 or earlier, which recorded no action.
     pub fn has_executed_other_action(&self, proposal: &Proposal) -> bool {
-        self.admission.executed_actions.get(&proposal.terms.id).is_some_and(|(effect, account)| {
+        self.admission.executed_actions.get(&proposal.terms.id).is_some_and(|ExecutedAction(effect, account, _)| {
             let action = &proposal.terms.action;
             let (own_effect, own_account) = self.compute_action_digests(&erase_billing_key(action));
             // The digests that release 0.3.0 recorded cover the billing key.
@@ -68,24 +77,29 @@ impl Ledger {
         proposal.terms.action.get_sealed_name().is_some_and(|name| self.metering.find_account_id(name).is_none())
     }
 
-    /// Returns the IDs of the proposals that this ledger has executed and `other` has not.
-    pub fn list_proposals_missing_from(&self, other: &Self) -> Vec<[u8; 16]> {
-        let ids = self.admission.executed_actions.keys().map(|id| **id);
-        ids.chain(self.admission.executed_proposals.iter().copied()).filter(|id| !other.has_executed_id(*id)).collect()
+    /// Returns the IDs of the proposals that this ledger has executed and `other` has not. A top-up's ID is derived
+    /// from its reference, which comes with it.
+    pub fn list_proposals_missing_from(&self, other: &Self) -> Vec<([u8; 16], Option<[u8; 16]>)> {
+        let actions = self.admission.executed_actions.iter().map(|(id, action)| (**id, action.2.as_deref().copied()));
+        let proposals = actions.chain(self.admission.executed_proposals.iter().map(|id| (*id, None)));
+        proposals.filter(|(id, _)| !other.has_executed_id(*id)).collect()
     }
 
     /// Whether `action` repeats `proposal`. Once that is executed, it also recognizes a name that has been resealed.
     pub fn is_repetition(&self, proposal: &Proposal, action: &FounderAction) -> bool {
-        let executed_digests = self.admission.executed_actions.get(&proposal.terms.id);
+        let executed_digests = self.admission.executed_actions.get(&proposal.terms.id).map(|it| (it.0, it.1));
         erase_billing_key(&proposal.terms.action).is_equivalent(&erase_billing_key(action))
-            || (executed_digests == Some(&self.compute_action_digests(action))
+            || (executed_digests == Some(self.compute_action_digests(action))
                 && !self.has_executed_other_action(proposal))
     }
 
     /// Records `proposal` after its action, which may have created its account.
     pub fn record_execution(&mut self, proposal: &Proposal) {
-        let digests = self.compute_action_digests(&erase_billing_key(&proposal.terms.action));
-        self.admission.executed_actions.insert(proposal.terms.id.into(), digests);
+        let action = &proposal.terms.action;
+        let (effect, account) = self.compute_action_digests(&erase_billing_key(action));
+        let reference =
+            if let FounderAction::TopUp { reference, .. } = action { Some((*reference).into()) } else { None };
+        self.admission.executed_actions.insert(proposal.terms.id.into(), ExecutedAction(effect, account, reference));
     }
 
     /// Each founder seals a name differently, so the second digest covers the account's ID instead.

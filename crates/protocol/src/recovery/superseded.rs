@@ -1,7 +1,5 @@
 //! What a node keeps of a history whose last entries the run has given up.
 
-use std::collections::BTreeSet;
-
 use crate::context::Environment;
 use crate::encoding::decode_versioned;
 use crate::event::Event;
@@ -16,7 +14,8 @@ const LOST_PROPOSAL_LOG_NAME: &str = "lost-proposals.log";
 /// Bounds the size of a status.
 const MAX_LISTED_PROPOSAL_COUNT: usize = 100;
 
-type ProposalIds = BTreeSet<[u8; 16]>;
+/// Each proposal's ID, with its reference if it is a top-up.
+type ProposalIds = Vec<([u8; 16], Option<[u8; 16]>)>;
 
 pub(super) fn read_lost_proposals(contents: &StoredContents) -> Result<Option<ProposalIds>, RecordError> {
     Ok(contents.decode_records(LOST_PROPOSAL_LOG_NAME, decode_versioned::<ProposalIds>)?.pop())
@@ -68,7 +67,9 @@ impl SupersededHistory {
             // A superseded restart is not to be repeated.
             let restart_ids = Vec::from_iter(ledger.admission.list_recoveries().map(|proposal| proposal.terms.id));
             let lost_ids = ledger.list_proposals_missing_from(successor);
-            self.lost_proposal_ids.extend(lost_ids.into_iter().filter(|id| !restart_ids.contains(id)));
+            self.lost_proposal_ids.extend(lost_ids.into_iter().filter(|(id, _)| !restart_ids.contains(id)));
+            self.lost_proposal_ids.sort_unstable();
+            self.lost_proposal_ids.dedup();
             if !self.lost_proposal_ids.is_empty() {
                 environment.store_record(LOST_PROPOSAL_LOG_NAME, &self.lost_proposal_ids);
             }
@@ -81,14 +82,18 @@ impl SupersededHistory {
     }
 
     pub(super) fn list_warnings(&self, ledger: &Ledger) -> impl Iterator<Item = String> {
-        let ids = Vec::from_iter(self.lost_proposal_ids.iter().filter(|id| !ledger.has_executed_id(**id)));
+        let ids = Vec::from_iter(self.lost_proposal_ids.iter().filter(|(id, _)| !ledger.has_executed_id(*id)));
+        let commands = ids.iter().take(MAX_LISTED_PROPOSAL_COUNT).map(|(id, reference)| match reference {
+            Some(reference) => format!("top-up --id {}", hex::encode(reference)),
+            None => format!("propose --id {}", hex::encode(id)),
+        });
         let lost_proposals = (!ids.is_empty()).then(|| {
             format!(
-                "a recovery has lost {} deposits or other proposals; repeat each `propose` or `top-up` with its --id, or \
-                 to dismiss them, delete state/{LOST_PROPOSAL_LOG_NAME} and restart this node (at most \
+                "a recovery has lost {} deposits or other proposals; repeat each command with its --id, or to dismiss \
+                 them, delete state/{LOST_PROPOSAL_LOG_NAME} and restart this node (at most \
                  {MAX_LISTED_PROPOSAL_COUNT} are listed): {}",
                 ids.len(),
-                Vec::from_iter(ids.iter().take(MAX_LISTED_PROPOSAL_COUNT).map(hex::encode)).join(", ")
+                Vec::from_iter(commands).join(", ")
             )
         });
         self.notice.clone().into_iter().chain(lost_proposals)

@@ -742,7 +742,7 @@ fn recovery_that_accepts_a_loss_supersedes_confirmed_entries() {
     let expected_total_steps = cluster.ledger.total_steps;
     let witnesses = confirm_entry_without_minority(&mut cluster);
     let minority_ledger = cluster.get_process(0).unwrap().get_ledger().unwrap();
-    let [lost_id] = cluster.ledger.list_proposals_missing_from(minority_ledger).try_into().unwrap();
+    let [(lost_id, _)] = cluster.ledger.list_proposals_missing_from(minority_ledger).try_into().unwrap();
     recover_accepting_loss(&mut cluster, 0);
     cluster.partition.clear();
     cluster.wait_until(|cluster| [1, 2, witnesses[1]].iter().all(|index| has_superseded_ledger(cluster, *index)));
