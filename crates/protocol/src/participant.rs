@@ -332,7 +332,7 @@ impl Participant {
             if let Message::Feed(FeedMessage::Lineage(lineage)) = message {
                 self.record_lineage(&peer, lineage);
             }
-            return;
+            return self.recovery.record_unknown_sender(peer);
         };
         match message {
             _ if self.fork.is_some() => self.handle_message_after_fork(environment, (peer, sender), message),

@@ -16,6 +16,7 @@ use crate::ledger::{Member, MemberId};
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Members that are probably absent are contacted once in this many rounds.
 const ABSENT_MEMBER_PERIOD: u64 = 5;
+const MAX_UNKNOWN_SENDER_COUNT: usize = 16;
 const COORDINATOR_PEER_COUNT: usize = 16;
 /// All members of a run can lose their coordinator at once.
 const MEMBER_PEER_COUNT: usize = 2;
@@ -33,15 +34,23 @@ pub(super) struct HandshakeSchedule {
     round_count: u64,
     /// The connected peers that have been sent the present documents.
     informed_peers: BTreeSet<PublicKey>,
+    /// The peers outside the ledger that have acted as members since the last round.
+    unknown_senders: BTreeSet<PublicKey>,
 }
 
 impl HandshakeSchedule {
     pub fn new(now: Instant) -> Self {
-        Self { round_time: now, round_count: 0, informed_peers: BTreeSet::new() }
+        Self { round_time: now, round_count: 0, informed_peers: BTreeSet::new(), unknown_senders: BTreeSet::new() }
     }
 
     pub fn handle_new_document(&mut self) {
         self.informed_peers.clear();
+    }
+
+    pub fn record_unknown_sender(&mut self, peer: PublicKey) {
+        if self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT {
+            self.unknown_senders.insert(peer);
+        }
     }
 
     /// Returns whether a round is due, and starts it.
@@ -53,11 +62,11 @@ impl HandshakeSchedule {
         is_due
     }
 
-    /// Returns the peers that have connected since the last round.
+    /// Returns the peers that have connected since the last round, and the unknown senders.
     pub fn take_new_peers(&mut self, context: &Context) -> Vec<PublicKey> {
         let links = context.environment.links.iter().filter(|(_, link)| link.unreachable_duration.is_zero());
         let previous = std::mem::replace(&mut self.informed_peers, links.map(|(peer, _)| *peer).collect());
-        self.informed_peers.difference(&previous).copied().collect()
+        self.informed_peers.difference(&previous).copied().chain(std::mem::take(&mut self.unknown_senders)).collect()
     }
 
     /// Returns the members that may be in another generation, or may never have heard of the run.

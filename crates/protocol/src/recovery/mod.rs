@@ -127,6 +127,11 @@ impl RecoveryRole {
         context.environment.send_public_message(first_voter, RecoveryMessage::Submit(proposal));
     }
 
+    /// `peer` acts as a member that the ledger lacks, so an ended generation may have admitted it.
+    pub fn record_unknown_sender(&mut self, peer: PublicKey) {
+        self.handshakes.record_unknown_sender(peer);
+    }
+
     /// Whether the running restart has asked `peer` for its ledger.
     pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {
         self.restart.as_ref().is_some_and(|restart| restart.is_ledger_source(peer))
