@@ -84,6 +84,8 @@ fn start_handshake(
     let Ok(permit) = handshake_permits.clone().try_acquire_owned() else { return incoming.ignore() };
     let task_shared = shared.clone();
     shared.spawn_task(async move {
+        let addresses = [incoming.get_remote_address()];
+        let _guard = task_shared.accepted_addresses.insert(&addresses);
         let release_window = async {
             time::sleep(WINDOW_TIMEOUT).await;
             drop(window_permit);

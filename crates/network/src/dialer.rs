@@ -29,26 +29,30 @@ const FIRST_CONTACT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(4), Duration:
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a connection is established or refused. It limits the rate of dials to a peer that closes them.
 const REDIAL_DELAY: Duration = Duration::from_millis(500);
+/// The interval at which a dial checks whether an inbound handshake has ended.
+const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Bounds that wait before a dial, because the source address of a handshake is not authenticated.
+const MAX_DIAL_DELAY: Duration = Duration::from_millis(500);
 
-/// The number of dials in progress to each address.
+/// The number of handshakes of one direction in progress with each address.
 #[derive(Default)]
-pub(crate) struct DialedAddresses(Mutex<HashMap<TransportAddr, usize>>);
+pub(crate) struct HandshakeAddresses(Mutex<HashMap<TransportAddr, usize>>);
 
-/// Removes one dial's addresses from [`DialedAddresses`] when it is dropped.
-struct DialGuard<'a>(&'a DialedAddresses, &'a [TransportAddr]);
+/// Removes one handshake's addresses from [`HandshakeAddresses`] when it is dropped.
+pub(crate) struct HandshakeGuard<'a>(&'a HandshakeAddresses, &'a [TransportAddr]);
 
-impl DialedAddresses {
+impl HandshakeAddresses {
     pub fn contains(&self, address: &TransportAddr) -> bool {
         self.0.lock().contains_key(address)
     }
 
-    fn insert<'a>(&'a self, addresses: &'a [TransportAddr]) -> DialGuard<'a> {
+    pub fn insert<'a>(&'a self, addresses: &'a [TransportAddr]) -> HandshakeGuard<'a> {
         addresses.iter().for_each(|address| *self.0.lock().entry(address.clone()).or_default() += 1);
-        DialGuard(self, addresses)
+        HandshakeGuard(self, addresses)
     }
 }
 
-impl Drop for DialGuard<'_> {
+impl Drop for HandshakeGuard<'_> {
     fn drop(&mut self) {
         let mut counts = self.0.0.lock();
         for address in self.1 {
@@ -78,11 +82,28 @@ pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId, has_connected: bo
     }
 }
 
+/// Waits, for at most `timeout`, until no inbound handshake from one of `addresses` is in progress.
+async fn wait_for_inbound_handshakes(shared: &Shared, addresses: &[TransportAddr], timeout: Duration) {
+    let deadline = Instant::now() + timeout;
+    while Instant::now() < deadline && addresses.iter().any(|address| shared.accepted_addresses.contains(address)) {
+        time::sleep(HANDSHAKE_POLL_INTERVAL).await;
+    }
+}
+
+/// If both sides dial at once, both send on the connection that the lower key dialed (journal/many-nodes.md).
 async fn attempt_connection(shared: &Arc<Shared>, id: PeerId, addresses: &[String], timeout: Duration) {
     let addresses = shared.dial_policy.resolve_addresses(addresses).await;
     let _guard = shared.dialed_addresses.insert(&addresses);
+    wait_for_inbound_handshakes(shared, &addresses, MAX_DIAL_DELAY).await;
+    if !shared.peers.needs_connection(id) {
+        return;
+    }
+    let start_time = Instant::now();
     match time::timeout(timeout, shared.endpoint.connect(id, &addresses)).await {
         Ok(Ok(connection)) => {
+            if id < shared.peers.local_id {
+                wait_for_inbound_handshakes(shared, &addresses, start_time.elapsed() * 3 / 2).await;
+            }
             shared.peers.add_session(shared, connection);
             time::sleep(REDIAL_DELAY).await;
         }

@@ -108,6 +108,8 @@ impl Peer {
         let superseded_sessions = self.sessions[1..].iter().filter(|other| current.supersedes_session(other));
         superseded_sessions.for_each(|session| session.close_as_superseded());
         let Some(unresponsive_since) = current.get_unresponsive_since() else {
+            let duplicate_sessions = self.sessions[1..].iter().filter(|other| other.duplicates_session(current));
+            duplicate_sessions.for_each(|session| session.close("duplicate"));
             if current.remote_start_time.get().is_some() {
                 self.unreachable_since = None;
             }
@@ -173,7 +175,7 @@ impl State {
 }
 
 pub(crate) struct PeerTable {
-    local_id: PeerId,
+    pub local_id: PeerId,
     state: Mutex<State>,
     queued_bytes: [Arc<AtomicUsize>; 4],
 }
@@ -236,6 +238,10 @@ impl PeerTable {
         session.ranks[priority as usize].send_replace(message.rank);
         session.record_write(priority, message.bytes.len());
         Some(message)
+    }
+
+    pub fn needs_connection(&self, id: PeerId) -> bool {
+        self.state.lock().peers.get(&id).is_some_and(Peer::needs_connection)
     }
 
     /// Returns the addresses for the next dial, or `None` if the dialer should exit.

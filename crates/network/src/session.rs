@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -39,6 +39,8 @@ const QUIET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
 /// The same for an outbound connection that was not retained, such as a joiner's connection to its first contact.
 const TRANSIENT_UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
+/// By then the peer has chosen between the connections of simultaneous dials.
+const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A responsive connection that sends no full packet for this long has an empty send buffer.
 const BUFFER_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long received messages may still be delivered after the connection has closed.
@@ -57,6 +59,7 @@ pub(crate) struct Session {
     wakeups: [Notify; 4],
     /// The unwritten part of the `Tensor` message that has left the queue.
     unwritten_tensor_bytes: AtomicUsize,
+    has_inbound_stream: AtomicBool,
     activity: Mutex<Activity>,
 }
 
@@ -64,6 +67,7 @@ struct Activity {
     last_use_time: Instant,
     is_retained: bool,
     last_write_time: Option<Instant>,
+    last_receive_time: Option<Instant>,
     check_time: Instant,
     /// An acknowledgement has arrived after this time.
     last_response_time: Instant,
@@ -90,6 +94,7 @@ impl Session {
             last_use_time: Instant::now(),
             is_retained: connection.side().is_server(),
             last_write_time: None,
+            last_receive_time: None,
             check_time: Instant::now(),
             last_response_time: Instant::now(),
             ack_frame_count: 0,
@@ -111,6 +116,7 @@ impl Session {
             ranks: Default::default(),
             wakeups: Default::default(),
             unwritten_tensor_bytes: AtomicUsize::new(0),
+            has_inbound_stream: AtomicBool::new(false),
             activity: Mutex::new(activity),
         })
     }
@@ -186,6 +192,21 @@ impl Session {
             && self.creation_time > other.creation_time + RESPONSE_TIMEOUT
             && self.get_last_use_time() > last_response_time
             && self.connection.close_reason().is_none()
+    }
+
+    /// Returns whether neither side has sent a message on this session, and the same process has sent one on `other`
+    /// since `DUPLICATE_TIMEOUT` after this one's creation. Closing this session then loses nothing.
+    pub fn duplicates_session(&self, other: &Self) -> bool {
+        let receive_time = other.activity.lock().last_receive_time;
+        self.remote_start_time.get().is_some_and(|time| Some(time) == other.remote_start_time.get())
+            && receive_time.is_some_and(|time| time > self.creation_time + DUPLICATE_TIMEOUT)
+            && !self.has_written()
+            && !self.has_inbound_stream.load(Ordering::Relaxed)
+    }
+
+    pub fn record_message(&self, priority: Priority) {
+        self.record_use(priority == Priority::Tensor);
+        self.activity.lock().last_receive_time = Some(Instant::now());
     }
 
     pub fn has_written(&self) -> bool {
@@ -304,6 +325,7 @@ impl Session {
             tokio::select! {
                 biased;
                 stream = self.connection.accept_uni() => {
+                    self.has_inbound_stream.store(true, Ordering::Relaxed);
                     let (shared, session, stream) = (shared.clone(), self.clone(), stream?);
                     readers.spawn(async move { stream::read_messages(&shared, &session, stream).await });
                 }

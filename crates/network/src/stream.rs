@@ -158,7 +158,7 @@ pub(crate) async fn read_messages(
         let (bytes, reservation) = buffer.into_parts();
         shared.received_bytes[priority as usize].fetch_add(length as u64, Ordering::Relaxed);
         shared.scheduler.record_received(length);
-        session.record_use(priority == Priority::Tensor);
+        session.record_message(priority);
         let message = Incoming { peer: session.peer, priority, bytes, _reservation: reservation };
         shared.incoming.send(message).await.map_err(|_| StreamError::ReceiverDropped)?;
     }

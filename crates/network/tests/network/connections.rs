@@ -69,6 +69,38 @@ async fn simultaneous_dials_lose_and_reorder_nothing() {
     }
 }
 
+/// The offsets cover every order of the two handshakes' packets.
+#[tokio::test]
+async fn simultaneous_dials_leave_one_connection() {
+    let link = LinkConditions::new(100_000_000, Duration::from_millis(200));
+    let exchange_messages = async |keys: [u8; 2], offset: Duration| {
+        let [first, second] = keys.map(|key| build_emulated_config(key, link.clone()));
+        let (mut first, mut second) = Node::start_pair(first, second).await;
+        first.network.send(second.id, Priority::Tensor, vec![0].into());
+        tokio::time::sleep(offset).await;
+        second.network.send(first.id, Priority::Tensor, vec![0].into());
+        let receive_both = async |first: &mut Node, second: &mut Node| {
+            first.receive_message().await;
+            second.receive_message().await;
+        };
+        receive_both(&mut first, &mut second).await;
+        let deadline = tokio::time::Instant::now() + TIMEOUT;
+        for round in 0.. {
+            if round > 2 && [&first, &second].iter().all(|node| node.network.get_traffic().connection_count == 1) {
+                break;
+            }
+            assert!(tokio::time::Instant::now() < deadline, "two connections remain with offset {offset:?}");
+            first.network.send(second.id, Priority::Tensor, vec![0].into());
+            second.network.send(first.id, Priority::Tensor, vec![0].into());
+            receive_both(&mut first, &mut second).await;
+        }
+    };
+    for keys in [[1, 2], [2, 1]] {
+        let run_case = |milliseconds| exchange_messages(keys, Duration::from_millis(milliseconds));
+        tokio::join!(run_case(0), run_case(50), run_case(150), run_case(250), run_case(450));
+    }
+}
+
 #[tokio::test]
 async fn reaches_a_restarted_peer_that_does_not_dial() {
     for build_config in CONFIG_BUILDERS {
