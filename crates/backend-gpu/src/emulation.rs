@@ -18,8 +18,11 @@ use shapeshift_model::{
 use crate::busy_time::record_busy_duration;
 use crate::{DeviceWorkload, GpuProfile, generate_values};
 
-/// A prime, so that no two rows of a tensor are equal.
-const NOISE_LENGTH: usize = 4_194_301;
+/// The number of values that `fill_with_noise` computes from one pair of offsets.
+const NOISE_WINDOW_LENGTH: usize = 1 << 12;
+const NOISE_TABLE_LENGTH: usize = 1 << 15;
+/// The number of gradient values that one thread fills at a time.
+const PARALLEL_CHUNK_LENGTH: usize = 1 << 21;
 const ACTIVATION_GRADIENT_RMS: f32 = 1e-9;
 const WEIGHT_GRADIENT_RMS: f32 = 1e-6;
 /// Over the gradient's RMS.
@@ -33,8 +36,8 @@ pub struct EmulatedGpu {
     queue: Mutex<()>,
     /// Each tape that the GPU holds has a clone.
     tape_marker: Arc<()>,
-    /// Nearly Gaussian with variance 1, which is the distribution that compresses least.
-    noise: Vec<f32>,
+    /// The sum of a value from each is nearly Gaussian with variance 1, which is the distribution that compresses least.
+    noise_tables: [Vec<f32>; 2],
 }
 
 pub struct EmulatedTape {
@@ -55,11 +58,15 @@ fn get_sizes(state: &StageState, row_count: usize) -> StageSizes {
 
 impl EmulatedGpu {
     pub fn new(profile: GpuProfile) -> Self {
-        let mut noise = vec![0.0; NOISE_LENGTH];
-        for seed in 0..12 {
-            noise.iter_mut().zip(generate_values(NOISE_LENGTH, seed)).for_each(|(sum, term)| *sum += term / 2.0);
-        }
-        Self { profile, queue: Mutex::default(), tape_marker: Arc::default(), noise }
+        let noise_tables = [0..6, 6..12].map(|seeds| {
+            let mut table = vec![0.0; NOISE_TABLE_LENGTH];
+            for seed in seeds {
+                let terms = generate_values(NOISE_TABLE_LENGTH, seed);
+                table.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term / 2.0);
+            }
+            table
+        });
+        Self { profile, queue: Mutex::default(), tape_marker: Arc::default(), noise_tables }
     }
 
     fn occupy_gpu(&self, seconds: f64) {
@@ -67,10 +74,16 @@ impl EmulatedGpu {
         record_busy_duration(|| std::thread::sleep(Duration::from_secs_f64(seconds)));
     }
 
+    /// Adds windows of the two tables at independent offsets, so that the values do not repeat although the tables are small.
     fn fill_with_noise(&self, values: &mut [f32], rms: f32) {
-        for chunk in values.chunks_mut(NOISE_LENGTH / 2) {
-            let noise = &self.noise[rand::rng().random_range(..NOISE_LENGTH / 2)..];
-            chunk.iter_mut().zip(noise).for_each(|(value, noise)| *value = rms * noise);
+        for chunk in values.chunks_mut(NOISE_WINDOW_LENGTH) {
+            let choose_offset = || rand::rng().random_range(..NOISE_TABLE_LENGTH - NOISE_WINDOW_LENGTH);
+            let [first, second] = self.noise_tables.each_ref().map(|table| &table[choose_offset()..]);
+            chunk
+                .iter_mut()
+                .zip(first)
+                .zip(second)
+                .for_each(|((value, first), second)| *value = rms * (first + second));
         }
     }
 
@@ -100,7 +113,10 @@ impl EmulatedGpu {
         let gradient_rms = compute_rms(update.gradient).max(f32::MIN_POSITIVE);
         let factor = step_size / gradient_rms / (1.0 + DITHER_RMS * DITHER_RMS).sqrt();
         // A reduced gradient has few distinct values, unlike a sum of many.
-        let (noise, dither) = (self.noise.iter().cycle(), DITHER_RMS * gradient_rms);
+        let dither = DITHER_RMS * gradient_rms;
+        // Every replica needs the same values. With coprime lengths, the period is their product.
+        let [first, second] = &self.noise_tables;
+        let noise = first.iter().cycle().zip(second[1..].iter().cycle()).map(|(first, second)| first + second);
         for (((weight, momentum), gradient), noise) in
             update.weights.iter_mut().zip(update.momentum).zip(update.gradient).zip(noise)
         {
@@ -220,7 +236,7 @@ impl Device for EmulatedGpu {
             let indices = sum.state.get_weights().get_layout().extend_to_matrices(&value_indices);
             self.occupy_gpu(self.profile.estimate_transfer_seconds(size_of::<f32>() * indices.len()));
             let mut window = GradientSum::create_window(indices);
-            let chunks = window.as_mut_slice().par_chunks_mut(NOISE_LENGTH / 2);
+            let chunks = window.as_mut_slice().par_chunks_mut(PARALLEL_CHUNK_LENGTH);
             chunks.for_each(|chunk| self.fill_with_noise(chunk, WEIGHT_GRADIENT_RMS));
             window
         })))
