@@ -2,7 +2,8 @@
 //!
 //! The distance between two samples is uniform, so the next one is never predictable, and never far.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use rand::Rng;
 use shapeshift_model::compute::ResultKind;
@@ -22,6 +23,17 @@ const UNPROVEN_RATE_FACTOR: f64 = 3.0;
 
 pub(super) fn is_reduction_part(kind: ResultKind) -> bool {
     matches!(kind, ResultKind::WeightGradient | ResultKind::ShardSum)
+}
+
+/// Returns the first of `candidates` that satisfies `is_checker`, in cyclic order from `producer`. Every receiver calls
+/// this for every producer in every step, so it evaluates no later candidate.
+fn find_next_checker(
+    candidates: impl Iterator<Item = MemberId>,
+    producer: MemberId,
+    is_checker: impl Fn(MemberId) -> bool,
+) -> Option<MemberId> {
+    let mut queue = BinaryHeap::from_iter(candidates.map(|id| Reverse((id < producer, id))));
+    std::iter::from_fn(|| queue.pop()).map(|Reverse((_, id))| id).find(|id| is_checker(*id))
 }
 
 pub(super) struct SampleSchedule {
@@ -82,12 +94,10 @@ impl SampleSchedule {
             return owners.iter().filter(|owner| **owner == producer).count();
         }
         let owners = work.get_reduction_record().shards.iter().map(|(owner, _)| *owner);
-        let mut checkers = BTreeSet::from_iter(ledger.list_checkers(producer));
-        let has_owner = owners.clone().any(|owner| checkers.contains(&owner));
-        let recipients = BTreeSet::from_iter(ledger.get_update_recipients(stage_index));
-        checkers
-            .retain(|id| if has_owner { owners.clone().any(|owner| owner == *id) } else { recipients.contains(id) });
-        let is_primary = checkers.range(producer..).chain(&checkers).next() == Some(&member_id);
+        let is_checker = |id| ledger.is_live(id) && ledger.may_check_work(id, producer);
+        let primary_checker = find_next_checker(owners.clone(), producer, is_checker)
+            .or_else(|| find_next_checker(ledger.get_update_recipients(stage_index), producer, is_checker));
+        let is_primary = primary_checker == Some(member_id);
         let factor = if is_primary || self.is_retry {
             1
         } else {
@@ -98,5 +108,25 @@ impl SampleSchedule {
             _ => *owner == member_id || (*owner == producer && !work.get_reduction_record().has_error_feedback),
         };
         factor * owners.filter(is_counted).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn find_the_next_checker_without_evaluating_later_candidates() {
+        for (producer, expected_checker, expected_count) in [(0, 1, 2), (79, 81, 3), (155, 1, 3)] {
+            let evaluation_count = Cell::new(0);
+            let is_checker = |id: MemberId| {
+                evaluation_count.set(evaluation_count.get() + 1);
+                id.0 != producer && id.0 % 2 == 1
+            };
+            let checker = find_next_checker((0..156).rev().map(MemberId), MemberId(producer), is_checker);
+            assert_eq!((checker, evaluation_count.get()), (Some(MemberId(expected_checker)), expected_count));
+        }
     }
 }
