@@ -7,6 +7,10 @@ const MAX_OWNER_SLOWDOWN: f64 = 4.0;
 /// The part of a stage's slack that fewer owners may use up.
 const SLACK_FRACTION: f64 = 0.25;
 const MIN_OWNER_COUNT: usize = 2;
+/// Up to this many replicas own shards in overlapped steps, however small the gradient is.
+const UNLIMITED_OWNER_COUNT: usize = 24;
+/// Further ones do only while the upload of the sums would take longer than this part of the stage's round trip.
+const MAX_BROADCAST_ROUND_TRIPS: f64 = 0.25;
 const MAX_WEIGHT: f64 = 8.0;
 const MIN_TOTAL_WEIGHT: usize = 16;
 
@@ -48,11 +52,28 @@ impl ShardCosts {
     }
 }
 
+/// Returns the indices of the replicas that may own shards in overlapped steps. Each owner costs every replica two
+/// messages a step and a connection, so a large stage gets only as many as its gradient needs (journal/many-nodes.md).
+fn list_owner_candidates(stage: &[ReplicaCost]) -> Vec<usize> {
+    let fastest_seconds = stage.iter().map(|replica| replica.reduction_seconds).fold(f64::INFINITY, f64::min);
+    let mut candidates = Vec::from_iter(0..stage.len());
+    candidates.retain(|index| stage[*index].reduction_seconds <= MAX_OWNER_SLOWDOWN * fastest_seconds);
+    let get_seconds = |index: &usize| get_exchange_seconds(stage, *index, 1.0 / UNLIMITED_OWNER_COUNT as f64);
+    candidates.sort_by(|left, right| get_seconds(left).total_cmp(&get_seconds(right)));
+    let round_trip_seconds = candidates.first().map_or(0.0, |index| stage[*index].stage_round_trip_seconds);
+    let mut total_speed = 0.0;
+    let last_rank = candidates.iter().position(|index| {
+        total_speed += 1.0 / stage[*index].reduction_seconds;
+        (stage.len() - 1) as f64 / total_speed <= MAX_BROADCAST_ROUND_TRIPS * round_trip_seconds
+    });
+    candidates.truncate(last_rank.map_or(stage.len(), |rank| UNLIMITED_OWNER_COUNT.max(rank + 1)));
+    candidates.sort_unstable();
+    candidates
+}
+
 /// The weights with the shortest exchange: on fast uplinks that are near the other replicas.
 pub(super) fn choose_fastest_shard_weights(stage: &[ReplicaCost]) -> Vec<u16> {
-    let fastest_seconds = stage.iter().map(|replica| replica.reduction_seconds).fold(f64::INFINITY, f64::min);
-    let owners =
-        (0..stage.len()).filter(|index| stage[*index].reduction_seconds <= MAX_OWNER_SLOWDOWN * fastest_seconds);
+    let owners = list_owner_candidates(stage).into_iter();
     let (total_weight, mut weights) = (MIN_TOTAL_WEIGHT.next_multiple_of(stage.len()), vec![0; stage.len()]);
     for _ in 0..total_weight {
         let get_seconds =

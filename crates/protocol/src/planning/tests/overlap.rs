@@ -102,6 +102,17 @@ fn put_shards_on_fast_uplinks_near_the_other_replicas() {
 }
 
 #[test]
+fn large_stage_gets_only_the_shard_owners_that_its_gradient_needs() {
+    let count_owners = |replica_count, megabits| {
+        let model = create_model([2, replica_count, replica_count], |_| (None, megabits, 1.0));
+        shards::choose_fastest_shard_weights(&model.stages[0]).into_iter().filter(|weight| *weight > 0).count()
+    };
+    assert_eq!([20, 64, 156].map(|replica_count| count_owners(replica_count, 1000.0)), [20, 24, 24]);
+    // 155 uploads of 8.5 ms fit into a quarter of the 120 ms round trip on 44 uplinks.
+    assert_eq!([400.0, 100.0].map(|megabits| count_owners(156, megabits)), [44, 156]);
+}
+
+#[test]
 fn keep_the_plan_under_noise_and_most_links_after_a_failure() {
     let create_cluster = || set_depth(create_commons_model([32, 8, 512], &mut ChaCha8Rng::seed_from_u64(2)), 8);
     let (mut model, rng) = (create_cluster(), &mut ChaCha8Rng::seed_from_u64(3));
