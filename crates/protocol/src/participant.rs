@@ -30,7 +30,7 @@ use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
     BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, PendingReports,
-    ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, WitnessSurvey, send_proposals,
+    ProposalRouter, ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, WitnessSurvey,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
@@ -108,6 +108,7 @@ pub(crate) struct Participant {
     last_rotation: (Option<u64>, Instant),
     delay_monitor: DelayMonitor,
     metrics_poller: MetricsPoller,
+    proposal_router: ProposalRouter,
     clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
     departure: Departure,
@@ -166,6 +167,7 @@ impl Participant {
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
             metrics_poller: MetricsPoller::default(),
+            proposal_router: ProposalRouter::default(),
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
             departure_barrier: DepartureBarrier::default(),
@@ -287,11 +289,7 @@ impl Participant {
             }
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
-            Input::RefreshStageMetrics => {
-                if let Some(announcement) = self.group.announcements.get_announcement() {
-                    self.metrics_poller.send_due_request(context, announcement.member_id);
-                }
-            }
+            Input::RefreshStageMetrics => self.metrics_poller.send_due_request(context, &self.group),
             Input::ConfirmLedger => context.environment.confirmation.is_requested = true,
             Input::Links { .. } | Input::MemoryLimits(_) | Input::AddressesChanged(_) => {}
         }
@@ -387,15 +385,14 @@ impl Participant {
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);
         self.report_monitor.check_own_state(context, report.health, announcement.map(|it| it.member_id));
-        announcement.into_iter().for_each(|it| self.metrics_poller.poll_while_stalled(context, it.member_id));
+        if announcement.is_some() {
+            self.metrics_poller.poll_while_stalled(context, &self.group);
+        }
         self.group.set_own_report(context, report);
         let proposals = std::mem::take(&mut context.environment.proposals);
-        match (&mut self.coordinator, self.group.announcements.get_announcement()) {
-            (Some(coordinator), _) => coordinator.queue_commands(proposals),
-            (None, Some(announcement)) if !proposals.is_empty() => {
-                send_proposals(context, announcement.member_id, proposals)
-            }
-            (None, _) => {}
+        match &mut self.coordinator {
+            Some(coordinator) => coordinator.queue_commands(proposals),
+            None => self.proposal_router.route_proposals(context, &self.group, proposals),
         }
         self.advance_coordinator(environment);
     }

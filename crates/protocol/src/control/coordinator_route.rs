@@ -1,12 +1,15 @@
 //! Chooses the voters through which reports and proposals reach the coordinator.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 
+use super::StageGroup;
 use crate::context::Context;
+use crate::ledger::admission::AdmissionCommand;
+use crate::ledger::checkpoints::CheckpointCommand;
 use crate::ledger::evidence::Submission;
-use crate::ledger::{Ledger, MemberId};
+use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::{ControlMessage, FeedMessage, Message};
 
 /// How many voters a lead without contact asks at a time.
@@ -15,6 +18,10 @@ const ALTERNATE_COUNT: usize = 2;
 const ALTERNATE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After this long, reports also go to the members of stage 0 that are not voters.
 const VOTER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A member that has repeated its proposals for this long bypasses its lead, which may be dropping them.
+const LEAD_RELAY_TIMEOUT: Duration = Duration::from_secs(4);
+/// Exceeds the interval at which a member repeats a proposal.
+const MAX_REPETITION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns the other voters in the order in which they campaign when `coordinator` fails, live ones first.
 fn list_successors(ledger: &Ledger, coordinator: Option<MemberId>) -> Vec<MemberId> {
@@ -54,9 +61,59 @@ pub(super) fn choose_alternates(
     alternates
 }
 
+/// Whether most members of a run may propose `command` at the same time. Its author signs it, so a relay cannot forge it.
+pub(crate) fn is_bulk_command(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::Admission(AdmissionCommand::RequestAccess(_))
+            | Command::Checkpoint(CheckpointCommand::ReportFiles { .. })
+    )
+}
+
+/// Sends bulk commands through the stage's lead, so that they do not connect every member to the coordinator.
+#[derive(Default)]
+pub(crate) struct ProposalRouter {
+    /// The first and the last time in the present series of repeated bulk commands.
+    series_times: Option<(Instant, Instant)>,
+}
+
+impl ProposalRouter {
+    pub fn route_proposals(&mut self, context: &mut Context, group: &StageGroup, submissions: Vec<Submission>) {
+        let Some(announcement) = group.announcements.get_announcement().filter(|_| !submissions.is_empty()) else {
+            return;
+        };
+        let (now, margin) = (context.now, context.environment.timeout_margin);
+        if submissions.iter().all(|submission| is_bulk_command(&submission.command)) {
+            let series = self.series_times.filter(|(_, last_time)| now - *last_time < MAX_REPETITION_INTERVAL + margin);
+            let start_time = series.map_or(now, |(start_time, _)| start_time);
+            self.series_times = Some((start_time, now));
+            if let Some(lead_id) = group.get_relaying_lead(context)
+                && now - start_time < LEAD_RELAY_TIMEOUT + margin
+            {
+                return context.send(lead_id, Message::Control(ControlMessage::Proposals(submissions)));
+            }
+        }
+        send_proposals(context, announcement.member_id, submissions);
+    }
+}
+
+/// Passes a follower's bulk commands on to the coordinator.
+pub(crate) fn relay_bulk_commands(
+    context: &mut Context,
+    group: &StageGroup,
+    proposer: MemberId,
+    mut submissions: Vec<Submission>,
+) {
+    submissions.retain(|submission| is_bulk_command(&submission.command));
+    if let Some(announcement) = group.announcements.get_announcement().filter(|_| !submissions.is_empty()) {
+        let message = ControlMessage::RelayedProposals { proposer, submissions };
+        context.send(announcement.member_id, Message::Control(message));
+    }
+}
+
 /// Sends `submissions` to `coordinator`, and while that link is broken also to a random other voter, if possible to one
 /// whose link is not.
-pub(crate) fn send_proposals(context: &mut Context, coordinator: MemberId, submissions: Vec<Submission>) {
+fn send_proposals(context: &mut Context, coordinator: MemberId, submissions: Vec<Submission>) {
     let message = Message::Control(ControlMessage::Proposals(submissions));
     let is_broken = |member_id| context.get_link(member_id).is_some_and(|link| !link.unreachable_duration.is_zero());
     if is_broken(coordinator) {

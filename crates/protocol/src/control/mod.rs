@@ -39,7 +39,7 @@ pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
 pub(crate) use self::confirmation::LedgerConfirmer;
 pub(crate) use self::coordinator::Coordinator;
-pub(crate) use self::coordinator_route::send_proposals;
+pub(crate) use self::coordinator_route::{ProposalRouter, is_bulk_command, relay_bulk_commands};
 pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::handover::describe_handover_wait;
 pub(crate) use self::lead_penalties::ReportMonitor;

@@ -116,6 +116,11 @@ impl StageGroup {
             || self.own_reporter.as_ref().is_some_and(|reporter| reporter.has_coordinator_contact(now))
     }
 
+    /// The lead through which this node reaches the coordinator. Stage 0 is connected to the coordinator anyway.
+    pub fn get_relaying_lead(&self, context: &Context) -> Option<MemberId> {
+        self.lead_id.filter(|_| context.stage_index != 0 && !self.is_lead())
+    }
+
     /// Whether this node follows a lead that reaches the coordinator and whose latest heartbeat is not overdue.
     pub fn has_punctual_lead(&self, now: Instant, margin: Duration) -> bool {
         let lead = self.lead_id.and_then(|lead_id| self.peers.get(&lead_id));

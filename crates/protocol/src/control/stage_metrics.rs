@@ -1,17 +1,21 @@
 //! Carries each stage's gradient norm, progress and missing input to the nodes that export them or wait for a step.
 //!
-//! Leads report them to the coordinator, which those nodes poll. The ledger would send them to every node.
+//! Leads report them to the coordinator. Stage 0 and the leads poll it, and every other node polls its lead, so the
+//! coordinator's connections do not grow with the stages' size. The ledger would send them to every node.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use super::StageGroup;
 use super::stage_summary::StageView;
 use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AwaitedResult, ControlMessage, Message, MissingInput, PassCounts, StageMetrics};
 use crate::status::Status;
 
-const FIRST_STAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Every volunteer may export metrics, and all replies share the coordinator's uplink.
+/// The interval in stage 0, and the shortest one of a lead that polls for its followers.
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Every volunteer may export metrics, and a stage's replies share its lead's uplink.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// After this long without a saved step, every node polls, so that its status names a missing input.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -48,25 +52,50 @@ pub(crate) struct MetricsPoller {
     request_time: Option<Instant>,
     /// The last reply.
     stages: Vec<StageMetrics>,
+    reply_time: Option<Instant>,
+    /// The followers that get the next reply.
+    requesters: BTreeSet<MemberId>,
 }
 
 impl MetricsPoller {
-    pub fn send_due_request(&mut self, context: &mut Context, coordinator_id: MemberId) {
-        let interval = if context.stage_index == 0 { FIRST_STAGE_POLL_INTERVAL } else { POLL_INTERVAL };
+    pub fn send_due_request(&mut self, context: &mut Context, group: &StageGroup) {
+        self.send_request(context, group, if context.stage_index == 0 { MIN_POLL_INTERVAL } else { POLL_INTERVAL });
+    }
+
+    /// Sends a request unless the last one is more recent than `interval`.
+    fn send_request(&mut self, context: &mut Context, group: &StageGroup, interval: Duration) {
+        let Some(announcement) = group.announcements.get_announcement() else { return };
         if self.request_time.is_none_or(|time| context.now - time >= interval) {
             self.request_time = Some(context.now);
-            context.send(coordinator_id, Message::Control(ControlMessage::MetricsRequest));
+            let source = group.get_relaying_lead(context).unwrap_or(announcement.member_id);
+            context.send(source, Message::Control(ControlMessage::MetricsRequest));
         }
     }
 
-    pub fn poll_while_stalled(&mut self, context: &mut Context, coordinator_id: MemberId) {
+    /// Answers `follower` with a recent reply of the coordinator, or else with the next one.
+    pub fn handle_follower_request(&mut self, context: &mut Context, group: &StageGroup, follower: MemberId) {
+        self.requesters.insert(follower);
+        if self.reply_time.is_some_and(|time| context.now - time < MIN_POLL_INTERVAL) {
+            self.answer_requesters(context);
+        } else {
+            self.send_request(context, group, MIN_POLL_INTERVAL);
+        }
+    }
+
+    fn answer_requesters(&mut self, context: &mut Context) {
+        for requester in std::mem::take(&mut self.requesters) {
+            context.send(requester, Message::Control(ControlMessage::Metrics(self.stages.clone())));
+        }
+    }
+
+    pub fn poll_while_stalled(&mut self, context: &mut Context, group: &StageGroup) {
         let saved_step = context.ledger.get_saved_step();
         let previous_save = self.last_save.take_if(|(step, _)| *step != saved_step || !context.ledger.is_training());
         if let Some((_, time)) = previous_save.filter(|(step, _)| *step != saved_step) {
             self.save_interval = Some((context.now - time).max(self.save_interval.unwrap_or_default() / 2));
         }
         if context.now - self.last_save.get_or_insert((saved_step, context.now)).1 > STALL_THRESHOLD {
-            self.send_due_request(context, coordinator_id);
+            self.send_due_request(context, group);
         }
     }
 
@@ -83,9 +112,10 @@ impl MetricsPoller {
         })
     }
 
-    pub fn handle_reply(&mut self, ledger: &Ledger, stages: Vec<StageMetrics>) {
-        if stages.len() == ledger.get_stage_count() {
-            self.stages = stages;
+    pub fn handle_reply(&mut self, context: &mut Context, stages: Vec<StageMetrics>) {
+        if stages.len() == context.ledger.get_stage_count() {
+            (self.stages, self.reply_time) = (stages, Some(context.now));
+            self.answer_requesters(context);
         }
     }
 

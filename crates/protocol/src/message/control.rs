@@ -31,9 +31,9 @@ pub enum ControlMessage {
     RelayedReport { lead_id: MemberId, report: Box<StageReport> },
     /// The coordinator's answer to a `RelayedReport` that it has accepted.
     RelayedReply { lead_id: MemberId },
-    /// From a voter to the coordinator.
+    /// To the coordinator, from a voter or from the proposer's lead.
     RelayedProposals { proposer: MemberId, submissions: Vec<Submission> },
-    /// From a node that exports metrics to the coordinator.
+    /// From a node that needs metrics to its lead, and from there or from stage 0 to the coordinator.
     MetricsRequest,
     /// The answer, by stage.
     Metrics(Vec<StageMetrics>),

@@ -2,7 +2,7 @@
 
 use super::Participant;
 use crate::context::Environment;
-use crate::control::relay_message;
+use crate::control::{is_bulk_command, relay_bulk_commands, relay_message};
 use crate::identity::PublicKey;
 use crate::ledger::MemberId;
 use crate::ledger::evidence::{EvidenceError, Submission};
@@ -38,6 +38,7 @@ impl Participant {
                 && ledger.members.contains_key(&member_id)
                 && !ledger.admission.is_removed(member_id)
         };
+        let is_follower = sender_stage == context.stage_index && sender_stage != 0;
         match message {
             ControlMessage::Heartbeat(heartbeat) if sender_stage == context.stage_index => {
                 let peer_index = heartbeat.ledger_index;
@@ -61,15 +62,26 @@ impl Participant {
             ControlMessage::LeadObjection => {
                 self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))
             }
+            ControlMessage::Proposals(submissions) if is_follower => {
+                if self.group.is_lead() {
+                    relay_bulk_commands(context, &self.group, sender, submissions);
+                }
+            }
             ControlMessage::Proposals(submissions) if self.coordinator.is_none() => {
                 let message = ControlMessage::RelayedProposals { proposer: sender, submissions };
                 relay_message(context, self.group.announcements.get_announcement(), message);
             }
-            ControlMessage::Proposals(submissions) => self.queue_proposals(environment, sender, submissions),
+            ControlMessage::Proposals(submissions) => self.queue_proposals(environment, [sender; 2], submissions),
             ControlMessage::RelayedProposals { proposer, submissions } if sender_stage == 0 => {
                 if may_relay(proposer) {
-                    self.queue_proposals(environment, proposer, submissions);
+                    self.queue_proposals(environment, [proposer; 2], submissions);
                 }
+            }
+            ControlMessage::RelayedProposals { proposer, mut submissions }
+                if ledger.is_quorum_member(sender) && ledger.get_member_stage(proposer) == Some(sender_stage) =>
+            {
+                submissions.retain(|submission| is_bulk_command(&submission.command));
+                self.queue_proposals(environment, [proposer, sender], submissions);
             }
             ControlMessage::RelayedReport { lead_id, report } if sender_stage == 0 => {
                 let Some(coordinator) = self.coordinator.as_mut().filter(|_| may_relay(lead_id)) else { return };
@@ -89,9 +101,16 @@ impl Participant {
             ControlMessage::MetricsRequest => {
                 if let Some(stages) = self.coordinator.as_ref().map(|role| role.list_stage_metrics(context)) {
                     context.send(sender, Message::Control(ControlMessage::Metrics(stages)));
+                } else if is_follower && self.group.is_lead() {
+                    self.metrics_poller.handle_follower_request(context, &self.group, sender);
                 }
             }
-            ControlMessage::Metrics(stages) if sender_stage == 0 => self.metrics_poller.handle_reply(ledger, stages),
+            ControlMessage::Metrics(stages) if sender_stage == 0 => self.metrics_poller.handle_reply(context, stages),
+            ControlMessage::Metrics(stages) if sender_stage == context.stage_index => {
+                if self.group.get_relaying_lead(context) == Some(sender) {
+                    self.metrics_poller.handle_reply(context, stages);
+                }
+            }
             _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this control message")),
         }
     }
@@ -127,7 +146,13 @@ impl Participant {
         context.send(lead_id, Message::Control(reply));
     }
 
-    fn queue_proposals(&mut self, environment: &mut Environment, proposer: MemberId, submissions: Vec<Submission>) {
+    /// Invalid evidence counts against `source`, which is `proposer` or the lead that claims to relay for it.
+    fn queue_proposals(
+        &mut self,
+        environment: &mut Environment,
+        [proposer, source]: [MemberId; 2],
+        submissions: Vec<Submission>,
+    ) {
         let Some(coordinator) = &mut self.coordinator else { return };
         let context = &mut self.process.get_context(environment);
         let unix_time = context.environment.get_unix_time().as_secs();
@@ -139,7 +164,7 @@ impl Participant {
                     Ok(()) => true,
                     Err(EvidenceError::Outdated) => false,
                     Err(error) => {
-                        context.reject_message(proposer, error);
+                        context.reject_message(source, error);
                         false
                     }
                 }

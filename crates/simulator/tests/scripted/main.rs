@@ -9,6 +9,7 @@ mod confirmation;
 mod containment;
 mod control_bytes;
 mod control_timing;
+mod coordinator_peers;
 mod credit;
 mod deletions;
 mod departures;
