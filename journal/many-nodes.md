@@ -1,0 +1,71 @@
+# Costs that grew with the number of nodes
+
+A stage of 156 replicas took 3.7 times as long for a step as one of 20, at equal work a node. Its nodes had 294 connections,
+and the coordinator of 640 nodes had 515.
+
+## The coordinator's connections
+
+After 5 s without a save, every node polled the coordinator for the stages' metrics, and a real step always takes longer.
+Every member also sent it requests for access and reports of checkpoint files, which many send at the same moment.
+
+| Option | Result |
+| --- | --- |
+| Poll only after three save intervals | Not built. A real stall would still connect every node, when the coordinator can least afford it |
+| Metrics in every report reply and heartbeat | Not built. That adds all stages' figures to every heartbeat, four times a second |
+| Poll the lead, which polls the coordinator at most once a second | Chosen. The coordinator has one control peer in each other stage, whatever its size (`coordinator_peers.rs`) |
+
+The lead relays only commands that their author signs, so it cannot forge one. It can drop one, so after 4 s the author
+bypasses it. Verdicts always go directly. Applicants still dial voters for their admission.
+
+## Simultaneous dials
+
+A dialer completes its handshake half a round trip before the acceptor. When two nodes dialed each other, each had therefore
+written to its own connection before it learned of the other, and the rule that prefers the lower key's never applied.
+
+Moving a used connection's traffic was rejected: it either reorders messages or pauses heartbeats for a round trip.
+Ignoring the higher key's handshake was rejected because a restarted peer would wait for the other side's backoff. Instead,
+no dial starts during an inbound handshake from its address, and the higher key waits for one before it uses its own
+connection. A connection on which neither side has sent is closed once the peer has used the other one 3 s later.
+
+In 3 x 8 at 400 ms, where a node has 23 peers, its median number of connections fell from 40 to 27.5 (one run each, on
+overloaded cores, the second with an unoptimized build). Why some duplicates remain is not known.
+
+## Shard owners and samples
+
+In overlapped steps every replica owned a shard, so a step took two messages between every pair. With 156 replicas of the
+stand-in, each carried about 1 KB. Beyond 24 owners, the planner now adds only as many as bring the upload of the sums below
+a quarter of the stage's round trip. A real-size gradient never reaches that, so it still uses every uplink.
+
+`count_results_per_step` searched the owners for every checker of every producer, which is cubic for one node and step. It
+now stops at the first checker, and chooses the same one.
+
+The effect of these two changes on the step of 3 x 156 has not been measured. The 5,803 state transfers of that run are
+probably fetches of updates by replicas whose broadcast was over 500 ms late on the overloaded machine; that is unconfirmed.
+
+## Memory
+
+Anonymous memory of a node in 3 x 8 with two steps in flight and 256 tokens a replica, from one run each. The resident size
+adds 40 MB of code, which all processes share.
+
+| Case | MB |
+| --- | --- |
+| Emulated GPU with a noise table of 16 MB | 59.9 to 61.3, three runs |
+| With two tables of 128 KB, in an unoptimized build | 45.6; 52.0 in a longer run |
+| Real passes | 40.9 |
+| Real passes, `MIMALLOC_PURGE_DELAY=0` | 36.6 |
+
+So the earlier 70 to 84 MB included the emulator's table. With real passes, a count of live allocations by size gave:
+
+| Part | MB |
+| --- | --- |
+| Five to seven versions: weights, momentum and a further 0.2 MB each | 8 to 11 |
+| Buffers of 67 or 78 KB, a third of an encoded gradient, probably in retained steps | 2 to 3 |
+| All other live heap | 3 to 4 |
+| The arena of tapes, on two huge pages | 4 |
+| Relocated data of the binary, and the main stack | 3 |
+| Resident but not live, by subtraction | 15 to 18 |
+
+Threads and connections were the first suspects, and are small. In 3 x 4, which took 38.2 MB, mimalloc's options did little:
+`page_full_retain=0` with `generic_collect=500` gave 38.7, `page_reclaim_on_free=1` 41.1, a purge delay of 1 s 34.4, and all of them
+without a delay 33.9. None was adopted. Untested: mimalloc keeps objects of 84 to 512 KB in pages of 4 MB for each size class and
+thread, which `MI_ENABLE_LARGE_PAGES=0` would prevent. The target of 28 MB is not met.
