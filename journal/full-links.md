@@ -49,4 +49,31 @@ Real processes with emulated passes on an otherwise idle 32-core AMD EPYC, seven
 | All, on 32 stages | 71%, 70%, 71% |
 
 The rows with the changes also had a [patch](patches/exact-backlog.patch) that lets a window-limited path yield after 20 ms of backlog instead of 400.
-Without it the second row was 70%, 69% and 68%, so it was left out.
+Without it the second row was 70%, 69% and 68%, so it was left out. The order within a step needs wider stages to matter. Six stages of eight replicas:
+
+| Build | Runs |
+| --- | --- |
+| Without the order within a step | 49%, 51%, 52% |
+| **With it** | **68%, 67%, 66%** |
+| With it and that patch | 66%, 68%, 67% |
+
+The rest are single runs, with a third of the passes stale unless stated.
+
+| Cluster | Share of the link limit |
+| --- | --- |
+| 32 stages before the changes, 97% stale | 57% |
+| 32 stages | 70%; uplinks 72% busy; a median of 1.6 s from `contributed` to `gathered`, instead of 4.2 |
+| The same, and one of a stage's four replicas crashes | One save is 7 s late, and the crash costs 0.37 steps |
+| The same with 30% churn an hour | 52%. A departure takes a third of a stage here, and a twentieth at the real size |
+| Downlinks four times as fast | 73%. The cycle of the fresh microbatches binds, so more staleness or a shorter bubble would gain there |
+| 40% stale, with twice the bytes and rates, and the patch | 76% |
+| 8 stages of 4 replicas with the rates, jitter and loss of `commons`; before the changes | 53%; 46%. The limit here is that of the mean uplink |
+
+The goal was 90%. It needs downlinks that are faster than the uplinks, and about half of the passes stale or a shorter bubble: slices of a
+sequence, shorter sequences, or the row codec on the GPU. None of those was built.
+
+## The estimate
+
+`estimate` takes the larger of two periods: that with 73% of each downlink and all microbatches stale, and 1.25 times the cycle of the
+fresh microbatches at full rates. Both factors are fitted to the runs above, whose six configurations without faults it then matches within 9%, so that is no test.
+Applying both factors to one period underestimated the symmetric runs by up to 13%.

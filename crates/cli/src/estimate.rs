@@ -59,7 +59,12 @@ fn count_replica_microbatches(config: &RunConfig, stage_index: usize) -> f64 {
     f64::from(config.get_microbatch_count()) / config.placement.get_formation_size(stage_index) as f64
 }
 
-fn estimate_speed(config: &RunConfig, stage_index: usize, profile: &NodeProfile) -> MachineSpeed {
+fn estimate_speed(
+    config: &RunConfig,
+    stage_index: usize,
+    profile: &NodeProfile,
+    downlink_efficiency: f64,
+) -> MachineSpeed {
     let (model, microbatch_tokens) = (&config.model, config.get_microbatch_tokens());
     let sizes = StageSizes::new(model, stage_index, microbatch_tokens);
     let microbatch_count = count_replica_microbatches(config, stage_index).ceil();
@@ -83,7 +88,6 @@ fn estimate_speed(config: &RunConfig, stage_index: usize, profile: &NodeProfile)
     let link = profile.link.clone().unwrap_or_default();
     let [uplink_rate, downlink_rate] = [link.uplink_bits_per_second, link.downlink_bits_per_second]
         .map(|rate| rate.unwrap_or(UNSHAPED_BITS_PER_SECOND) as f64);
-    let downlink_efficiency = if config.training.overlap_steps { SHARED_DOWNLINK_EFFICIENCY } else { 1.0 };
     // A replica receives about as much as it sends.
     let bits_per_second = uplink_rate.min(downlink_efficiency * downlink_rate);
     MachineSpeed {
@@ -128,7 +132,7 @@ fn estimate_stage(
         (UploadSizes::new(config, stage_index), count_replica_microbatches(config, stage_index));
     let reduction_bytes = 2.0 * (1.0 - 1.0 / profiles.len() as f64) * sizes.gradient_bytes;
     let upload_bytes = microbatch_count * (sizes.forward_bytes + sizes.backward_bytes) + reduction_bytes;
-    let durations = profiles.iter().map(|profile| estimate_speed(config, stage_index, profile).microbatch_seconds);
+    let durations = profiles.iter().map(|profile| estimate_speed(config, stage_index, profile, 1.0).microbatch_seconds);
     Ok(StageEstimate {
         stage_index,
         replica_count: profiles.len(),
@@ -148,14 +152,23 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<R
     let replica_counts = (0..config.model.stage_count).map(|index| config.placement.get_formation_size(index));
     let mut profiles = scenario.assign_profiles(replica_counts.clone().sum()).into_iter();
     let stages = Vec::from_iter(replica_counts.map(|count| Vec::from_iter(profiles.by_ref().take(count))));
-    let speeds = Vec::from_iter(stages.iter().enumerate().map(|(stage_index, profiles)| {
-        profiles.iter().map(|profile| estimate_speed(config, stage_index, profile)).collect()
-    }));
     let mut round_trips = stages[0][0].link.clone().unwrap_or_default().round_trip_times;
     round_trips.resize(round_trips.len().max(1), vec![Duration::ZERO]);
     let add_latency = |time: &Duration| (*time + 2 * MESSAGE_LATENCY).as_secs_f64();
     let round_trips = Vec::from_iter(round_trips.iter().map(|row| row.iter().map(add_latency).collect()));
-    let step_seconds = project_step_seconds(config, &speeds, &round_trips);
+    let project_seconds = |config: &RunConfig, downlink_efficiency| {
+        let speeds = Vec::from_iter(stages.iter().enumerate().map(|(stage_index, profiles)| {
+            profiles.iter().map(|profile| estimate_speed(config, stage_index, profile, downlink_efficiency)).collect()
+        }));
+        project_step_seconds(config, &speeds, &round_trips)
+    };
+    let mut step_seconds = project_seconds(config, 1.0);
+    if config.training.overlap_steps {
+        // The cycle of fresh microbatches already allows for collisions at downlinks, so their bound omits it.
+        let mut all_stale_config = config.clone();
+        all_stale_config.training.stale_microbatch_fraction = None;
+        step_seconds = step_seconds.max(project_seconds(&all_stale_config, SHARED_DOWNLINK_EFFICIENCY));
+    }
     let stages =
         stages.iter().enumerate().map(|(index, profiles)| estimate_stage(config, index, profiles, step_seconds));
     let stale_stage_indices = (0..config.model.stage_count).filter(|index| config.get_max_lag(*index) > 0);

@@ -11,6 +11,8 @@ use super::shards::ShardCosts;
 /// The time from a step's first microbatch to its last, relative to the busiest replica's work. The two directions of
 /// that work partly overlap.
 pub(super) const SPREAD_FRACTION: f64 = 0.8;
+/// Fresh microbatches also queue behind other traffic at every hop. Fitted to a rehearsal (`journal/full-links.md`).
+const FRESH_CYCLE_FACTOR: f64 = 1.25;
 
 /// The bounds of one plan, which do not depend on the number of steps in flight.
 pub(super) struct PeriodBounds {
@@ -43,8 +45,8 @@ impl PeriodBounds {
             }
             cycle_seconds[stage_index] = max_latency_seconds + SPREAD_FRACTION * max_busy_seconds;
             if let Some(fraction) = model.get_fresh_fraction(stage_index) {
-                let seconds = max_latency_seconds + fraction * SPREAD_FRACTION * max_busy_seconds;
-                fresh_cycle_seconds = fresh_cycle_seconds.max(seconds);
+                let seconds = max_latency_seconds + fraction * (max_busy_seconds - max_reduction_seconds).max(0.0);
+                fresh_cycle_seconds = fresh_cycle_seconds.max(FRESH_CYCLE_FACTOR * seconds);
             }
         }
         Self { capacity_seconds: max_busy_seconds.max(max_reduction_seconds), cycle_seconds, fresh_cycle_seconds }
