@@ -45,6 +45,12 @@ impl RecoveryOptions {
                 ledger = Some(history.newest_ledger.clone());
             }
         }
+        if accepts_loss {
+            eprintln!(
+                "Warning: once submitted, this recovery also replaces whatever the silent nodes save and confirm until \
+                 they hear of it. They archive their ledger, and keep their weights only until the recovery has saved."
+            );
+        }
         let terms = RestartTerms { generation: generation.unwrap_or(1), voters, ledger, accepts_loss };
         Ok(FounderAction::Restart(Box::new(terms)))
     }

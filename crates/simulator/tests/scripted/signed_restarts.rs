@@ -211,31 +211,91 @@ fn two_documents_of_one_generation_halt_every_node_until_the_founders_choose() {
     }
 }
 
-/// Lets generation 0 train on after a restart whose only holder of stage 1 then fails. Returns the run once
-/// every node has followed that restart, and the last step that generation 0 has confirmed.
-fn follow_restart_without_a_holder() -> (TestCluster, u64) {
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum HolderFault {
+    None,
+    Crash,
+    EmptyDisk,
+    CorruptFiles,
+}
+
+/// Lets generation 0 train on after a restart that accepts a loss, while that restart's only holder of stage 1 is down.
+/// Returns the run once every node has followed the restart, and the last step that generation 0 has confirmed.
+fn follow_interrupted_restart(fault: HolderFault) -> (TestCluster, u64) {
     let mut cluster = TestCluster::form(create_config(2, 3));
-    let witness = interrupt_restart(&mut cluster);
-    cluster.stop_node(witness);
+    let holder = interrupt_restart(&mut cluster);
+    cluster.stop_node(holder);
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
     let confirmed_step = cluster.ledger.get_saved_step();
     assert!(confirm_ledger(&mut cluster, 0));
+    match fault {
+        HolderFault::None | HolderFault::Crash => {}
+        HolderFault::EmptyDisk => cluster.wipe_disk(holder),
+        HolderFault::CorruptFiles => cluster.edit_disk(holder, |disk| {
+            for bytes in disk.files.values_mut() {
+                let mut corrupt_bytes = bytes.to_vec();
+                corrupt_bytes[bytes.len() * 3 / 4] ^= 1;
+                *bytes = corrupt_bytes.into();
+            }
+        }),
+    }
+    let followers = Vec::from_iter((0..6).filter(|index| ![holder, RECOVERY_VOTER].contains(index)));
     cluster.restart_node(RECOVERY_VOTER);
-    cluster.wait_until(|cluster| {
-        (0..6).any(|it| ![witness, RECOVERY_VOTER].contains(&it) && get_generation_number(cluster, it) == 1)
-    });
+    cluster.wait_until(|cluster| followers.iter().any(|index| get_generation_number(cluster, *index) == 1));
     cluster.is_generation_pinned = false;
-    cluster.wait_until(|cluster| (0..6).all(|index| index == witness || get_generation_number(cluster, index) == 1));
+    cluster.wait_until(|cluster| followers.iter().all(|index| get_generation_number(cluster, *index) == 1));
+    if fault != HolderFault::Crash {
+        cluster.restart_node(holder);
+    }
     cluster.run_for(Duration::from_secs(30));
-    assert!(cluster.ledger.get_saved_step() < confirmed_step && !cluster.ledger.has_saved_in_generation());
+    assert!(cluster.ledger.get_saved_step() < confirmed_step);
+    assert!(followers.iter().all(|index| has_superseded_ledger(&cluster, *index)), "fault={fault:?}");
     (cluster, confirmed_step)
 }
 
 #[test]
+fn restart_that_accepts_a_loss_replaces_later_saves_and_archives_their_ledger() {
+    let (mut cluster, _) = follow_interrupted_restart(HolderFault::None);
+    assert_ne!(cluster.ledger.total_steps, EXTENDED_STEP_COUNT);
+    assert!(cluster.get_status(0).warnings.concat().contains("has lost 2 deposits or other proposals"));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(2);
+}
+
+/// The same crash of the first voter, with the fewest answers that rule out a loss.
+#[test]
+fn restart_that_accepts_no_loss_leaves_no_later_save_to_replace() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    (cluster.partition, cluster.is_generation_pinned) = ([0, 1, cluster.list_replicas(1)[0]].into(), true);
+    let action = create_restart(&cluster, (1, &[RECOVERY_VOTER]), None, false);
+    submit_action(&mut cluster, RECOVERY_VOTER, action);
+    cluster.wait_until(|cluster| get_generation_number(cluster, RECOVERY_VOTER) == 1);
+    let saved_step = cluster.get_status(RECOVERY_VOTER).saved_step;
+    cluster.stop_node(RECOVERY_VOTER);
+    cluster.partition.clear();
+    cluster.run_for(Duration::from_secs(60));
+    assert!(!confirm_ledger(&mut cluster, 0));
+    assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.get_saved_step()), (0, saved_step));
+
+    cluster.is_generation_pinned = false;
+    cluster.restart_node(RECOVERY_VOTER);
+    cluster
+        .wait_until(|cluster| cluster.ledger.has_saved_in_generation() && cluster.ledger.get_generation_number() == 1);
+    assert!(cluster.ledger.get_saved_step() >= saved_step);
+}
+
+#[test]
 fn founders_return_to_the_history_that_a_restart_without_holders_has_replaced() {
-    for (restarts_nodes, first_voter) in [(false, 0), (true, 0), (false, RECOVERY_VOTER)] {
-        let (mut cluster, confirmed_step) = follow_restart_without_a_holder();
+    for (fault, restarts_nodes, first_voter) in [
+        (HolderFault::Crash, false, 0),
+        (HolderFault::Crash, true, 0),
+        (HolderFault::Crash, false, RECOVERY_VOTER),
+        (HolderFault::EmptyDisk, false, 0),
+        (HolderFault::CorruptFiles, false, 0),
+    ] {
+        let (mut cluster, confirmed_step) = follow_interrupted_restart(fault);
+        assert!(!cluster.ledger.has_saved_in_generation(), "fault={fault:?}");
         let running = Vec::from_iter((0..6).filter(|index| cluster.get_process(*index).is_some()));
         running.iter().filter(|_| restarts_nodes).for_each(|index| cluster.restart_node(*index));
         let result = query_ledgers(&mut cluster, 0);
