@@ -8,6 +8,6 @@
 - **Limits:** 0.3.0 does not record what the conversion would need in three cases, which keep its behavior: the skips of earlier
   rollbacks, a target in a run with scheduled changes of its data, and a pinned target with `checkpoints.periodic_count` later
   checkpoints, which cannot be told from an older pin.
-- **Test:** `activation_keeps_the_skip_of_the_last_rollback` in `ledger/src/checkpoints/tests/rollbacks.rs`.
-  The three limits have `known_issue_activation_keeps_the_skip_of_an_earlier_rollback`, `known_issue_activation_keeps_a_skip_after_a_scheduled_change`
-  and `known_issue_activation_keeps_the_skip_at_an_old_pinned_checkpoint` there.
+- **Test:** `conversion_keeps_the_skip_of_the_last_rollback` in `ledger/src/checkpoints/tests/conversion.rs`.
+  The three limits have `known_issue_conversion_keeps_the_skip_of_an_earlier_rollback`, `known_issue_conversion_keeps_a_skip_after_a_scheduled_change`
+  and `known_issue_conversion_keeps_the_skip_at_an_old_pinned_checkpoint` there.

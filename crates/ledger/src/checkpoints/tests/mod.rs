@@ -1,5 +1,6 @@
 //! A ledger of two stages whose replicas hold every version and every checkpoint.
 
+mod conversion;
 mod divergence;
 mod expiry;
 mod late_charges;
