@@ -23,6 +23,7 @@ mod memory;
 mod operators;
 mod options;
 mod outages;
+mod outdated_nodes;
 mod overlap;
 mod placement;
 mod planning;

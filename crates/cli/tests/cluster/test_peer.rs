@@ -31,7 +31,7 @@ impl TestPeer {
         let directory = NodeDirectory(directory.to_owned());
         let invitation = NodeSettings::read(&directory).unwrap().invitation.unwrap().parse().unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let task = runtime.spawn(run_peer(read_secret_key(&directory), invitation, interceptor));
+        let task = runtime.spawn(run_peer(read_secret_key(&directory.get_key_path()), invitation, interceptor));
         Self { _runtime: runtime, task }
     }
 
@@ -40,8 +40,8 @@ impl TestPeer {
     }
 }
 
-fn read_secret_key(directory: &NodeDirectory) -> SecretKey {
-    let text = std::fs::read_to_string(directory.get_key_path()).unwrap();
+pub fn read_secret_key(path: &Path) -> SecretKey {
+    let text = std::fs::read_to_string(path).unwrap();
     SecretKey::from_bytes(hex::FromHex::from_hex(text.trim().strip_prefix("secret1_").unwrap()).unwrap())
 }
 
