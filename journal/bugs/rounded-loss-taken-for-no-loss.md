@@ -6,4 +6,4 @@
 
 **Fix.** The coordinator saves such a loss as the least positive `f32`. It knows the step's targets only from protocol version 34.
 
-**Test.** `certificates::tests::only_a_step_without_targets_has_a_loss_of_zero`.
+**Test.** `evidence::tests::only_a_step_without_targets_has_a_loss_of_zero`.

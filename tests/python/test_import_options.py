@@ -143,3 +143,6 @@ def test_released_run_refuses_a_context_above_the_limit() -> None:
         result = try_command(*command, "model.sequence_length=128", "--import=model", *options)
         assert (result.returncode, "max_position_embeddings (100)" in result.stderr) == (1, True)
     run_command(*command, "model.sequence_length=64", "--import=model")
+    shutil.copy("model/config.json", "released/cluster/import")
+    result = try_command("propose", "configure", "--data-dir=released/cluster", "model.sequence_length=128")
+    assert (result.returncode, "max_position_embeddings (100)" in result.stderr) == (1, True), result.stderr

@@ -224,6 +224,12 @@ fn spliced_holdout_gives_no_target_after_another_prompt() {
         assert_eq!(count_spliced_targets(&dataset), [0, 0]);
         // The validation split starts within a reply.
         assert_eq!(dataset.read_validation_sequences(usize::MAX >> 32, 16).unwrap().targets[0], IGNORED_TARGET);
+
+        // Version 3 has no splices, so its reader excludes none. With `record_count=25` the holdout is a suffix.
+        manifest.format_version = 3;
+        manifest.write(&directory).unwrap();
+        let control_counts = count_spliced_targets(&Dataset::open(&directory).unwrap());
+        assert_eq!(control_counts.contains(&0), record_count == 25, "control_counts={control_counts:?}");
     }
 }
 

@@ -62,6 +62,8 @@ struct MockNode {
     /// One for each submission.
     faults: VecDeque<Fault>,
     can_synchronize: bool,
+    /// A planted bug: after a collision, the ledger records the submitted action instead of the executed one.
+    hides_collisions: bool,
     /// The next replies to `GetStatus`.
     scripted_statuses: VecDeque<Status>,
 }
@@ -73,7 +75,12 @@ impl MockNode {
         match fault.clone() {
             None | Some(Fault::LostReply) => self.history.append_entry(1, Some(proposal)),
             Some(Fault::LostRequest) => {}
-            Some(Fault::Collision(other)) => self.history.append_entry(1, Some(*other)),
+            Some(Fault::Collision(other)) => {
+                self.history.append_entry(1, Some(*other));
+                if self.hides_collisions {
+                    self.history.ledger.record_execution(&proposal);
+                }
+            }
             Some(Fault::NodeExit(directory)) => {
                 self.history.append_entry(1, Some(proposal));
                 std::fs::rename(directory.join("node-000"), directory.join("node-001")).unwrap();
@@ -159,6 +166,7 @@ impl MockRun {
             newer_history: None,
             faults: VecDeque::new(),
             can_synchronize: true,
+            hides_collisions: false,
             scripted_statuses: VecDeque::new(),
         };
         let node = Arc::new(Mutex::new(node));
@@ -270,6 +278,14 @@ fn check_random_proposals(run: &MockRun) {
 #[test]
 fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
     check_random_proposals(&MockRun::start());
+}
+
+#[test]
+#[should_panic(expected = "has_collision=true")]
+fn model_detects_a_collision_that_is_reported_as_a_success() {
+    let run = MockRun::start();
+    run.node.lock().unwrap().hides_collisions = true;
+    check_random_proposals(&run);
 }
 
 #[test]
