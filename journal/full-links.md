@@ -69,6 +69,14 @@ The rest are single runs, with a third of the passes stale unless stated.
 | 40% stale, with twice the bytes and rates, and the patch | 76% |
 | 8 stages of 4 replicas with the rates, jitter and loss of `commons`; before the changes | 53%; 46%. The limit here is that of the mean uplink |
 
+Short steps of a small model did not get slower. These are alternating runs of 0.4.0 and of a build that also has unrelated changes: six stages of
+three replicas at 20 Mbit/s and 80 ms, with emulated passes, on four cores of a loaded machine. `peer` and `uneven` were not repeated.
+
+| Tokens/s | Before | After |
+| --- | --- | --- |
+| Synchronous | 14,423, 14,044, 14,282 | 14,272, 14,057, 14,049 |
+| Overlapped, all microbatches stale | 15,208, 15,104, 14,252 | 17,089, 17,340, 16,483 |
+
 The goal was 90%. It needs downlinks that are faster than the uplinks, and about half of the passes stale or a shorter bubble: slices of a
 sequence, shorter sequences, or the row codec on the GPU. None of those was built.
 
