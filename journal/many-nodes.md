@@ -39,7 +39,16 @@ a quarter of the stage's round trip. A real-size gradient never reaches that, so
 `count_results_per_step` searched the owners for every checker of every producer, which is cubic for one node and step. It
 now stops at the first checker, and chooses the same one.
 
-The effect of these two changes on the step of 3 x 156 has not been measured. The 5,803 state transfers of that run are
+The limit on owners alone was timed in 2 x 48 with emulated GPUs, in three alternating runs of 40 s, with a partly
+unoptimized build on four shared cores:
+
+| Owners | Median save interval, s | Saved tokens/s | Longest interval, s |
+| --- | --- | --- | --- |
+| All | 1.21, 1.48, 1.08 | 6,389, 5,581, 6,472 | 14.7, 15.0, 15.2 |
+| Limited | 1.05, 0.94, 1.01 | 6,638, 5,157, 8,021 | 14.2, 22.1, 10.5 |
+
+The gain does not exceed the spread. Connections were expected to halve, but the median node still had 85, with 95 possible
+peers; what opens them is not known. The change to sampling was not timed, nor was 3 x 156. The 5,803 state transfers of that run are
 probably fetches of updates by replicas whose broadcast was over 500 ms late on the overloaded machine; that is unconfirmed.
 
 ## Memory
