@@ -63,7 +63,7 @@ adds 40 MB of code, which all processes share.
 | Real passes | 40.9 |
 | Real passes, `MIMALLOC_PURGE_DELAY=0` | 36.6 |
 
-So the earlier 70 to 84 MB included the emulator's table. With real passes, a count of live allocations by size gave:
+So the earlier 70 to 84 MB included the emulator's table. In 3 x 3 with real passes, live allocations by size were:
 
 | Part | MB |
 | --- | --- |
