@@ -22,7 +22,9 @@ fn sole_source_rebuilds_a_transfer_file_with_a_flipped_bit() {
     let workspace = Workspace::new();
     // Only the middle stage has a block, whose snapshot exceeds the 64 MiB that a source keeps in memory.
     let model = "stage_count = 3\nblock_count = 1\nwidth = 64\nffn_width = 90112\nsequence_length = 16";
-    workspace.write_file("config.toml", &format!("[model]\n{model}\n[membership]\neviction_timeout = \"1h\""));
+    // A source sends a rounded stage from memory.
+    let settings = "codec.state_rounding_threshold = 100_000_000\nmembership.eviction_timeout = \"1h\"";
+    workspace.write_file("config.toml", &format!("{settings}\n[model]\n{model}"));
     let _local =
         workspace.spawn_local("--replicas 2 --steps 0 --rotation-interval 1h --link 200mbit,2ms --keep-running");
     workspace.wait_for_status("cluster", |status| status["is_initialized"] == true);

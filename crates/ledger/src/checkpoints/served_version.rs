@@ -154,10 +154,13 @@ impl Ledger {
     pub(super) fn request_baseline(&mut self) {
         let (saved_step, best_position) = (self.get_saved_step(), self.find_best_checkpoint());
         let state = &mut self.checkpoints;
-        state.checks.baseline_position = best_position.filter(|_| state.checks.passed.is_none());
-        state.checks.awaits_baseline =
-            state.select_baseline_version().is_some_and(|version| version.position.step < saved_step);
-        state.checks.baseline_position.take_if(|_| !state.checks.awaits_baseline);
+        // Every checked ancestor of a pinned rollback target may have expired.
+        let checked = state.retained.iter().rfind(|checkpoint| checkpoint.is_complete && !checkpoint.is_unchecked);
+        let position = best_position.or(checked.map(|checkpoint| checkpoint.saved.position));
+        let checks = &mut state.checks;
+        checks.baseline_position = position.filter(|_| checks.passed.is_none());
+        checks.awaits_baseline = checks.baseline_position.is_some()
+            || checks.passed.as_ref().is_some_and(|passed| passed.position.step < saved_step);
     }
 
     /// The served version's `loss` on the new datasets becomes the baseline, unless the training losses agree with it.

@@ -223,3 +223,23 @@ fn resume_that_cancels_a_rollback_does_not_accept_the_diverged_version() {
     run.execute_action(FounderAction::Resume).unwrap();
     assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (15, false));
 }
+
+#[test]
+fn diverged_pin_without_a_checked_ancestor_does_not_pass() {
+    let mut run = create_diverged_run();
+    run.execute_action(FounderAction::PinCheckpoint).unwrap();
+    run.report_files();
+    run.roll_back(8, 0);
+    run.execute_action(FounderAction::SetDataset(create_digest(1))).unwrap();
+    run.execute_action(FounderAction::Resume).unwrap();
+    run.train_until(60);
+    run.execute_action(FounderAction::Pause).unwrap();
+    run.roll_back(15, 0);
+    assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [15]);
+    run.report_check(9.0);
+    assert_ne!(run.start_answer(MemberId(0)).unwrap().step, 15);
+    run.report_served_check(HEALTHY_LOSS);
+    (0..5).for_each(|_| run.report_check(9.0));
+    assert!(run.ledger.checkpoints.divergence.is_some());
+    assert_eq!(run.ledger.get_served_position(), None);
+}
