@@ -32,6 +32,8 @@ pub struct GpuDevice {
     selection: DeviceSelection,
     status: Arc<Mutex<DeviceStatus>>,
     exceeded_limit: OnceLock<String>,
+    /// Held until an updated matrix is downloaded, because the memory estimate counts only one.
+    update_lock: Mutex<()>,
 }
 
 /// Returns why the kernels cannot run the stage of `weights`.
@@ -95,6 +97,7 @@ impl GpuDevice {
             session: Mutex::new(session),
             selection,
             exceeded_limit: OnceLock::new(),
+            update_lock: Mutex::default(),
         }
     }
 
@@ -205,6 +208,7 @@ impl GpuDevice {
     pub(crate) fn update_matrix(&self, parent: &StageState, update: MatrixUpdate) -> Result<(), JobError> {
         if update.is_muon()
             && update.momentum.len().is_multiple_of(2)
+            && let _guard = self.update_lock.lock()
             && let Ok(result) =
                 self.run_exact_job(parent, |session| UpdatedMatrix::compute_update(&session.context, &update))
         {
