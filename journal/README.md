@@ -56,6 +56,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Durability and recovery
 
+- [Recovery as a signed restart](signed-restart.md)
 - [Checking offers, tokens and transfer files when they are used](check-at-use.md)
 - [The bytes and the time of a join](state-transfer.md)
 - [Checkpoints, rollbacks and divergence](checkpoints.md)
@@ -67,6 +68,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 ## Control plane
 
+- [Costs that grew with the number of nodes](many-nodes.md)
 - [Commands carry evidence](command-evidence.md)
 - [One protocol version](one-protocol-version.md), and [the order of its steps](pending-rule-changes.md)
 - [Election timing](consensus-elections.md)
