@@ -76,10 +76,6 @@ pub fn derive_defaults(
         if max_depth > 2 && !is_imported {
             config.optimizer = OptimizerConfig::create_for_deep_pipeline();
         }
-        if config.training.stale_microbatch_fraction.is_some() {
-            // Most of a gradient is not delayed then, so it needs no compensation.
-            config.optimizer.stale_gradient_weight = 1.0;
-        }
         config.training.stale_stage_fraction = choose_stale_stage_fraction(config.model.stage_count, max_depth);
         if config.training.overlap_steps {
             config.codec = config.codec.fit_to_overlap();
