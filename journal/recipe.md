@@ -4,7 +4,8 @@
 
 A boundary of an eighth of the width, the codecs and staleness waste most of a scale model's tokens
 ([balanced-8b.md](balanced-8b.md)). The goal was the final loss of 0.4.0's recipe in half the time, at equal parameters. Time is the
-scale model's tokens over the recipe's rate at 8B. **It was met on source code, and missed on a dictionary.**
+scale model's tokens over the recipe's rate at 8B. **It was met on source code, and missed on a dictionary. The 8B configuration does
+not use the result, because it makes extraction cheaper.**
 
 ## Method
 
@@ -87,7 +88,7 @@ The whole new recipe over 500 steps. Its seeds gave 3.213 and 3.157 with an FFN 
 | Momentum 0.85 | 220 | 3.160, 3.175 |
 | NorMuon, cautious decay and momentum 0.85 | 220 | 3.144 |
 
-The 8B configuration has that stale share with a weight of 1, although 4 is better on all three seeds. A higher weight may only act
+The 8B configuration has that stale share, and keeps the weight of 4, which is better on all three seeds. It may only act
 like a lower momentum, which suits short runs. None of the other changes ships. Each is about one seed's spread, and decay and momentum depend on the run's length. 0.4.0's recipe got 3.478 with
 momentum 0.85, and 3.490 with a decay of 0.2. SOAP, dither, looped blocks and averaged weights were not tried. At 8B, SOAP's bases would exceed the
 weights, and a second loop would take twice the time of a GPU that is 70% busy at the link's limit.
@@ -115,4 +116,5 @@ close the gap: they gave the screen 3.578 and 3.540. A dictionary probably rewar
   2.835, which misses it by 2.6%. With key shift, full width reaches 2.588.
 - **The audit became cheaper, which the goal forbade.** With `audit-narrow.toml` and `--skip-controls`, stage 1's share is 74%, 66%, 69% and 68% on
   seeds 1 to 4. With both shifts and an FFN of 106 it is 63%, 67%, 67% and 62%: a mean of 65% against 69%. Which shift causes that is unknown.
+  The shifts stay out of `dorado-8b.toml`, where they need an FFN of 7,040, until more seeds or an audit of each alone clears them.
   In the toy model of `audit/tests/copies.rs` with both shifts, skipping two leading stages gave a loss of 0.35, and fitting them 0.43.
