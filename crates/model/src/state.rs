@@ -127,6 +127,12 @@ impl StageState {
         self.with_parts(self.weights.with_sequence_length(sequence_length), self.master_copy.clone())
     }
 
+    /// Returns these weights for passes, under the digest of the whole version.
+    pub(crate) fn without_optimizer(&self) -> Self {
+        let (optimizer, residual, parent_residual) = Default::default();
+        Self { weights: self.weights.clone(), master_copy: None, optimizer, residual, parent_residual, ..*self }
+    }
+
     fn with_parts(&self, weights: StageWeights, master_copy: Option<Vec<f64>>) -> Self {
         let (residual, parent_residual) = (self.residual.clone(), self.parent_residual.clone());
         Self { weights, master_copy, optimizer: self.optimizer.clone(), residual, parent_residual, ..*self }

@@ -244,7 +244,7 @@ impl Participant {
                 self.group.announcements.renew_announcement(context);
                 self.group.announcements.store_announcement(context);
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
-                self.serving.handle_tick(context, |version| self.replica.find_state(version));
+                self.serving.handle_tick(context, |version| self.replica.find_weights(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 self.advance_voter_search(environment);
                 self.advance_recovery(environment);

@@ -54,6 +54,8 @@ pub struct StaleVersion {
 /// The output of a [`DeriveJob`].
 pub struct DerivedState {
     pub state: StateId,
+    /// Serves passes and inference like `state`. If that is rounded, this does not keep its optimizer state alive.
+    pub weights: StateId,
     pub digest: [u8; 32],
     pub bases: Option<EncodedBases>,
     /// After an update, the concatenated shards from which the state was computed. Otherwise empty.

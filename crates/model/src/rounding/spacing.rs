@@ -87,15 +87,26 @@ impl StateRounding<'_> {
 }
 
 impl Layout {
-    /// Returns the typical upper limit of a snapshot of this stage, if it is rounded from the start.
-    pub fn estimate_rounded_bytes(&self, optimizer: &OptimizerConfig) -> u64 {
+    /// Returns the typical upper limit of this stage's rounded weights.
+    pub fn estimate_rounded_weight_bytes(&self, optimizer: &OptimizerConfig) -> u64 {
         // Weights start at the reciprocal of the rate times an update's RMS, and settle below twice that.
-        let weight_resolution =
+        let resolution =
             (2.0 / f64::from(optimizer.muon_learning_rate)).clamp(MAX_REFINED_RESOLUTION, MAX_WEIGHT_CODE.into());
-        let count_bits = |resolution: f64| libm::log2(resolution) + GAUSSIAN_BIT_COUNT;
-        // The whitening directions take up to a bit a value.
-        let trained_bit_count = count_bits(weight_resolution) + count_bits(MOMENTUM_RESOLUTION) + 1.0;
         let frozen_count = self.get_value_count() - self.get_trainable_value_count();
-        (trained_bit_count * self.get_trainable_value_count() as f64 / 8.0) as u64 + 2 * frozen_count as u64
+        count_gaussian_bytes(self.get_trainable_value_count(), resolution) + 2 * frozen_count as u64
     }
+
+    /// Returns the typical upper limit of a rounded snapshot of this stage.
+    pub fn estimate_rounded_bytes(&self, optimizer: &OptimizerConfig) -> u64 {
+        let value_count = self.get_trainable_value_count();
+        // The whitening directions take up to a bit a value.
+        self.estimate_rounded_weight_bytes(optimizer)
+            + count_gaussian_bytes(value_count, MOMENTUM_RESOLUTION)
+            + value_count as u64 / 8
+    }
+}
+
+/// Returns the entropy of `value_count` values whose RMS is `resolution` spacings.
+fn count_gaussian_bytes(value_count: usize, resolution: f64) -> u64 {
+    ((libm::log2(resolution) + GAUSSIAN_BIT_COUNT) * value_count as f64 / 8.0) as u64
 }

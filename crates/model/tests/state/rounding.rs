@@ -154,6 +154,25 @@ fn start_rounded_in_a_private_basis_and_stay_rounded_through_folds() {
     }
 }
 
+#[test]
+fn weights_handle_keeps_no_optimizer_state() {
+    let (model, backend) = (&create_config(), CpuBackend::default());
+    let (optimizer, containment) = (&Default::default(), &Default::default());
+    let config = StageConfig {
+        model,
+        optimizer,
+        codec: &ROUNDING_CODEC,
+        containment,
+        batch_tokens: 1,
+        stage_index: 0,
+        is_stale: false,
+    };
+    let derived = backend.derive_state(config, DeriveJob::Import(STAGE_FILE.0.clone().into())).unwrap();
+    let [state, weights] = [derived.state, derived.weights].map(|handle| backend.get_host_state(&handle).unwrap());
+    assert!(weights.get_momentum().is_empty() && !state.get_momentum().is_empty());
+    assert!(weights.get_weights().downgrade_values().ptr_eq(&state.get_weights().downgrade_values()));
+}
+
 proptest! {
     #[test]
     fn detect_corrupt_file(index in 0..STAGE_FILE.0.len(), mask in 1u8..=255) {

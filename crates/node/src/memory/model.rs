@@ -272,7 +272,16 @@ impl<'a> MemoryModel<'a> {
         let copy_count = if is_extrapolated { self.count_open_steps(limits) } else { 0 };
         // Each version may have bases of its own: encoded, decoded and packed in both directions.
         let basis_bytes = (version_count + 1) * 16 * self.sizes.basis_value_count;
-        version_count * self.version_bytes + basis_bytes + copy_count * 4 * self.sizes.parameter_count
+        // A compact stage keeps only the weights of its ancestors and of pinned versions.
+        let weight_bytes = match self.config.has_compact_state(self.stage_index) {
+            true => Layout::new(&self.config.model, self.stage_index)
+                .estimate_rounded_weight_bytes(&self.config.optimizer) as usize,
+            false => self.version_bytes,
+        };
+        (1 + limits.unsaved_update_count) * self.version_bytes
+            + (ancestor_count + limits.pinned_version_count) * weight_bytes
+            + basis_bytes
+            + copy_count * 4 * self.sizes.parameter_count
     }
 
     /// Packed weights, tapes and gradient sums.

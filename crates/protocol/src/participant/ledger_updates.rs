@@ -214,7 +214,7 @@ impl Participant {
         self.confirmer.handle_ledger_change(context);
         self.admission.handle_ledger_change(context);
         self.recovery.handle_ledger_change(context);
-        self.serving.handle_ledger_change(context, |version| self.replica.find_state(version));
+        self.serving.handle_ledger_change(context, |version| self.replica.find_weights(version));
         self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_ledger_change(context);

@@ -42,6 +42,8 @@ impl Operation {
 pub(super) struct HeldVersion {
     pub version: Version,
     pub state: StateId,
+    /// See [`DerivedState::weights`].
+    pub weights: StateId,
     pub bases: Option<EncodedBases>,
     /// `None` for a version that was restored or downloaded whole.
     pub record: Option<VersionRecord>,
@@ -54,7 +56,16 @@ pub(super) struct HeldVersion {
 
 impl HeldVersion {
     pub fn from_state(version: Version, state: StateId) -> Self {
-        Self { version, state, bases: None, record: None, operation: None, acknowledgement: None, gradient_norm: None }
+        Self {
+            version,
+            weights: state.clone(),
+            state,
+            bases: None,
+            record: None,
+            operation: None,
+            acknowledgement: None,
+            gradient_norm: None,
+        }
     }
 
     pub fn create_snapshot_job(&self) -> SnapshotJob {
@@ -112,13 +123,13 @@ impl Chain {
         self.find(version).is_some() || ancestor.is_some_and(|(ancestor, _)| *ancestor == version)
     }
 
-    /// In an anchored chain, the version that `step` updates.
+    /// In an anchored chain, the version that `step` updates, and its weights.
     pub fn find_update_parent(&self, context: &Context, step: u64) -> Option<(Version, StateId)> {
         let Some(epoch) = context.ledger.get_step_epoch(step) else {
             return self.ancestors.find_version(step - 1).cloned();
         };
         let held = self.iter().find(|held| held.version.position == Position { step: step - 1, epoch })?;
-        Some((held.version, held.state.clone()))
+        Some((held.version, held.weights.clone()))
     }
 
     /// Called after the open steps have taken the inputs of their stale weights.
@@ -183,8 +194,8 @@ impl Chain {
             for _ in 0..index.min(self.versions.len().saturating_sub(1)) {
                 let parent = self.versions.pop_front();
                 let base = &mut self.versions[0];
-                if let Some(HeldVersion { version, state, .. }) = parent {
-                    self.ancestors.record_operation((version, state), base.version.position, base.operation.as_ref());
+                if let Some(HeldVersion { version, weights, .. }) = parent {
+                    self.ancestors.record_operation((version, weights), base.version.position, base.operation.as_ref());
                 }
                 confirmed.extend(base.record.clone().zip(base.operation.clone()));
             }
@@ -240,7 +251,7 @@ impl Chain {
         };
         let job = ReplayJob { job, settings: context.ledger.genesis.derive_update_settings(&setting_changes) };
         self.start_job(context, derivation.position, job, move |derived| {
-            let DerivedState { state, digest, bases, gradient, gradient_norm } = derived;
+            let DerivedState { state, weights, digest, bases, gradient, gradient_norm } = derived;
             let Derivation {
                 position,
                 attempt,
@@ -274,6 +285,7 @@ impl Chain {
             Ok(HeldVersion {
                 version,
                 state,
+                weights,
                 bases,
                 record: Some(record),
                 operation,
@@ -289,8 +301,8 @@ impl Chain {
             context,
             version.position,
             DeriveJob::Restore(stored),
-            move |DerivedState { state, bases, .. }| {
-                Ok(HeldVersion { bases, ..HeldVersion::from_state(version, state) })
+            move |DerivedState { state, weights, bases, .. }| {
+                Ok(HeldVersion { weights, bases, ..HeldVersion::from_state(version, state) })
             },
         );
     }

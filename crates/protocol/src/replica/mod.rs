@@ -141,6 +141,11 @@ impl Replica {
         self.chain.find(version).map(|held| held.state.clone()).or_else(|| self.archive.find_state(version.digest))
     }
 
+    /// Like [`Self::find_state`], for inference only.
+    pub fn find_weights(&self, version: Version) -> Option<StateId> {
+        self.chain.find(version).map(|held| held.weights.clone()).or_else(|| self.find_state(version))
+    }
+
     pub fn get_held_position(&self) -> Option<Position> {
         self.chain.get_tip_version().map(|version| version.position)
     }

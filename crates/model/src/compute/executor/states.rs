@@ -74,7 +74,10 @@ impl<D: Device> Executor<D> {
         let host_state = D::get_host_state(&state);
         let (digest, bases) = (host_state.get_digest(), host_state.get_encoded_bases().cloned());
         let gradient_norm = host_state.gradient_norm;
-        Ok(DerivedState { state: self.resources.insert_state(state), digest, bases, gradient, gradient_norm })
+        let weights = host_state.get_weights().is_rounded().then(|| host_state.without_optimizer());
+        let state = self.resources.insert_state(state);
+        let weights = weights.map_or_else(|| state.clone(), |it| self.resources.insert_state(device.create_state(it)));
+        Ok(DerivedState { state, weights, digest, bases, gradient, gradient_norm })
     }
 
     fn fold_state(
