@@ -8,6 +8,7 @@ use shapeshift_kernels::{Allocator, Buffer};
 
 use crate::passes::PassCache;
 use crate::rounding::MatrixValues;
+use crate::sampler::mix_bits;
 use crate::{BoundaryBases, Layout, ModelConfig, ModelError};
 
 /// The most weights in a stage whose per-step buffers are never freed. In larger stages, products outweigh page faults.
@@ -16,13 +17,23 @@ const MAX_SMALL_STAGE_VALUE_COUNT: usize = 4 << 20;
 /// The matrices of [`StageWeights`].
 pub struct WeightValues {
     stored: MatrixValues<f32>,
+    /// The bound of the relative errors that rounded matrices get when they are decoded.
+    max_error: Option<f32>,
     /// See [`StageWeights::as_slice`].
     decoded: OnceLock<Vec<f32>>,
 }
 
 impl From<MatrixValues<f32>> for Arc<WeightValues> {
     fn from(stored: MatrixValues<f32>) -> Self {
-        Self::new(WeightValues { stored, decoded: OnceLock::new() })
+        Self::new(WeightValues { stored, max_error: None, decoded: OnceLock::new() })
+    }
+}
+
+/// Gives `values`, which start at `offset` in the flat buffer, uniform relative errors of up to `max_error`.
+fn perturb_values(values: &mut [f32], offset: usize, max_error: f32) {
+    let error_unit = max_error / (1 << 15) as f32;
+    for (index, value) in (offset as u64..).zip(values) {
+        *value *= 1.0 + f32::from(mix_bits(index) as i16) * error_unit;
     }
 }
 
@@ -65,6 +76,17 @@ impl StageWeights {
 
     pub(crate) fn with_stored_values(&self, values: MatrixValues<f32>) -> Self {
         Self { values: values.into(), pass_cache: Arc::default(), ..self.clone() }
+    }
+
+    /// Returns weights for passes, with relative errors of up to `max_error`. Rounded ones share these matrices.
+    pub(crate) fn with_errors(&self, max_error: f32) -> Self {
+        let mut stored = self.values.stored.clone();
+        if let MatrixValues::Dense(values) = &mut stored {
+            perturb_values(values, 0, max_error);
+        }
+        let values =
+            WeightValues { stored, max_error: self.is_rounded().then_some(max_error), decoded: OnceLock::new() };
+        Self { values: Arc::new(values), pass_cache: Arc::default(), ..self.clone() }
     }
 
     pub(crate) fn with_sequence_length(&self, sequence_length: usize) -> Self {
@@ -127,12 +149,17 @@ impl StageWeights {
 
     /// Returns the matrix at `index` in the layout. Rounded weights decode it, without Rayon.
     pub fn read_matrix(&self, index: usize) -> Cow<'_, [f32]> {
-        self.values.stored.read_matrix(index, &self.layout.get_matrices()[index]).expect("weights have every matrix")
+        let matrix = &self.layout.get_matrices()[index];
+        let mut values = self.values.stored.read_matrix(index, matrix).expect("weights have every matrix");
+        self.values.max_error.inspect(|max_error| perturb_values(values.to_mut(), matrix.offset, *max_error));
+        values
     }
 
     /// Returns a copy of the flat buffer.
     pub fn to_vec(&self) -> Vec<f32> {
-        self.values.stored.to_vec(self.layout.get_matrices())
+        let mut values = self.values.stored.to_vec(self.layout.get_matrices());
+        self.values.max_error.inspect(|max_error| perturb_values(&mut values, 0, *max_error));
+        values
     }
 
     /// Returns the flat buffer. Rounded weights keep it from then on, so a node's jobs use [`Self::read_matrix`] instead.
@@ -208,5 +235,20 @@ impl GradientSum {
     /// Returns the flat buffer for modification.
     pub fn as_mut_slice(&mut self) -> &mut [f32] {
         &mut self.values
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{OptimizerConfig, Seed, StageState};
+
+    #[test]
+    fn rounded_and_dense_weights_get_the_same_errors() {
+        let state = StageState::initialize(&ModelConfig::default(), 0, &Seed::from_bytes([1; 32]));
+        let rounded = state.round_initial_weights(&OptimizerConfig::default()).get_weights().clone();
+        let [actual, expected] = [&rounded, &rounded.with_values(rounded.to_vec())].map(|it| it.with_errors(0.01));
+        assert!(actual.is_rounded() && actual.to_vec() == expected.to_vec() && actual.to_vec() != rounded.to_vec());
+        assert!(actual.read_matrix(2) == expected.read_matrix(2));
     }
 }

@@ -257,10 +257,10 @@ impl<'a> MemoryModel<'a> {
                 * self.count_closed_step_bytes(),
             limits.cache_byte_count,
             self.workload.shard_count * MANIFEST_BYTES_PER_SHARD,
-            // The file and the state of a checkpoint that is being transferred, or the perturbed weights of a check and,
-            // without a GPU, the gradient sums of a proof and a check.
+            // The file and the state of a checkpoint that is being transferred or, without a GPU, the gradient sums of a
+            // proof and a check, and the check's perturbed weights.
             (2 * self.config.estimate_snapshot_bytes(self.stage_index) as usize)
-                .max(if self.processor.has_gpu { 4 } else { 12 } * self.sizes.parameter_count),
+                .max(usize::from(!self.processor.has_gpu) * 12 * self.sizes.parameter_count),
         ];
         self.estimate_restoration_bytes().max(parts.iter().sum::<usize>() as u64)
     }

@@ -14,7 +14,6 @@ use crate::compute::{
     ShardFormat, ShardProjection, SketchJob, StageConfig, TensorKind,
 };
 use crate::numeric::are_all_finite;
-use crate::sampler::mix_bits;
 use crate::{
     Buffer, Layout, ModelConfig, ModelError, ReductionCodec, Sketch, StageInput, StageState, TrainingPrecision,
     compute_distance, compute_squared_norm,
@@ -108,12 +107,8 @@ impl StageState {
     /// Returns these weights with errors of the size that the passes' rounding causes. The result is for passes only.
     fn perturb_weights(&self) -> Self {
         let weights = self.get_weights();
-        let error_unit = get_rounding_errors(weights.get_config()).max_weight_error / (1 << 15) as f32;
-        let mut values = weights.to_vec();
-        for (index, value) in (0..).zip(&mut values) {
-            *value *= 1.0 + f32::from(mix_bits(index) as i16) * error_unit;
-        }
-        Self::from_parts(weights.with_values(values), None, Default::default(), self.get_data_seed())
+        let weights = weights.with_errors(get_rounding_errors(weights.get_config()).max_weight_error);
+        Self::from_parts(weights, None, Default::default(), self.get_data_seed())
     }
 }
 
