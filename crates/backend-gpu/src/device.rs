@@ -99,6 +99,19 @@ impl Device for GpuDevice {
         }
     }
 
+    fn is_tape_recorded(tape: &Self::Tape) -> bool {
+        !matches!(tape, Placed::Device(RecomputableTape { tape: None, .. }))
+    }
+
+    fn recreate_tape(&self, state: &Self::State, input: StageInput) -> Result<Self::Tape, JobError> {
+        let weights = state.get_weights();
+        let output_length = weights.check_forward_input(input)? * weights.get_config().get_boundary_width();
+        match self.run_pass(state, |_, _| Ok(())) {
+            Ok(()) => Ok(Placed::Device(RecomputableTape::from_input(input, output_length))),
+            Err(_) => CpuDevice.recreate_tape(state, input).map(Placed::Host),
+        }
+    }
+
     fn run_backward(
         &self,
         state: &Self::State,

@@ -194,6 +194,14 @@ impl Device for EmulatedGpu {
         0
     }
 
+    fn is_tape_recorded(tape: &EmulatedTape) -> bool {
+        tape.marker.is_some()
+    }
+
+    fn recreate_tape(&self, state: &Self::State, input: StageInput) -> Result<EmulatedTape, JobError> {
+        Ok(EmulatedTape { row_count: state.get_weights().check_forward_input(input)?, marker: None })
+    }
+
     fn run_backward(&self, state: &Self::State, tape: EmulatedTape, _: &[f32]) -> Result<(Buffer, usize), JobError> {
         let sizes = get_sizes(state, tape.row_count);
         let repeated_operations = if tape.marker.is_some() { 0.0 } else { sizes.forward_operations };

@@ -22,6 +22,15 @@ enum StoredInput {
     Activations(Vec<f32>),
 }
 
+impl From<StageInput<'_>> for StoredInput {
+    fn from(input: StageInput) -> Self {
+        match input {
+            StageInput::Tokens(tokens) => Self::Tokens(tokens.to_vec()),
+            StageInput::Activations(values) => Self::Activations(values.to_vec()),
+        }
+    }
+}
+
 /// A tape on the device, or the input from which the backward pass recomputes it, or both.
 pub struct RecomputableTape {
     /// Absent if the device's memory was scarce, or once a backward pass has overwritten it.
@@ -31,6 +40,11 @@ pub struct RecomputableTape {
 }
 
 impl RecomputableTape {
+    /// `output_length` is that of the forward pass's channels.
+    pub fn from_input(input: StageInput, output_length: usize) -> Self {
+        Self { tape: None, input: Some(input.into()), output_length }
+    }
+
     pub fn get_host_byte_count(&self) -> usize {
         match &self.input {
             None => 0,
@@ -84,10 +98,7 @@ impl Stage<'_> {
             (!self.context.is_memory_scarce(self.weights, row_count)).then(|| (Box::new(tape), self.operand_type));
         // A backward pass that overflows is repeated.
         let needs_input = tape.is_none() || self.context.properties.get_operand_type() == ElementType::F16;
-        let input = needs_input.then(|| match input {
-            StageInput::Tokens(tokens) => StoredInput::Tokens(tokens.to_vec()),
-            StageInput::Activations(values) => StoredInput::Activations(values.to_vec()),
-        });
+        let input = needs_input.then(|| input.into());
         Ok((output, RecomputableTape { tape, input, output_length }))
     }
 

@@ -65,15 +65,15 @@ fn keep_only_the_tapes_that_fit_beside_other_programs() {
     let device = GpuDevice::open(CappedDriver::wrap_adapter(adapter, free_bytes)).unwrap();
     let (state, rows) = (create_state(model, 1), ExampleRows::new(model, 384, 0));
     let tapes = Vec::from_iter((0..40).map(|_| device.run_forward(&state, rows.get_input(&state)).unwrap().1));
-    let is_kept = |tape: &_| {
-        matches!(tape, crate::placement::Placed::Device(crate::passes::RecomputableTape { tape: Some(_), .. }))
-    };
-    assert!(is_kept(&tapes[0]) && !is_kept(&tapes[39]));
+    assert!(GpuDevice::is_tape_recorded(&tapes[0]) && !GpuDevice::is_tape_recorded(&tapes[39]));
     run_updates(&device, state.clone(), &OptimizerConfig::default()).unwrap();
     run_requests(&device, &state).unwrap();
     let mut gradients =
         tapes.into_iter().rev().step_by(39).map(|tape| device.run_backward(&state, tape, &rows.values).unwrap().0);
-    assert_eq!(gradients.next().unwrap(), gradients.next().unwrap());
+    let expected = gradients.next().unwrap();
+    assert_eq!(gradients.next().unwrap(), expected);
+    let tape = device.recreate_tape(&state, rows.get_input(&state)).unwrap();
+    assert_eq!(device.run_backward(&state, tape, &rows.values).unwrap().0, expected);
     assert_no_fallback(&device);
 }
 

@@ -59,6 +59,16 @@ pub trait Device: Send + Sync {
 
     fn get_tape_byte_count(tape: &Self::Tape) -> usize;
 
+    /// Returns whether `tape` holds activations. Otherwise it holds only its input, of which the caller has a smaller copy.
+    fn is_tape_recorded(_tape: &Self::Tape) -> bool {
+        true
+    }
+
+    /// Returns a tape of `input` for a backward pass that follows at once. It may leave the forward pass to that.
+    fn recreate_tape(&self, state: &Self::State, input: StageInput) -> Result<Self::Tape, JobError> {
+        Ok(self.run_forward(state, input)?.1)
+    }
+
     /// See [`crate::StageWeights::backward`].
     fn run_backward(
         &self,

@@ -77,36 +77,56 @@ impl<D: Device> Executor<D> {
         TensorCodec::new(config, sequences).encode(kind, &rows)
     }
 
+    /// Calls `run_pass` with the decoded `input`. Returns its result and, at stage 0, the targets.
+    fn run_on_input<T>(
+        codec: &TensorCodec,
+        state: &D::State,
+        input: &PassInput,
+        run_pass: impl FnOnce(StageInput) -> Result<T, JobError>,
+    ) -> Result<(T, Option<Vec<u32>>), JobError> {
+        match input {
+            PassInput::Corpus(corpus) => {
+                let (data_seed, length) =
+                    (D::get_host_state(state).get_data_seed(), codec.config.model.sequence_length);
+                let (inputs, targets) = corpus.read_sequences(&data_seed, length).map_err(JobError::Corpus)?;
+                Ok((run_pass(StageInput::Tokens(&inputs))?, Some(targets)))
+            }
+            PassInput::Activation(bytes) => {
+                Ok((run_pass(StageInput::Activations(&codec.decode(TensorKind::Activation, bytes)?))?, None))
+            }
+        }
+    }
+
     pub(super) fn compute_forward(
         &self,
         codec: &TensorCodec,
         state: &D::State,
         input: &PassInput,
     ) -> Result<ForwardValues<D::Tape>, JobError> {
-        let ((output, tape), targets) = match input {
-            PassInput::Corpus(corpus) => {
-                let (data_seed, length) =
-                    (D::get_host_state(state).get_data_seed(), codec.config.model.sequence_length);
-                let (inputs, targets) = corpus.read_sequences(&data_seed, length).map_err(JobError::Corpus)?;
-                (self.device.run_forward(state, StageInput::Tokens(&inputs))?, Some(targets))
-            }
-            PassInput::Activation(bytes) => {
-                let input = codec.decode(TensorKind::Activation, bytes)?;
-                (self.device.run_forward(state, StageInput::Activations(&input))?, None)
-            }
-        };
+        let ((output, tape), targets) =
+            Self::run_on_input(codec, state, input, |input| self.device.run_forward(state, input))?;
         Ok(ForwardValues { output, tape, targets })
+    }
+
+    pub(super) fn recreate_tape(
+        &self,
+        codec: &TensorCodec,
+        state: &D::State,
+        input: &PassInput,
+    ) -> Result<D::Tape, JobError> {
+        Ok(Self::run_on_input(codec, state, input, |input| self.device.recreate_tape(state, input))?.0)
     }
 
     pub(super) fn execute_forward(&self, config: StageConfig, job: &ForwardJob) -> Result<ForwardOutput, JobError> {
         let codec = TensorCodec::new(config, &job.sequences);
         let ForwardValues { output, tape, targets } =
             self.compute_forward(&codec, &self.get_pass_state(config, &job.state)?, &job.input)?;
+        let tape = Some(tape).filter(D::is_tape_recorded);
         Ok(ForwardOutput {
             activation: self.encode_result(config, &job.sequences, TensorKind::Activation, output),
             targets: targets.map(|targets| postcard::to_stdvec(&targets).expect("integers are serializable").into()),
-            tape_byte_count: D::get_tape_byte_count(&tape),
-            tape: self.resources.insert_transient(tape),
+            tape_byte_count: tape.as_ref().map_or(0, D::get_tape_byte_count),
+            tape: tape.map(|tape| self.resources.insert_transient(tape)).unwrap_or_default(),
         })
     }
 
@@ -116,7 +136,7 @@ impl<D: Device> Executor<D> {
         let output_gradient = codec.decode(TensorKind::Gradient, &job.output_gradient)?;
         let tape = match job.tape.as_ref().and_then(|tape| self.resources.take_transient(tape).ok()) {
             Some(tape) => tape,
-            None => self.compute_forward(&codec, &state, &job.forward.input)?.tape,
+            None => self.recreate_tape(&codec, &state, &job.forward.input)?,
         };
         let (gradient, weight_tape) = self.device.run_backward(&state, tape, &output_gradient)?;
         let gradient = (config.stage_index > 0)

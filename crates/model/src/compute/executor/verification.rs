@@ -132,7 +132,7 @@ impl<D: Device> Executor<D> {
             }
             _ => {
                 let output_gradient = codec.decode(TensorKind::Gradient, backward_input)?;
-                let tape = self.compute_forward(&codec, state, input)?.tape;
+                let tape = self.recreate_tape(&codec, state, input)?;
                 self.device.run_backward(state, tape, &output_gradient)
             }
         }
