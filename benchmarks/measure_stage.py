@@ -52,12 +52,13 @@ def print_resources(cluster: RunningCluster) -> None:
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--step-count", type=int, default=8, help="the steps before the pause")
+    parser.add_argument("--step-count", type=int, default=8, help="the steps before the pause; 1 skips the first join")
     parser.add_argument("--config", type=Path, default=ROOT / "benchmarks/configs/middle-stage.toml")
     arguments = parser.parse_args()
     with start_cluster(arguments.output_directory, arguments.config, ROOT / "scenarios/middle-stage.toml") as cluster:
-        cluster.wait_until("the first steps", lambda: len(cluster.read_steps()) >= FIRST_JOIN_STEP)
-        measure_join(cluster, "busy", is_training=True)
+        if arguments.step_count > FIRST_JOIN_STEP:
+            cluster.wait_until("the first steps", lambda: len(cluster.read_steps()) >= FIRST_JOIN_STEP)
+            measure_join(cluster, "busy", is_training=True)
         cluster.wait_until("the last step", lambda: len(cluster.read_steps()) >= arguments.step_count, 3600)
         run_command("propose", "pause", "--data-dir", cluster.directory)
         print("save intervals:", [round(step["interval_seconds"], 1) for step in cluster.read_steps()])
