@@ -42,3 +42,51 @@ These sizes are computed from the code, in MB:
   would put three unrounded versions into memory at once. An import still has that one fold.
 - **Every replica supplies a joiner,** from memory. Spooling a snapshot on 20 replicas for three joins an hour would have added
   a fifth to their disk writes.
+
+## Measurements
+
+`benchmarks/measure_stage.py` runs one middle stage of three replicas with emulated GPUs, on links of 100 Mbit/s and 80 ms.
+The emulated device gives all matrices the size of trained ones, 8.1 bits, and a Gaussian momentum.
+
+| Figure | Before | After | Required | Source |
+| --- | --- | --- | --- | --- |
+| Snapshot; received, with headers | 1,373; 939 MB | 426; 438 MB | 450 MB | Three alternating runs on an idle 32-core machine |
+| Idle join | 93.4, 93.5, 93.8 s | 43.3, 43.6, 43.8 s | 45 s | The same. On six busy cores it took 44.4 and 59.6 s |
+| First contribution in a training run | 201 s | 131 s, 3 saved steps | 3 steps | One run on six cores. On three overloaded cores, availability alone took 239 s |
+| Peak host memory | 13.1 GB | 5.97 to 5.99 GB | 6 GB | One run of eight steps, without a GPU driver's memory |
+| Demanded host memory | 16.3 GB | 7.7 GB | 7 GB | `estimate` |
+| GPU memory | 8.5 GB | 6.3 GB | 6.5 GB | `estimate` |
+| Disk writes over the updates' bytes | 1.5 | 1.15, and one snapshot a checkpoint | 1.2 | `estimate`; no run was as long as a segment |
+
+Each change's own effect on the peak, from one run each:
+
+| Change | Peak |
+| --- | --- |
+| Rounded versions, two residuals, and a window of the sum | 8.1 to 8.9 GB |
+| Returning freed memory before it would raise the peak | 6.4 GB, and 7.0 GB on one replica |
+| Only weights for served and stale versions, and no copy for a check's perturbed weights | 6.0 GB |
+
+**The demand misses.** It adds maxima that a healthy run does not reach together: the tensors of three open steps and a closed
+one (2.4 GB), six versions (2.2 GB), an update with both residuals (1.3 GB), a checkpoint in transfer (0.9 GB), and the
+driver, caches and pools (1.0 GB). Decoding a checkpoint as it arrives, and 4-bit residuals, would save about 0.7 GB.
+
+## Loss
+
+`reference --emulate-cluster` on Linux sources: 8 stages, 14 blocks of width 128 with both shifts, a boundary of 32, four
+replicas, the 8B codecs with every microbatch stale, Muon rate 0.03, and 500 steps of 4,096 tokens.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Unrounded | 2.953 | 3.045 | 2.996 | 3.018 | 2.953 | 2.970 | 2.989 |
+| `state_rounding_threshold = 0` | 2.960 | 3.057 | 3.006 | 3.029 | 2.959 | 2.971 | 2.997 |
+
+The difference of 0.008 is a fifth of the seeds' deviation, but it has the same sign on every seed, so rounding does cost about 0.3%.
+Without the shifts, over 1,000 steps, three seeds gave 2.972, 3.211 and 3.140 unrounded, and 3.216, 3.172 and 3.214
+rounded. Those pairs stayed within 0.008 of training loss for 400 steps, and then two unrounded runs fell away. Three seeds cannot
+tell whether rounding delays that drop. Other spacings, and the loss of a rounded import, were not measured.
+
+## Not built
+
+- **Three owners of each matrix, who broadcast rounded changes,** would reach 7 bits a parameter. The first design meets the required
+  size without a further phase. The goal of 250 MB needs it.
+- **A coarser momentum.** Each halving saves 27 MB and 2.3 s of a join.
