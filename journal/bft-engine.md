@@ -99,3 +99,9 @@ plants these through the committee, the log and the validity hook, not in the en
 4. Use the read barrier for balances and revocations, ratifications in the gate, and private commands for accounts.
 5. Migrate the stopped ledger into a genesis state. Delete `crates/consensus`, witnesses, confirmations, pledges and fork
    surveys. Then measure training and the first token on real processes.
+
+## The unfinished switch
+
+[tendermint-switch.patch](patches/tendermint-switch.patch) runs the engine inside the protocol, on the `base-commit` that it names.
+Runs save steps on it, and bare majorities train after a restart of everything. Without recoveries, 177 of 180 seeds pass, and 291
+of 393 selected scripted tests. It has no snapshots, migration or signed restart, so it is not merged.

@@ -90,3 +90,6 @@ tell whether rounding delays that drop. Other spacings, and the loss of a rounde
 - **Three owners of each matrix, who broadcast rounded changes,** would reach 7 bits a parameter. The first design meets the required
   size without a further phase. The goal of 250 MB needs it.
 - **A coarser momentum.** Each halving saves 27 MB and 2.3 s of a join.
+
+The figures after the change are of a stage with both shifts and an FFN of 7,040, unless they name another. `middle-stage.toml` follows the
+8B configuration, which has neither shift and an FFN of 7,424. That shape gave a snapshot of 420 MB and a join of 44.4 s in one run.

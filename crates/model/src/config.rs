@@ -90,7 +90,8 @@ pub struct ModelConfig {
     pub qk_norm: bool,
     /// Takes half of each key's channels from the preceding position, so that one attention layer can find what
     /// followed an earlier occurrence of a token. Scale models need far fewer tokens with it. It is off because small
-    /// stages lose their fused kernels; turn it on for every wide model (`journal/recipe.md`).
+    /// stages lose their fused kernels, and because the shifts made the audit's extraction cheaper. Turn it on for a wide
+    /// model whose audit permits that (`journal/recipe.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub key_shift: bool,
     /// In training and validation, attention does not reach back past this token. Inference treats a request as one
@@ -103,7 +104,7 @@ pub struct ModelConfig {
     pub boundary_kind: BoundaryKind,
     /// The number of preceding positions whose boundary rows a stage reads beside a position's own, in the channels
     /// that a [`BoundaryKind::Skip`] boundary leaves empty. It lowers the loss, and is 0 because it needs a narrow
-    /// boundary; with one, set it to 2 (`journal/recipe.md`).
+    /// boundary, and because of the audit, like `key_shift`. Otherwise set it to 2 (`journal/recipe.md`).
     #[serde(skip_serializing_if = "is_zero")]
     pub token_shift_count: usize,
     /// The width of the embedding and of the head. The first attention reads that many channels, and the last
