@@ -139,6 +139,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [Crate layout and the send path](crate-layout.md)
 - [The node's runtime](node-runtime.md)
+- [A volunteer's controls](volunteer-controls.md)
 - [Supervising a local cluster](local-cluster.md)
 - [Command and endpoint timing](command-timing.md)
 - [The dashboard](dashboard.md)

@@ -30,19 +30,27 @@ pub fn check_unused_directory(directory: &Path, expected_kind: &str) -> anyhow::
 /// Creates `directory` if necessary, and locks it for as long as the returned file is open.
 pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     create_private_directory(directory)?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match try_lock_directory(directory)? {
+            Some(file) => return Ok(file),
+            None if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
+            None => bail!("--data-dir {} is in use by another process", directory.display()),
+        }
+    }
+}
+
+/// Returns `None` if another process holds the lock.
+pub fn try_lock_directory(directory: &Path) -> anyhow::Result<Option<File>> {
     let file = File::open(directory).with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
     // A directory that existed may let other users replace its files. One that has another owner cannot be changed.
     let remove_write_access =
         |metadata: Metadata| file.set_permissions(Permissions::from_mode(metadata.mode() & !0o022));
     let _ = file.metadata().and_then(remove_write_access);
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
-            Err(TryLockError::WouldBlock) => bail!("--data-dir {} is in use by another process", directory.display()),
-            Err(TryLockError::Error(error)) => bail!("cannot lock --data-dir {}: {error}", directory.display()),
-        }
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => bail!("cannot lock --data-dir {}: {error}", directory.display()),
     }
 }
 

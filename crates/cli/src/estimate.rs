@@ -37,6 +37,8 @@ pub struct StageEstimate {
     pub disk_bytes: u64,
     pub disk_write_bytes_per_day: u64,
     pub upload_bits_per_second: u64,
+    /// The upload and the download of 30 days of training. A replica receives about as much as it sends.
+    pub traffic_bytes_per_month: u64,
     /// The slowest replica's computation in one step.
     pub compute_seconds: f64,
 }
@@ -143,6 +145,7 @@ fn estimate_stage(
         disk_bytes: estimate_disk_bytes(config, stage_index),
         disk_write_bytes_per_day: (SECONDS_PER_DAY * estimate_write_rate(config, stage_index, step_seconds)) as u64,
         upload_bits_per_second: (8.0 * upload_bytes / LINK_EFFICIENCY / step_seconds) as u64,
+        traffic_bytes_per_month: (2.0 * 30.0 * SECONDS_PER_DAY * upload_bytes / LINK_EFFICIENCY / step_seconds) as u64,
         compute_seconds: microbatch_count * durations.fold(0.0, f64::max),
     })
 }

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use shapeshift_node::{NodeHandle, NodeStatus};
+use shapeshift_node::{NodeHandle, NodeMetrics, NodeStatus, Standby, WorkSummary};
 use shapeshift_protocol::Input;
 use shapeshift_protocol::status::{DownloadProgress, Status};
 use shapeshift_testbed::units::ByteCount;
@@ -35,21 +35,31 @@ impl StatusDisplay {
     pub async fn show_status_line(&self, handle: &NodeHandle) -> Infallible {
         let mut confirmation_time = Instant::now();
         loop {
-            if let Ok(NodeStatus { status, .. }) = handle.get_status().await {
+            if let Ok(NodeStatus { status, metrics, .. }) = handle.get_status().await {
                 if status.is_registered && status.has_unconfirmed_step() && Instant::now() >= confirmation_time {
                     handle.send_input(Input::ConfirmLedger);
                     confirmation_time = Instant::now() + CONFIRMATION_INTERVAL;
                 }
-                let _ = self.lines.try_send(format_status_line(&status));
+                let _ = self.lines.try_send(format_status_line(&status, &metrics));
             }
             tokio::time::sleep(REFRESH_INTERVAL).await;
         }
     }
 
+    /// Follows the status of a paused node.
+    pub async fn show_standby_line(&self, standby: &Standby) -> Infallible {
+        loop {
+            let NodeStatus { status, metrics, .. } = standby.get_status();
+            let _ = self.lines.try_send(format_status_line(&status, &metrics));
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+    }
+
     /// Clears the line on a terminal.
-    pub async fn stop_thread(self) {
-        drop(self.lines);
-        write_with_timeout(move || drop(self.thread.join())).await;
+    pub async fn stop_thread(display: Option<Self>) {
+        let Some(Self { lines, thread }) = display else { return };
+        drop(lines);
+        write_with_timeout(move || drop(thread.join())).await;
     }
 }
 
@@ -73,21 +83,30 @@ fn draw_lines(lines: mpsc::Receiver<String>) {
 }
 
 /// Summarizes `status` from the point of view of its node.
-pub fn format_status_line(status: &Status) -> String {
+pub fn format_status_line(status: &Status, metrics: &NodeMetrics) -> String {
     let mut parts: Vec<_> = status.stage_index.iter().map(|stage_index| format!("stage {stage_index}")).collect();
     parts.push(status.activity.clone());
     parts.extend(status.download.as_ref().map(format_download));
-    if status.is_initialized {
+    if status.is_initialized && !metrics.is_standby {
         parts.push(match status.confirmed_step {
             Some(step) => format!("saved step {}", step.min(status.saved_step)),
             None => format!("unconfirmed step {}", status.saved_step),
         });
     }
-    parts.extend(status.training_loss.map(|loss| format!("loss {loss:.3}")));
+    parts.extend(status.training_loss.filter(|_| !metrics.is_standby).map(|loss| format!("loss {loss:.3}")));
     if status.wait_reasons.first().is_some_and(|reason| !status.activity.contains(reason)) {
         parts.extend(status.summarize_wait_reasons());
     }
+    parts.extend(metrics.work.iter().filter(|_| status.is_initialized).flat_map(format_work));
     parts.join(" | ")
+}
+
+fn format_work(work: &WorkSummary) -> impl Iterator<Item = String> + use<> {
+    let WorkSummary { microbatch_count, no_work_reason, credited_tokens, revenue, no_revenue_reason } = work;
+    let assignment = (*microbatch_count > 0).then(|| format!("work: {microbatch_count} microbatches a step"));
+    let assignment = assignment.or_else(|| no_work_reason.as_ref().map(|reason| format!("no work: {reason}")));
+    let reason = no_revenue_reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
+    assignment.into_iter().chain([format!("earned {revenue} for {credited_tokens} tokens{reason}")])
 }
 
 fn format_download(download: &DownloadProgress) -> String {
@@ -102,6 +121,20 @@ fn format_download(download: &DownloadProgress) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn format_status_line(status: &Status) -> String {
+        super::format_status_line(status, &NodeMetrics::default())
+    }
+
+    #[test]
+    fn shows_work_and_earnings_or_the_reason_for_none() {
+        let format_parts = |work| Vec::from_iter(format_work(&work)).join(" | ");
+        let work = WorkSummary { microbatch_count: 3, credited_tokens: 900, revenue: 7, ..WorkSummary::default() };
+        assert_eq!(format_parts(work), "work: 3 microbatches a step | earned 7 for 900 tokens");
+        let (no_work_reason, no_revenue_reason) = (Some("quarantined".into()), Some("answers are free".into()));
+        let work = WorkSummary { no_work_reason, no_revenue_reason, ..WorkSummary::default() };
+        assert_eq!(format_parts(work), "no work: quarantined | earned 0 for 0 tokens (answers are free)");
+    }
 
     #[test]
     fn names_a_wait_reason_once() {

@@ -89,7 +89,7 @@ impl NetworkConfig {
     }
 }
 
-pub(crate) fn validate_rate(name: &str, bits_per_second: Option<u64>) -> Result<(), NetworkError> {
+pub fn validate_rate(name: &str, bits_per_second: Option<u64>) -> Result<(), NetworkError> {
     match bits_per_second {
         Some(rate) if rate < MIN_BITS_PER_SECOND => {
             Err(NetworkError::InvalidConfig(format!("{name} is {rate}, but must be at least {MIN_BITS_PER_SECOND}")))

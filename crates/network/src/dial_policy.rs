@@ -33,6 +33,14 @@ fn get_scope(ip: IpAddr) -> AddressScope {
     }
 }
 
+/// Returns whether `address` is a host name or an IP address that the internet routes, with a port.
+pub fn is_public_address(address: &str) -> bool {
+    match address.parse::<std::net::SocketAddr>() {
+        Ok(address) => get_scope(address.ip()) == AddressScope::Public,
+        Err(_) => !address.contains("://") && !address.starts_with("localhost:"),
+    }
+}
+
 pub(crate) struct DialPolicy {
     is_relay_only: bool,
     /// The scopes that need no trusted address.

@@ -31,7 +31,8 @@ mod successor_probe;
 mod timers;
 
 pub use address::{format_emulated_address, is_emulated_address, is_relay_url, validate_address};
-pub use config::{CongestionControl, NetworkConfig};
+pub use config::{CongestionControl, NetworkConfig, validate_rate};
+pub use dial_policy::is_public_address;
 pub use emulator::LinkConditions;
 pub use error::{Incompatibility, NetworkError};
 pub use message::{Incoming, MAX_MESSAGE_BYTES, PeerId, Priority};

@@ -212,6 +212,11 @@ impl Network {
         self.shared.scheduler.get_uplink_bits_per_second()
     }
 
+    /// Replaces [`NetworkConfig::upload_limit_bits_per_second`].
+    pub fn set_upload_limit(&self, bits_per_second: Option<u64>) {
+        self.shared.scheduler.set_upload_limit(bits_per_second);
+    }
+
     /// Returns the traffic totals and the estimated uplink rate.
     pub fn get_traffic(&self) -> Traffic {
         let load = |counters: &[AtomicU64; 4]| counters.each_ref().map(|counter| counter.load(Ordering::Relaxed));

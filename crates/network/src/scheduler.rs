@@ -1,7 +1,14 @@
 //! Orders and paces the writes of all connections, so that queueing happens here, by priority, and not in the
 //! uplink's first-in first-out buffer.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
@@ -27,8 +34,8 @@ type WaiterKey = (Priority, u64, Instant, u64);
 pub(crate) struct Scheduler {
     /// `None` with a per-connection congestion controller.
     estimator: Option<Arc<Mutex<UplinkEstimator>>>,
-    /// The upload limit in bytes per second, or infinity.
-    rate_limit: f64,
+    /// The upload limit in bits per second, or `u64::MAX`.
+    upload_limit: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -74,21 +81,32 @@ impl Scheduler {
     pub fn new(estimator: Option<Arc<Mutex<UplinkEstimator>>>, limit_bits_per_second: Option<u64>) -> Self {
         let state =
             State { link_idle_time: Instant::now(), waiters: BTreeMap::new(), next_waiter_index: 0, bulk_credit: 0 };
-        let rate_limit = limit_bits_per_second.map_or(f64::INFINITY, |rate| rate as f64 / 8.0);
-        Self { estimator, rate_limit, state: Mutex::new(state) }
+        Self { estimator, upload_limit: limit_bits_per_second.unwrap_or(u64::MAX).into(), state: Mutex::new(state) }
+    }
+
+    pub fn set_upload_limit(&self, bits_per_second: Option<u64>) {
+        self.upload_limit.store(bits_per_second.unwrap_or(u64::MAX), Ordering::Relaxed);
+    }
+
+    /// Returns the upload limit in bytes per second, or infinity.
+    fn get_rate_limit(&self) -> f64 {
+        match self.upload_limit.load(Ordering::Relaxed) {
+            u64::MAX => f64::INFINITY,
+            bits_per_second => bits_per_second as f64 / 8.0,
+        }
     }
 
     /// Returns the measured uplink rate, capped by the upload limit.
     pub fn get_uplink_bits_per_second(&self) -> Option<u64> {
         let measured = self.estimator.as_ref().and_then(|estimator| estimator.lock().get_measured_rate());
-        let rate = measured.unwrap_or(f64::INFINITY).min(self.rate_limit);
+        let rate = measured.unwrap_or(f64::INFINITY).min(self.get_rate_limit());
         rate.is_finite().then_some((rate * 8.0) as u64)
     }
 
     /// Describes the link if it loses packets at random.
     pub fn get_lossy_uplink(&self) -> Option<LossyUplink> {
         let uplink = self.estimator.as_ref()?.lock().get_lossy_uplink()?;
-        Some(LossyUplink { bytes_per_second: uplink.bytes_per_second.min(self.rate_limit), ..uplink })
+        Some(LossyUplink { bytes_per_second: uplink.bytes_per_second.min(self.get_rate_limit()), ..uplink })
     }
 
     /// Records a message of `byte_count` bytes from a peer.
@@ -139,7 +157,7 @@ impl Scheduler {
             let mut estimator = estimator.lock();
             (estimator.get_pacing_rate(now.into_std()), estimator.take_lost_bytes())
         });
-        let rate = rate.min(self.rate_limit);
+        let rate = rate.min(self.get_rate_limit());
         let retransmission_delay = Duration::from_secs_f64(lost_bytes as f64 / rate).min(MAX_RETRANSMISSION_DELAY);
         state.link_idle_time = state.link_idle_time.max(now) + retransmission_delay;
 
@@ -174,6 +192,15 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn upload_limit_can_be_replaced_and_removed() {
+        let scheduler = Scheduler::new(None, Some(8000));
+        for limit in [Some(16_000), None] {
+            scheduler.set_upload_limit(limit);
+            assert_eq!(scheduler.get_uplink_bits_per_second(), limit);
+        }
+    }
 
     /// Runs one saturating writer per priority for 10 s at 10 Mbit/s, and each returns its granted bytes.
     fn saturate_scheduler<const COUNT: usize>(

@@ -3,11 +3,14 @@
 use std::path::Path;
 
 use shapeshift_protocol::RunConfig;
+use shapeshift_protocol::identity::PublicKey;
 
+use crate::directory::NodeDirectory;
 use crate::error::NodeError;
 use crate::memory::{MemoryModel, Processor};
 use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get_cgroup_memory_limit};
 use crate::settings::{Limits, NodeSettings};
+use crate::stopped::StoppedNode;
 
 /// The ledger, the history and the log on disk.
 const BASE_BYTES: u64 = 64 << 20;
@@ -43,6 +46,27 @@ pub(crate) fn check_capacity(
 pub(crate) fn check_memory_limits(config: &RunConfig, stage_index: usize, limits: &Limits) -> Result<(), NodeError> {
     let model = MemoryModel::new(config, stage_index, Processor::describe_local(config, limits, false));
     check_fixed_memory_limits(model.estimate_restoration_bytes(), limits)
+}
+
+/// Refuses new `limits` under which the member in `directory` could not start, or could not store its stage.
+pub(crate) fn check_changed_limits(
+    directory: &NodeDirectory,
+    identity: &PublicKey,
+    previous_limits: &Limits,
+    limits: &Limits,
+) -> Result<(), NodeError> {
+    shapeshift_network::validate_rate("--max-upload in bit/s", limits.upload_bits_per_second)?;
+    let memory_bytes = limits.memory_bytes.filter(|_| limits.memory_bytes != previous_limits.memory_bytes);
+    let disk_bytes = limits.disk_bytes.filter(|_| limits.disk_bytes != previous_limits.disk_bytes);
+    if memory_bytes.is_some() || disk_bytes.is_some() {
+        let Some(node) = StoppedNode::read(directory)? else { return Ok(()) };
+        let Some(stage_index) = node.get_stage_index(identity) else { return Ok(()) };
+        let config = node.ledger.get_config();
+        let model = MemoryModel::new(config, stage_index, Processor::describe_local(config, limits, false));
+        check_resource("memory", model.estimate_restoration_bytes(), "--max-memory", memory_bytes)?;
+        check_resource("disk space", estimate_working_bytes(config, stage_index), "--max-disk", disk_bytes)?;
+    }
+    Ok(())
 }
 
 fn check_fixed_memory_limits(memory_bytes: u64, limits: &Limits) -> Result<(), NodeError> {

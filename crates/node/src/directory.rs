@@ -68,6 +68,11 @@ impl NodeDirectory {
         self.0.join("curves.json")
     }
 
+    /// The traffic of the present month.
+    pub(crate) fn get_traffic_path(&self) -> PathBuf {
+        self.0.join("traffic.json")
+    }
+
     /// The structured log, as JSON Lines.
     pub fn get_log_path(&self) -> PathBuf {
         self.0.join("log.jsonl")

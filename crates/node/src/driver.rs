@@ -21,12 +21,13 @@ use crate::capacity::{check_memory_limits, estimate_disk_bytes};
 use crate::compute::ComputePool;
 use crate::consensus;
 use crate::contacts::ContactFiles;
+use crate::controls::Controls;
 use crate::directory::NodeDirectory;
 use crate::disk::StorageThread;
 use crate::error::NodeError;
 use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
 use crate::history::HistoryWriter;
-use crate::machine_claim::build_machine_claim;
+use crate::machine_claim::{build_machine_claim, check_speed};
 use crate::memory::{MemoryBudget, get_memory_budget_bytes};
 use crate::overview::OverviewState;
 use crate::recording::Recorder;
@@ -38,6 +39,7 @@ use crate::spool::{LimitedSpool, compute_transfer_memory_bytes};
 use crate::stage_zero::StageZero;
 use crate::tensorboard::TensorBoardLog;
 use crate::transport::{Transport, decode_protocol_message};
+use crate::work_summary::WorkSummary;
 
 /// Link statistics and addresses are sampled on the first tick after this interval.
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
@@ -50,6 +52,7 @@ pub(crate) struct Driver {
     pub identity: PublicKey,
     pub directory: NodeDirectory,
     pub settings: NodeSettings,
+    pub controls: Arc<Controls>,
     pub handle: NodeHandle,
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub messages: mpsc::Receiver<Incoming>,
@@ -281,6 +284,10 @@ impl Driver {
                 }
             }
             Output::GenesisReceived(genesis) => {
+                // A member that has lost its ledger must be able to return.
+                if !self.contact_files.has_run_begun() {
+                    check_speed(&genesis.config, &self.settings)?;
+                }
                 let details = self.node.get_introduction_details();
                 self.node.set_machine_claim(build_machine_claim(
                     &genesis,
@@ -378,6 +385,9 @@ impl Driver {
             peak_memory_bytes: get_peak_memory_bytes().unwrap_or_default(),
             memory_budget_bytes: get_memory_budget_bytes(),
             gpu: device.gpu_name,
+            is_standby: false,
+            controls: self.controls.get_state(),
+            work: self.node.get_ledger().and_then(|ledger| WorkSummary::from_ledger(ledger, self.identity)),
         };
         NodeStatus { identity: self.identity, addresses: self.addresses.clone(), status, metrics }
     }

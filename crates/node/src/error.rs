@@ -32,6 +32,13 @@ pub enum NodeError {
         required_bytes: u64,
         available_bytes: u64,
     },
+    #[error(
+        "this machine is far too slow for this run: its CPU trains about {tokens_per_second:.0} tokens/s and needs \
+         {step_seconds:.0} s for an equal share of a step, while a link of 100 Mbit/s carries \
+         {link_tokens_per_second:.0} tokens/s. It would hold a stage for life and get little or no work. Use a GPU or \
+         more --threads, or pass --allow-slow"
+    )]
+    SlowMachine { tokens_per_second: f64, link_tokens_per_second: f64, step_seconds: f64 },
     #[error("{} belongs to no run; pass --invite, or --genesis for a first voter", .0.display())]
     NoRun(PathBuf),
     #[error("{} holds no saved version of a stage", .0.display())]
@@ -64,6 +71,7 @@ impl NodeError {
     /// those codes.
     pub fn get_exit_code(&self) -> u8 {
         match self {
+            Self::SlowMachine { .. } => 2,
             Self::Exited(ExitReason::Fenced) => 10,
             Self::Exited(ExitReason::Removed | ExitReason::RemovedByVerdict(_) | ExitReason::AdmissionLost) => 11,
             Self::Exited(ExitReason::Refused(_)) => 12,

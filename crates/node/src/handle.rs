@@ -6,8 +6,10 @@ use shapeshift_protocol::io::Input;
 use shapeshift_protocol::status::Status;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::controls::ControlState;
 use crate::driver::Driver;
 use crate::error::NodeError;
+use crate::work_summary::WorkSummary;
 
 /// Work for the event loop. The queue is unbounded because each item answers one job, storage request or client.
 pub(crate) enum Command {
@@ -55,6 +57,14 @@ pub struct NodeMetrics {
     /// The name and the API of the GPU that the node computes on.
     #[serde(default)]
     pub gpu: Option<String>,
+    /// Whether the process is paused, and has left its run.
+    #[serde(default)]
+    pub is_standby: bool,
+    #[serde(default)]
+    pub controls: ControlState,
+    /// Present once the node is a member.
+    #[serde(default)]
+    pub work: Option<WorkSummary>,
 }
 
 impl NodeHandle {

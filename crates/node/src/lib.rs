@@ -12,6 +12,7 @@ mod confirmed_progress;
 mod consensus;
 mod contacts;
 pub mod control;
+mod controls;
 mod dataset;
 mod directory;
 mod disk;
@@ -21,6 +22,7 @@ mod file_transfer;
 mod handle;
 mod history;
 mod import;
+mod inspection;
 mod machine_claim;
 mod memory;
 mod overview;
@@ -36,19 +38,25 @@ mod start;
 mod stopped;
 mod tensorboard;
 mod transport;
+mod work_summary;
 
 pub use background_writer::{BackgroundWriter, QueuedItem, flush_background_writers};
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
 pub use capacity::estimate_disk_bytes;
+pub use controls::{ControlChange, ControlMonitor, ControlState, Controls, DailySchedule, ManualPause, Standby};
 pub use dataset::{HttpSource, locate_dataset};
 pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeMetrics, NodeStatus};
 pub use history::{HISTORY_FORMAT_VERSION, HistoryOwner, HistoryReader, HistoryRecord, get_unix_seconds};
 pub use import::get_stage_file_name;
+pub use inspection::{MachineAssessment, Reachability, RunInspection, assess_machine, inspect_run};
 pub use memory::{MemoryModel, Processor, get_memory_budget_bytes};
 pub use recording::{Record, read_recording};
-pub use resources::{get_available_memory_bytes, get_peak_memory_bytes, get_total_memory_bytes, read_resident_bytes};
+pub use resources::{
+    get_available_disk_bytes, get_available_memory_bytes, get_peak_memory_bytes, get_total_memory_bytes,
+    read_resident_bytes,
+};
 pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};
 pub use settings::{Limits, NodeSettings, Supervision};
@@ -56,3 +64,4 @@ pub use shapeshift_backend_gpu::{DeviceSelection, GpuProfile};
 pub use shapeshift_model::compute::ArithmeticFault;
 pub use start::{StartOptions, StartedNode};
 pub use stopped::StoppedNode;
+pub use work_summary::WorkSummary;

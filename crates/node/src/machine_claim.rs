@@ -1,6 +1,5 @@
 //! Describes this machine for the placement draw: its speed, its region and the stages that it can hold.
 
-use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -19,6 +18,10 @@ const DEFAULT_UPLINK_BITS_PER_SECOND: u64 = 100_000_000;
 const OPERATIONS_PER_PARAMETER: f64 = 6.0;
 /// The speed of the passes relative to that of a matrix product.
 const PASS_EFFICIENCY: f64 = 0.6;
+/// A machine is far too slow if an equal share of a step takes it longer than `SLOW_STEP_SECONDS`, and its rate is below
+/// that of the default uplink divided by `SLOW_RATE_DIVISOR` (`journal/volunteer-controls.md`).
+const SLOW_STEP_SECONDS: f64 = 60.0;
+const SLOW_RATE_DIVISOR: f64 = 5.0;
 
 /// Fails if the draw could give the machine a stage that it cannot hold.
 pub(crate) fn build_machine_claim(
@@ -37,7 +40,11 @@ pub(crate) fn build_machine_claim(
     })
 }
 
-fn list_permitted_stages(config: &RunConfig, details: &IntroductionDetails, invitation: Option<&str>) -> Vec<usize> {
+pub(crate) fn list_permitted_stages(
+    config: &RunConfig,
+    details: &IntroductionDetails,
+    invitation: Option<&str>,
+) -> Vec<usize> {
     let terms = invitation.and_then(|text| text.parse::<InvitationToken>().ok()).map(|token| token.get_terms());
     let vetter_stages = terms.and_then(|terms| details.vetter_stages.get(&terms.get_vetter()?));
     config.list_permitted_stages(terms.is_none_or(|terms| terms.is_vetted), vetter_stages)
@@ -63,23 +70,56 @@ fn find_parameter_limit(
     Ok(claim.max_parameter_count)
 }
 
-/// A GPU is assumed to be faster than the uplink, because measuring it would take minutes.
-fn estimate_tokens_per_second(config: &RunConfig, settings: &NodeSettings) -> f64 {
-    let rates = settings.uplink_bits_per_second.into_iter().chain(settings.limits.upload_bits_per_second);
-    let bytes_per_second = rates.min().unwrap_or(DEFAULT_UPLINK_BITS_PER_SECOND) as f64 / 8.0;
+/// Returns the tokens a second whose activations and gradients an uplink of `bits_per_second` carries.
+fn estimate_link_rate(config: &RunConfig, bits_per_second: u64) -> f64 {
     let token_count = config.model.sequence_length;
     let count_bytes = |bits| get_encoded_byte_count(token_count, config.model.get_boundary_width(), bits);
     let sequence_bytes = count_bytes(config.codec.activation_bits) + count_bytes(config.codec.gradient_bits);
-    let uplink_rate = bytes_per_second * token_count as f64 / sequence_bytes as f64;
+    bits_per_second as f64 / 8.0 * token_count as f64 / sequence_bytes as f64
+}
 
+/// Returns the floating-point operations a second of one thread's passes.
+pub(crate) fn measure_pass_speed() -> f64 {
+    PASS_EFFICIENCY * measure_core_speed()
+}
+
+/// Returns the tokens a second that the CPU trains in a middle stage, or `None` if a GPU would compute that stage.
+/// A GPU is assumed to be faster than the uplink, because measuring it would take minutes.
+fn estimate_cpu_rate(config: &RunConfig, settings: &NodeSettings) -> Option<f64> {
     let parameter_count = config.count_stage_parameters(config.model.stage_count / 2);
-    if settings.device.find_gpu(parameter_count as usize).is_some() {
-        return uplink_rate;
+    settings.device.find_gpu(parameter_count as usize).is_none().then(|| {
+        let slowdown = settings.supervision.as_ref().map_or(1.0, |supervision| supervision.compute_slowdown.max(1.0));
+        let operations_per_second = measure_pass_speed() * settings.limits.get_thread_count().get() as f64 / slowdown;
+        operations_per_second / (OPERATIONS_PER_PARAMETER * parameter_count as f64)
+    })
+}
+
+pub(crate) fn get_uplink_bits_per_second(settings: &NodeSettings) -> u64 {
+    let rates = settings.uplink_bits_per_second.into_iter().chain(settings.limits.upload_bits_per_second);
+    rates.min().unwrap_or(DEFAULT_UPLINK_BITS_PER_SECOND)
+}
+
+pub(crate) fn estimate_tokens_per_second(config: &RunConfig, settings: &NodeSettings) -> f64 {
+    let link_rate = estimate_link_rate(config, get_uplink_bits_per_second(settings));
+    link_rate.min(estimate_cpu_rate(config, settings).unwrap_or(f64::INFINITY))
+}
+
+/// Refuses a machine that is far too slow for the run, unless its owner has accepted that, or `local` has started it.
+pub(crate) fn check_speed(config: &RunConfig, settings: &NodeSettings) -> Result<(), NodeError> {
+    if settings.allows_slow_machine || settings.supervision.is_some() {
+        return Ok(());
     }
-    let thread_count = settings.limits.thread_count.or(std::thread::available_parallelism().ok());
-    let slowdown = settings.supervision.as_ref().map_or(1.0, |supervision| supervision.compute_slowdown.max(1.0));
-    let operations_per_second = measure_core_speed() * thread_count.map_or(1, NonZeroUsize::get) as f64 / slowdown;
-    uplink_rate.min(PASS_EFFICIENCY * operations_per_second / (OPERATIONS_PER_PARAMETER * parameter_count as f64))
+    estimate_cpu_rate(config, settings).map_or(Ok(()), |rate| check_cpu_rate(config, rate))
+}
+
+fn check_cpu_rate(config: &RunConfig, tokens_per_second: f64) -> Result<(), NodeError> {
+    let replica_count = config.placement.get_formation_size(config.model.stage_count / 2);
+    let step_seconds = config.training.batch_tokens as f64 / replica_count as f64 / tokens_per_second;
+    let link_tokens_per_second = estimate_link_rate(config, DEFAULT_UPLINK_BITS_PER_SECOND);
+    if step_seconds > SLOW_STEP_SECONDS && link_tokens_per_second > SLOW_RATE_DIVISOR * tokens_per_second {
+        return Err(NodeError::SlowMachine { tokens_per_second, link_tokens_per_second, step_seconds });
+    }
+    Ok(())
 }
 
 /// Returns one core's floating-point operations per second, from the fastest of some products that are too small to
@@ -98,6 +138,8 @@ fn measure_core_speed() -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use std::num::NonZeroUsize;
+
     use shapeshift_protocol::{GenesisContents, SecretKey};
 
     use super::*;
@@ -145,6 +187,18 @@ mod tests {
             let details = IntroductionDetails { vetter_stages, ..Default::default() };
             assert_eq!(build_machine_claim(&genesis, &details, &settings, &std::env::temp_dir()).is_ok(), is_holdable);
         }
+    }
+
+    #[test]
+    fn machine_is_too_slow_only_with_both_a_long_step_and_a_low_rate() {
+        let is_refused = |batch_tokens, tokens_per_second| {
+            let mut config = RunConfig::default();
+            config.training.batch_tokens = batch_tokens;
+            check_cpu_rate(&config, tokens_per_second).is_err()
+        };
+        // The default uplink carries 47,000 tokens/s, and a stage has three replicas.
+        assert!(is_refused(1 << 20, 5000.0) && !is_refused(1 << 20, 6000.0));
+        assert!(is_refused(1 << 24, 9000.0) && !is_refused(1 << 24, 10_000.0));
     }
 
     #[test]

@@ -11,6 +11,7 @@ use shapeshift_model::compute::ArithmeticFault;
 use shapeshift_network::LinkConditions;
 
 use crate::breakpoint::Breakpoints;
+use crate::controls::{DailySchedule, ManualPause};
 use crate::directory::{NodeDirectory, read_json, write_json};
 use crate::error::NodeError;
 
@@ -62,6 +63,11 @@ pub struct NodeSettings {
     pub uplink_bits_per_second: Option<u64>,
     /// What the node may use of its machine.
     pub limits: Limits,
+    /// Whether the node may take a stage for which it is far too slow.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allows_slow_machine: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pause: Option<ManualPause>,
     /// Set by `local` for the nodes of its cluster.
     pub supervision: Option<Supervision>,
 }
@@ -78,10 +84,16 @@ pub struct Limits {
     pub memory_bytes: Option<u64>,
     /// Disk space for the stage's versions.
     pub disk_bytes: Option<u64>,
+    /// The bytes exchanged with other nodes in one calendar month, in both directions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub monthly_traffic_bytes: Option<u64>,
+    /// The times of day at which the node works.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<DailySchedule>,
 }
 
 impl Limits {
-    pub(crate) fn get_thread_count(&self) -> NonZeroUsize {
+    pub fn get_thread_count(&self) -> NonZeroUsize {
         self.thread_count.or_else(|| std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN)
     }
 }

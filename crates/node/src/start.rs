@@ -21,12 +21,14 @@ use crate::capacity::check_capacity;
 use crate::compute::ComputePool;
 use crate::contacts::ContactFiles;
 use crate::control::{Listener, serve_control};
+use crate::controls::{ControlMonitor, Controls};
 use crate::directory::NodeDirectory;
 use crate::disk::{StorageThread, report_truncated_logs};
 use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 use crate::history::{HistoryWriter, get_unix_seconds};
+use crate::machine_claim::check_speed;
 use crate::memory::MemoryBudget;
 use crate::recording::Recorder;
 use crate::serving::Inference;
@@ -59,7 +61,7 @@ pub struct StartedNode(Driver);
 
 impl StartedNode {
     /// Opens the node's state and sockets. The current Tokio runtime becomes the network thread.
-    pub async fn start(options: StartOptions) -> Result<Self, NodeError> {
+    pub async fn start(options: StartOptions, controls: Arc<Controls>) -> Result<Self, NodeError> {
         let network_config = options.build_network_config()?;
         let (run_id, run_contacts) = options.get_run_contacts()?;
         let contact_addresses = list_addresses(run_contacts);
@@ -68,6 +70,9 @@ impl StartedNode {
         if let Some(genesis) = genesis.as_ref().filter(|_| invitation.is_none() && !directory.get_state_path().exists())
         {
             check_capacity(&genesis.config, &settings, &directory.0, &[0])?;
+            if !contact_files.has_run_begun() {
+                check_speed(&genesis.config, &settings)?;
+            }
         }
         let backend = create_backend(&settings);
         let memory_budget = MemoryBudget::new(&settings);
@@ -134,6 +139,7 @@ impl StartedNode {
             tensorboard: settings.tensorboard_directory.clone().map(TensorBoardLog::open).transpose()?,
             directory,
             settings,
+            controls,
             handle,
             commands,
             messages,
@@ -151,6 +157,12 @@ impl StartedNode {
     /// Returns a handle. Its requests are answered once [`Self::run_to_exit`] is running.
     pub fn get_handle(&self) -> NodeHandle {
         self.0.handle.clone()
+    }
+
+    /// Returns the monitor that the caller must poll for the controls to take effect.
+    pub fn create_control_monitor(&self) -> ControlMonitor {
+        let (controls, network) = (self.0.controls.clone(), self.0.transport.network.clone());
+        ControlMonitor { controls, network, initial_limits: self.0.settings.limits.clone() }
     }
 
     /// Returns a cell that is set once the node is replaced or removed, before a gateway sends its last charges.
@@ -189,7 +201,7 @@ impl StartOptions {
     }
 
     /// Returns the run ID, and the members that the genesis or else the invitation names.
-    fn get_run_contacts(&self) -> Result<([u8; 32], &[Contact]), NodeError> {
+    pub(crate) fn get_run_contacts(&self) -> Result<([u8; 32], &[Contact]), NodeError> {
         match (&self.genesis, &self.invitation) {
             (Some(genesis), _) => Ok((genesis.get_run_id(), &genesis.voters)),
             (None, Some(invitation)) => Ok((invitation.run_id, &invitation.contacts)),
@@ -215,7 +227,7 @@ impl StartOptions {
 
     /// Settings that the volunteer left open follow the contacts: their relay, their link emulation, and loopback if
     /// the whole run is on this machine.
-    fn build_network_config(&self) -> Result<NetworkConfig, NodeError> {
+    pub(crate) fn build_network_config(&self) -> Result<NetworkConfig, NodeError> {
         let (run_id, contacts) = self.get_run_contacts()?;
         let addresses = list_addresses(contacts);
         let default_relay = addresses.iter().find(|address| is_relay_url(address));
@@ -236,7 +248,7 @@ impl StartOptions {
 }
 
 /// With `may_change_port`, binds a free port if that of `config` is in use.
-async fn bind_network(
+pub(crate) async fn bind_network(
     mut config: NetworkConfig,
     may_change_port: bool,
 ) -> Result<(Network, mpsc::Receiver<Incoming>), NetworkError> {

@@ -4,6 +4,7 @@ mod audit;
 mod check_history;
 mod completions;
 mod devices;
+mod doctor;
 mod estimate;
 mod export_stage;
 mod exposure;
@@ -12,13 +13,16 @@ mod import;
 mod init;
 mod invite;
 mod keygen;
+mod limit;
 mod local;
 mod node;
+mod pause;
 mod prepare;
 mod probe;
 mod propose;
 mod reference;
 mod relay;
+mod resume;
 mod revoke_machine;
 mod sign;
 mod statement;
@@ -36,8 +40,16 @@ pub enum Command {
     Local(local::Arguments),
     /// Run the same training in one process: synchronous, uncompressed and unrotated.
     Reference(reference::Arguments),
+    /// Show what this machine can do in a run, and what the run needs, before joining it.
+    Doctor(doctor::Arguments),
     /// Run one volunteer's node.
     Node(node::Arguments),
+    /// Take one node out of its run and free its memory. `propose pause` pauses the whole run.
+    Pause(pause::Arguments),
+    /// End one node's pause.
+    Resume(resume::Arguments),
+    /// Show or change one node's limits.
+    Limit(limit::Arguments),
     /// List this machine's GPUs, with their self-test results and speeds.
     Devices(devices::Arguments),
     /// Show the saved step, the epoch, the stages and the reasons for any wait.
@@ -92,6 +104,10 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Local(arguments) => local::run_command(arguments),
         Command::Reference(arguments) => reference::run_command(arguments),
         Command::Node(arguments) => node::run_command(arguments),
+        Command::Doctor(arguments) => block_on(doctor::run_command(arguments)),
+        Command::Pause(arguments) => block_on(pause::run_command(arguments)),
+        Command::Resume(arguments) => block_on(resume::run_command(arguments)),
+        Command::Limit(arguments) => block_on(limit::run_command(arguments)),
         Command::Devices(arguments) => devices::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Probe(arguments) => block_on(probe::run_command(arguments)),

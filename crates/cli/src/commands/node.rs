@@ -3,36 +3,24 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use shapeshift_node::{NodeDirectory, NodeError, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
-use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, write_json};
 use shapeshift_protocol::ledger::admission::InvitationToken;
-use shapeshift_protocol::{Genesis, Input, SecretKey};
+use shapeshift_protocol::{Genesis, SecretKey};
 use shapeshift_testbed::cluster::exit_with_supervisor;
-use shapeshift_testbed::units::{BitRate, ByteCount};
+use shapeshift_testbed::units::BitRate;
 
 use crate::address::{check_http_address, parse_listen_address, parse_relay_url};
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::device::DeviceOption;
 use crate::exit_code::InvalidOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
-use crate::progress::{print_error_line, print_line, write_with_timeout};
-use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
-use crate::status_line::StatusDisplay;
-
-/// How long a graceful leave may take before the process exits anyway.
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long an exit without a handover waits for the write of a gateway's uncommitted charges.
-const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// After this part of `CHARGE_WRITE_TIMEOUT`, the wait is reported and a signal can end it.
-const CHARGE_NOTICE_DELAY: Duration = Duration::from_secs(2);
-
-type NodeTask = tokio::task::JoinHandle<Result<(), NodeError>>;
+use crate::limit_options::LimitOptions;
+use crate::node_process::{Restarter, run_node};
+use crate::progress::print_error_line;
+use crate::runtime::{block_on, raise_descriptor_limit};
 
 /// Every option is stored in the data directory, so a restart needs only --data-dir.
 #[derive(clap::Args)]
@@ -93,27 +81,20 @@ pub struct Arguments {
     /// node's work is planned for at most this rate. [default: measured]
     #[arg(long, value_name = "RATE", help_heading = "Placement")]
     uplink: Option<BitRate>,
-    /// The threads for one computation. [default: all cores]
-    #[arg(long, value_name = "N", help_heading = "Limits")]
-    threads: Option<NonZeroUsize>,
-    /// The upload rate, such as 20mbit. [default: unlimited]
-    #[arg(long, value_name = "RATE", help_heading = "Limits")]
-    max_upload: Option<BitRate>,
-    /// The memory budget, such as 8GB. The node recomputes and waits to stay within it. [default: what the stage can
-    /// use of the available memory]
-    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
-    max_memory: Option<ByteCount>,
-    /// The disk space for the stage, such as 20GB. [default: what is free]
-    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
-    max_disk: Option<ByteCount>,
+    /// Accept a stage for which this machine is far too slow. It holds that stage for life.
+    #[arg(long, help_heading = "Placement")]
+    allow_slow: bool,
+    #[command(flatten)]
+    limits: LimitOptions,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let restarter = Restarter::new(&arguments.data_dir)?;
     crate::process_tuning::configure_node_memory();
     raise_descriptor_limit();
     let (options, _lock) = prepare_directory(arguments)?;
     crate::logging::log_to_file(&options.directory.get_log_path())?;
-    block_on(run_node(options)).inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
+    block_on(run_node(options, restarter)).inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
 }
 
 /// Stores the `given` path, and returns it if it is new. Only then is it checked: a service repeats its options at
@@ -155,11 +136,8 @@ impl Arguments {
         if let Some(path) = update_path(&mut settings.import_directory, &self.import)? {
             ensure!(path.is_dir(), "--import {} is not a directory", path.display());
         }
-        let limits = &mut settings.limits;
-        limits.thread_count = self.threads.or(limits.thread_count);
-        limits.upload_bits_per_second = self.max_upload.map(|rate| rate.0).or(limits.upload_bits_per_second);
-        limits.memory_bytes = self.max_memory.map(|size| size.0).or(limits.memory_bytes);
-        limits.disk_bytes = self.max_disk.map(|size| size.0).or(limits.disk_bytes);
+        settings.allows_slow_machine |= self.allow_slow;
+        self.limits.apply_to(settings);
         Ok(())
     }
 }
@@ -235,7 +213,7 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
 
     settings.genesis = genesis.as_ref().map(|genesis| genesis.get_json().to_owned());
     let given_key_path = arguments.key.clone().filter(|path| path.parent() != Some(&directory.0));
-    let options = StartOptions {
+    let mut options = StartOptions {
         directory: directory.clone(),
         settings,
         secret_key,
@@ -245,6 +223,12 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     };
     options.validate()?;
     let lock = lock_directory(&directory.0)?;
+    // `pause` or `limit` may have held the lock since the settings were read.
+    if directory.get_settings_path().exists() {
+        let NodeSettings { pause, limits, .. } = NodeSettings::read(&directory)?;
+        (options.settings.pause, options.settings.limits) = (pause, limits);
+        arguments.limits.apply_to(&mut options.settings);
+    }
     // A stored --http that cannot be bound would also fail every later start.
     arguments.http.map(check_http_address).transpose()?;
     if let Some(path) = &arguments.tensorboard
@@ -261,110 +245,4 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     }
     options.settings.write(&directory)?;
     Ok((options, lock))
-}
-
-/// Says why the stage of a leaving node may still need its copy. A node that has just left no longer answers.
-async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
-    // A second signal can arrive while a gateway still settles its requests, before it has started to leave.
-    handle.send_input(Input::Leave);
-    match tokio::time::timeout(STATUS_TIMEOUT, handle.get_status()).await {
-        Ok(reply) => reply.ok()?.status.handover_wait_reason,
-        Err(_) => Some(format!("it did not report its state within {STATUS_TIMEOUT:?}")),
-    }
-}
-
-/// Waits until a gateway's uncommitted charges are on disk. If its event loop has ended, returns the result of
-/// `node_task`, in which a replaced or removed gateway sends them to the voters.
-async fn wait_for_stored_charges(handle: &NodeHandle, node_task: NodeTask) -> anyhow::Result<()> {
-    while let Ok(reply) = handle.get_status().await {
-        if !reply.status.serving.has_unstored_charges {
-            return Ok(());
-        }
-        tokio::time::sleep(TICK_INTERVAL).await;
-    }
-    Ok(node_task.await??)
-}
-
-/// Returns whether `wait_for_stored_charges` ends before `CHARGE_WRITE_TIMEOUT` and a further signal. The write may be
-/// queued behind that of a snapshot.
-async fn confirm_stored_charges(
-    handle: &NodeHandle,
-    node_task: NodeTask,
-    signals: &mut StopSignals,
-) -> anyhow::Result<bool> {
-    let wait_for_signal = async {
-        tokio::time::sleep(CHARGE_NOTICE_DELAY).await;
-        let notice = format!("Waiting up to {CHARGE_WRITE_TIMEOUT:?} to store uncommitted charges.");
-        write_with_timeout(move || print_error_line(&format!("{notice} Another signal exits at once."))).await;
-        signals.wait_for_signal().await
-    };
-    let limit = tokio::select! {
-        result = wait_for_stored_charges(handle, node_task) => return result.map(|()| true),
-        signal = wait_for_signal => format!("before another {signal}"),
-        () = tokio::time::sleep(CHARGE_WRITE_TIMEOUT) => format!("within {CHARGE_WRITE_TIMEOUT:?}"),
-    };
-    write_with_timeout(move || {
-        print_error_line(&format!("warning: no write of uncommitted charges was confirmed {limit}"))
-    })
-    .await;
-    Ok(false)
-}
-
-async fn run_node(options: StartOptions) -> anyhow::Result<()> {
-    tokio::spawn(crate::process_tuning::purge_heap_under_pressure());
-    let mut signals = StopSignals::register()?;
-    let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
-    let identity = options.secret_key.get_public_key();
-    write_with_timeout(move || print_line(&format!("Identity {identity}"))).await;
-    let is_gateway = options.settings.http.is_some();
-    let node = StartedNode::start(options).await?;
-    let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
-    let (leave_run, exclusion_reason) = (node.prepare_departure(), node.get_exclusion_reason());
-    let leave_on_signal = async {
-        signals.wait_for_signal().await;
-        tracing::info!("leaving");
-        tokio::spawn(leave_run);
-        tokio::select! {
-            signal = signals.wait_for_signal() => format!("Stopped by a second {signal}."),
-            () = tokio::time::sleep(LEAVE_TIMEOUT) => format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over."),
-        }
-    };
-    let mut node_task = tokio::spawn(node.run_to_exit());
-    let display = has_status_line.then(StatusDisplay::start_thread).transpose()?;
-    let (outcome, is_driver_running) = tokio::select! {
-        result = &mut node_task => (result?.map(|()| "Left the run.".to_owned()), false),
-        outcome = leave_on_signal => (Ok(outcome), true),
-        Some(never) = async { Some(display.as_ref()?.show_status_line(&handle).await) } => match never {},
-    };
-    if let Some(display) = display {
-        display.stop_thread().await;
-    }
-    let outcome = outcome?;
-    http_shutdown.await;
-    let mut failure = if is_driver_running { find_handover_failure(&handle).await } else { None };
-    if is_driver_running && is_gateway && !confirm_stored_charges(&handle, node_task, &mut signals).await? {
-        failure.get_or_insert_with(|| "its last charges are neither committed nor stored".to_owned());
-    }
-    // After exit code 1 the service would restart this node, which would replace the newer process.
-    if let Some(reason) = exclusion_reason.get() {
-        bail!(NodeError::Exited(reason.clone()));
-    }
-    if let Some(reason) = failure {
-        tracing::error!(reason, "stopped without a handover");
-        let message = format!(
-            "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \
-             because the run may need this copy."
-        );
-        write_with_timeout(move || print_error_line(&message)).await;
-        shapeshift_node::flush_background_writers();
-        std::process::exit(1);
-    }
-    write_with_timeout(move || print_line(&format!("{outcome} Start the node with the same --data-dir to return.")))
-        .await;
-    if is_driver_running {
-        // The driver's thread would panic on its next timer if the runtime shut down first.
-        shapeshift_node::flush_background_writers();
-        std::process::exit(0);
-    }
-    Ok(())
 }

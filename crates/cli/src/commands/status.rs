@@ -45,7 +45,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             raise_to_stored_progress(&mut status, directory)?;
         }
     }
-    if reply.is_some() && status.has_unconfirmed_step() {
+    if reply.as_ref().is_some_and(|reply| !reply.metrics.is_standby) && status.has_unconfirmed_step() {
         let step = status.saved_step;
         status.warnings.push(format!("too few replicas have confirmed to this node that step {step} is saved"));
     }
@@ -61,7 +61,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if let Some(reply) = reply.as_ref().filter(|_| is_node) {
             print_resources(&reply.metrics);
         }
-        print_status(&status, is_node);
+        if is_node {
+            let metrics = reply.map(|reply| reply.metrics).unwrap_or_default();
+            let line = format_status_line(&Status { wait_reasons: Vec::new(), ..status.clone() }, &metrics);
+            print_line(&format!("Node:   {line}"));
+        }
+        print_status(&status);
     }
     Ok(())
 }
@@ -127,12 +132,10 @@ fn print_resources(metrics: &NodeMetrics) {
     print_line(&format!("Device: {}", metrics.gpu.as_deref().unwrap_or("CPU")));
     let budget = metrics.memory_budget_bytes.map(|byte_count| format!(", budget {} MB", byte_count / 1_000_000));
     print_line(&format!("Memory: peak {} MB{}", metrics.peak_memory_bytes / 1_000_000, budget.unwrap_or_default()));
+    print_line(&crate::limit_options::format_traffic(&metrics.controls));
 }
 
-fn print_status(status: &Status, is_node: bool) {
-    if is_node {
-        print_line(&format!("Node:   {}", format_status_line(&Status { wait_reasons: Vec::new(), ..status.clone() })));
-    }
+fn print_status(status: &Status) {
     let loss = status.training_loss.map(|loss| format!(", loss {loss:.4}")).unwrap_or_default();
     let pause = if status.is_paused { ", paused" } else { "" };
     let Status { saved_step, total_steps, saved_tokens, epoch, rotation_count, .. } = status;

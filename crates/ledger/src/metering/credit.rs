@@ -117,6 +117,17 @@ impl Metering {
         self.accounts.values().map(|account| account.charged_amount).fold(0, u64::saturating_add)
     }
 
+    /// Returns the trained and served tokens of `operator`, and the whole units that it has earned.
+    pub fn get_tokens_and_revenue(&self, operator: &PublicKey) -> (u64, u64) {
+        self.credits.0.get(operator).map_or((0, 0), |credit| {
+            (credit.training_tokens.saturating_add(credit.served_tokens), self.compute_earnings(credit))
+        })
+    }
+
+    pub fn get_prices(&self) -> super::Prices {
+        self.prices
+    }
+
     /// Returns the whole units that an identity has earned. Its fraction is kept, and counts toward its next unit.
     pub(super) fn compute_earnings(&self, credit: &Credit) -> u64 {
         let mut earnings = self.hosting.compute_earnings(credit.host);

@@ -47,4 +47,6 @@ pub enum ControlRequest {
     /// Ends the answers in progress with an error. Answered by `()` once the HTTP server has stopped and its charges
     /// are committed.
     StopHttp,
+    /// Stores all changes or none. Answered by a [`crate::ControlState`].
+    ChangeControls(Vec<crate::ControlChange>),
 }

@@ -63,6 +63,11 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inferen
             let reply = tokio::time::timeout(timeout, synchronize_ledger(handle)).await;
             write_reply(connection, reply.unwrap_or(Ok(false))).await
         }
+        ControlRequest::ChangeControls(changes) => {
+            let reply =
+                async { handle.call_driver(|driver| driver.controls.clone()).await?.apply_changes(changes).await };
+            write_reply(connection, reply.await).await
+        }
         ControlRequest::QueryLedgers => write_reply(connection, query_ledgers(handle).await).await,
         ControlRequest::ExportStage => export_stage(connection, handle).await,
         ControlRequest::GetLedger => send_ledger(connection, handle).await,

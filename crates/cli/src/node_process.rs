@@ -1,0 +1,206 @@
+//! The life of a node's process: standby, work, the handover, and the exit or the restart.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use shapeshift_node::{ControlMonitor, Controls, NodeError, NodeHandle, Standby, StartOptions, StartedNode};
+use shapeshift_protocol::Input;
+use shapeshift_protocol::io::TICK_INTERVAL;
+
+use crate::progress::{print_error_line, print_line, write_with_timeout};
+use crate::runtime::StopSignals;
+use crate::status_line::StatusDisplay;
+
+/// Tells the next process why the handover has failed.
+const HANDOVER_FAILURE_VARIABLE: &str = "SHAPESHIFT_HANDOVER_FAILURE";
+/// The runtime needs a turn to deliver a signal that has already arrived.
+const SIGNAL_DELIVERY_DELAY: Duration = Duration::from_millis(10);
+const TRAFFIC_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a graceful leave may take before the process exits anyway.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an exit without a handover waits for the write of a gateway's uncommitted charges.
+const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this part of `CHARGE_WRITE_TIMEOUT`, the wait is reported and a signal can end it.
+const CHARGE_NOTICE_DELAY: Duration = Duration::from_secs(2);
+
+type NodeTask = tokio::task::JoinHandle<Result<(), NodeError>>;
+
+/// Replaces the process by one that reads its options from the node's directory.
+pub struct Restarter {
+    /// Resolved at the start, because Linux gives no usable path once an upgrade has replaced the file.
+    executable_path: PathBuf,
+    directory: PathBuf,
+}
+
+impl Restarter {
+    pub fn new(directory: &Path) -> anyhow::Result<Self> {
+        let executable_path = std::env::current_exe().context("cannot find this executable")?;
+        Ok(Self { executable_path, directory: directory.to_owned() })
+    }
+
+    /// Returns only on a failure.
+    fn restart_process(&self, handover_failure: Option<String>) -> anyhow::Error {
+        let mut command = std::process::Command::new(&self.executable_path);
+        command.args(["node", "--data-dir"]).arg(&self.directory);
+        command.env(HANDOVER_FAILURE_VARIABLE, handover_failure.unwrap_or_default());
+        shapeshift_node::flush_background_writers();
+        let error = shapeshift_platform::process::replace_process(&mut command);
+        anyhow::Error::from(error).context(format!("cannot restart {}", self.executable_path.display()))
+    }
+}
+
+/// Says why the stage of a leaving node may still need its copy. A node that has just left no longer answers.
+async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
+    // A second signal can arrive while a gateway still settles its requests, before it has started to leave.
+    handle.send_input(Input::Leave);
+    match tokio::time::timeout(STATUS_TIMEOUT, handle.get_status()).await {
+        Ok(reply) => reply.ok()?.status.handover_wait_reason,
+        Err(_) => Some(format!("it did not report its state within {STATUS_TIMEOUT:?}")),
+    }
+}
+
+/// Waits until a gateway's uncommitted charges are on disk. If its event loop has ended, returns the result of
+/// `node_task`, in which a replaced or removed gateway sends them to the voters.
+async fn wait_for_stored_charges(handle: &NodeHandle, node_task: NodeTask) -> anyhow::Result<()> {
+    while let Ok(reply) = handle.get_status().await {
+        if !reply.status.serving.has_unstored_charges {
+            return Ok(());
+        }
+        tokio::time::sleep(TICK_INTERVAL).await;
+    }
+    Ok(node_task.await??)
+}
+
+/// Returns whether `wait_for_stored_charges` ends before `CHARGE_WRITE_TIMEOUT` and a further signal. The write may be
+/// queued behind that of a snapshot.
+async fn confirm_stored_charges(
+    handle: &NodeHandle,
+    node_task: NodeTask,
+    signals: &mut StopSignals,
+) -> anyhow::Result<bool> {
+    let wait_for_signal = async {
+        tokio::time::sleep(CHARGE_NOTICE_DELAY).await;
+        let notice = format!("Waiting up to {CHARGE_WRITE_TIMEOUT:?} to store uncommitted charges.");
+        write_with_timeout(move || print_error_line(&format!("{notice} Another signal exits at once."))).await;
+        signals.wait_for_signal().await
+    };
+    let limit = tokio::select! {
+        result = wait_for_stored_charges(handle, node_task) => return result.map(|()| true),
+        signal = wait_for_signal => format!("before another {signal}"),
+        () = tokio::time::sleep(CHARGE_WRITE_TIMEOUT) => format!("within {CHARGE_WRITE_TIMEOUT:?}"),
+    };
+    write_with_timeout(move || {
+        print_error_line(&format!("warning: no write of uncommitted charges was confirmed {limit}"))
+    })
+    .await;
+    Ok(false)
+}
+
+/// Waits while the node is paused. Returns false if a signal has ended the wait.
+async fn wait_in_standby(
+    controls: &Arc<Controls>,
+    display: Option<&StatusDisplay>,
+    signals: &mut StopSignals,
+) -> anyhow::Result<bool> {
+    let Some(reason) = controls.get_state().pause_reason else { return Ok(true) };
+    tracing::info!(reason, "paused");
+    let handover_failure = std::env::var(HANDOVER_FAILURE_VARIABLE).ok().filter(|reason| !reason.is_empty());
+    let standby = Standby::new(controls.clone(), handover_failure);
+    tokio::select! {
+        result = standby.wait_for_resumption() => Ok(result.map(|()| true)?),
+        _ = signals.wait_for_signal() => Ok(false),
+        Some(never) = async { Some(display?.show_standby_line(&standby).await) } => match never {},
+    }
+}
+
+/// Starts `leave_run` on a signal, or with a `restart_reason` that a later signal clears. Returns once the process should
+/// no longer wait for the handover.
+async fn leave_on_request(
+    leave_run: impl Future<Output = ()> + Send + 'static,
+    monitor: &ControlMonitor,
+    signals: &mut StopSignals,
+    restart_reason: &mut Option<String>,
+) -> String {
+    *restart_reason = signals.run_until_signal(monitor.wait_for_restart()).await;
+    tracing::info!(reason = restart_reason, "leaving");
+    tokio::spawn(leave_run);
+    let wait_for_second_signal = async {
+        if restart_reason.is_some() {
+            signals.wait_for_signal().await;
+            *restart_reason = None;
+        }
+        signals.wait_for_signal().await
+    };
+    tokio::select! {
+        signal = wait_for_second_signal => format!("Stopped by a second {signal}."),
+        () = tokio::time::sleep(LEAVE_TIMEOUT) => format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over."),
+    }
+}
+
+pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow::Result<()> {
+    tokio::spawn(crate::process_tuning::purge_heap_under_pressure());
+    let mut signals = StopSignals::register()?;
+    let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
+    let identity = options.secret_key.get_public_key();
+    write_with_timeout(move || print_line(&format!("Identity {identity}"))).await;
+    let display = has_status_line.then(StatusDisplay::start_thread).transpose()?;
+    let controls = Controls::open(options.directory.clone(), identity, options.settings.clone())?;
+    if !wait_in_standby(&controls, display.as_ref(), &mut signals).await? {
+        StatusDisplay::stop_thread(display).await;
+        write_with_timeout(|| print_line("Stopped while paused.")).await;
+        return Ok(());
+    }
+    options.settings = controls.get_settings();
+    let is_gateway = options.settings.http.is_some();
+    let node = StartedNode::start(options, controls).await?;
+    let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
+    let (leave_run, exclusion_reason) = (node.prepare_departure(), node.get_exclusion_reason());
+    let (monitor, mut restart_reason) = (node.create_control_monitor(), None);
+    let mut node_task = tokio::spawn(node.run_to_exit());
+    let (outcome, is_driver_running) = tokio::select! {
+        result = &mut node_task => (result?.map(|()| "Left the run.".to_owned()), false),
+        outcome = leave_on_request(leave_run, &monitor, &mut signals, &mut restart_reason) => (Ok(outcome), true),
+        Some(never) = async { Some(display.as_ref()?.show_status_line(&handle).await) } => match never {},
+    };
+    let _ = tokio::join!(
+        StatusDisplay::stop_thread(display),
+        tokio::time::timeout(TRAFFIC_WRITE_TIMEOUT, monitor.store_traffic())
+    );
+    let outcome = outcome?;
+    http_shutdown.await;
+    let mut failure = if is_driver_running { find_handover_failure(&handle).await } else { None };
+    if is_driver_running && is_gateway && !confirm_stored_charges(&handle, node_task, &mut signals).await? {
+        failure.get_or_insert_with(|| "its last charges are neither committed nor stored".to_owned());
+    }
+    // After exit code 1 the service would restart this node, which would replace the newer process.
+    if let Some(reason) = exclusion_reason.get() {
+        bail!(NodeError::Exited(reason.clone()));
+    }
+    if let Some(reason) = restart_reason {
+        write_with_timeout(move || print_line(&format!("The node is {reason}."))).await;
+        if signals.run_until_signal(tokio::time::sleep(SIGNAL_DELIVERY_DELAY)).await.is_some() {
+            return Err(restarter.restart_process(failure));
+        }
+    }
+    if let Some(reason) = failure {
+        tracing::error!(reason, "stopped without a handover");
+        let message = format!(
+            "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \
+             because the run may need this copy."
+        );
+        write_with_timeout(move || print_error_line(&message)).await;
+        shapeshift_node::flush_background_writers();
+        std::process::exit(1);
+    }
+    write_with_timeout(move || print_line(&format!("{outcome} Start the node with the same --data-dir to return.")))
+        .await;
+    if is_driver_running {
+        // The driver's thread would panic on its next timer if the runtime shut down first.
+        shapeshift_node::flush_background_writers();
+        std::process::exit(0);
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! A paused node: it has neither a network nor a stage in memory, and answers only the control socket.
+
+use std::io;
+use std::sync::Arc;
+
+use shapeshift_protocol::status::Status;
+
+use super::Controls;
+use crate::control::{Connection, ControlRequest, Listener, write_reply};
+use crate::error::NodeError;
+use crate::handle::{NodeMetrics, NodeStatus};
+use crate::stopped::StoppedNode;
+use crate::work_summary::WorkSummary;
+
+/// The process of a paused node.
+pub struct Standby {
+    controls: Arc<Controls>,
+    /// What the stored ledger says.
+    stored_status: NodeStatus,
+}
+
+impl Standby {
+    /// `handover_failure` says why the run may still need the copy that the previous process held.
+    pub fn new(controls: Arc<Controls>, handover_failure: Option<String>) -> Arc<Self> {
+        let (mut status, identity) = (Status::default(), controls.identity);
+        let mut metrics = NodeMetrics { pid: std::process::id(), is_standby: true, ..NodeMetrics::default() };
+        if let Ok(Some(node)) = StoppedNode::read(&controls.directory) {
+            status = Status { stage_index: node.get_stage_index(&identity), ..Status::from_ledger(&node.ledger) };
+            metrics.work = WorkSummary::from_ledger(&node.ledger, identity).map(WorkSummary::without_assignment);
+        }
+        let status = Status {
+            wait_reasons: Vec::new(),
+            warnings: Vec::from_iter(
+                handover_failure.iter().map(|reason| format!("the run may need this node: {reason}")),
+            ),
+            handover_wait_reason: handover_failure,
+            is_availability_unknown: true,
+            ..status
+        };
+        Arc::new(Self { controls, stored_status: NodeStatus { identity, addresses: Vec::new(), status, metrics } })
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let (mut reply, controls) = (self.stored_status.clone(), self.controls.get_state());
+        reply.status.activity = controls.pause_reason.clone().unwrap_or_else(|| "resuming".to_owned());
+        reply.metrics.controls = controls;
+        reply
+    }
+
+    /// Serves the control socket until no reason for the pause remains.
+    pub async fn wait_for_resumption(self: &Arc<Self>) -> Result<(), NodeError> {
+        let directory = &self.controls.directory.0;
+        let listener = Listener::bind(directory);
+        let listener = listener.map_err(NodeError::describe_io("create the control socket in", directory))?;
+        while self.controls.get_state().pause_reason.is_some() {
+            tokio::select! {
+                connection = listener.accept() => drop(tokio::spawn(self.clone().serve_request(connection))),
+                () = self.controls.wait_for_poll() => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn serve_request(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
+        match connection.read_frame().await? {
+            ControlRequest::GetStatus | ControlRequest::GetBriefStatus => {
+                write_reply(&mut connection, Ok(self.get_status())).await
+            }
+            ControlRequest::ChangeControls(changes) => {
+                write_reply(&mut connection, self.controls.clone().apply_changes(changes).await).await
+            }
+            _ => {
+                let error = NodeError::Refused(format!("the node is {}", self.get_status().status.activity));
+                write_reply::<()>(&mut connection, Err(error)).await
+            }
+        }
+    }
+}

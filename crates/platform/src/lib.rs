@@ -1,0 +1,3 @@
+//! The operating system's interfaces that differ between Unix and Windows.
+
+pub mod process;
