@@ -37,6 +37,15 @@ A restart and a lagging replica both replay updates from before a change.
 The weights hold the sequence length for their table of rotations. The executor rewraps a state at its first pass with
 another length, which shares the weights and leaves the digest as it is.
 
+## `rope_theta` and the chat template
+
+The served version, a checkpoint and a running answer can all be older than a change, so reading `rope_theta` from the ledger would
+give them wrong outputs. Looking it up by the version's step fails after a rollback, as above. An update therefore writes the new
+value into its result, whose digest and snapshot cover it. The first passes with it are those of the following step.
+
+The template could have come from the manifest of the present dataset. A gateway that lacks that dataset serves with an earlier one's
+tokenizer, and would then prompt in another format than the others, so the template is a setting. A published checkpoint also gets the present one.
+
 ## Data positions
 
 A step's sequences followed from its number. With a changing batch they do not, so the ledger and each checkpoint count

@@ -1,6 +1,7 @@
 //! The corpus options of `prepare`, `local` and `reference`.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -10,6 +11,7 @@ use shapeshift_data::{
     prepare_dataset_with_progress,
 };
 use shapeshift_protocol::config::RunConfig;
+use shapeshift_protocol::ledger::serving::ServingConfig;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
 const VALIDATION_TOKEN_COUNT: usize = 1 << 16;
@@ -30,6 +32,9 @@ pub struct CorpusOptions {
     /// A Hugging Face tokenizer.json, or its directory. [default: byte tokens]
     #[arg(long, value_name = "PATH")]
     tokenizer: Option<PathBuf>,
+    /// A Jinja template for conversations. [default: that of --tokenizer]
+    #[arg(long, value_name = "FILE", requires = "tokenizer", value_parser = read_chat_template)]
+    chat_template: Option<String>,
     /// The JSON field or Parquet column that holds each document.
     #[arg(long, value_name = "NAME", default_value = "text")]
     text_field: String,
@@ -44,12 +49,28 @@ pub struct CorpusOptions {
     drop_blank_lines: bool,
 }
 
+/// Parses the value of `--chat-template`.
+pub fn read_chat_template(path: &str) -> anyhow::Result<String> {
+    let (limit, mut template) = (ServingConfig::MAX_CHAT_TEMPLATE_BYTES, String::new());
+    std::fs::File::open(path)?.take(limit as u64 + 1).read_to_string(&mut template)?;
+    ensure!(template.len() <= limit, "the template exceeds {limit} bytes");
+    Ok(template)
+}
+
 impl CorpusOptions {
     fn to_prepare_options(&self) -> PrepareOptions {
-        let Self { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines, drop_blank_lines } =
-            self.clone();
+        let Self {
+            corpus,
+            validation_corpus,
+            tokenizer,
+            chat_template,
+            text_field,
+            format,
+            keep_blank_lines,
+            drop_blank_lines,
+        } = self.clone();
         let keep_blank_lines = (keep_blank_lines || drop_blank_lines).then_some(keep_blank_lines);
-        PrepareOptions { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines }
+        PrepareOptions { corpus, validation_corpus, tokenizer, chat_template, text_field, format, keep_blank_lines }
     }
 
     fn describe_paths(&self) -> String {

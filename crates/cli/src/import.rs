@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use shapeshift_audit::Pipeline;
-use shapeshift_data::{ChatMessage, TOKENIZER_SETTINGS_FILE_NAMES, Tokenizer};
+use shapeshift_data::{TOKENIZER_SETTINGS_FILE_NAMES, Tokenizer};
 use shapeshift_import::{ImportedModel, read_max_context_length, resolve_model_directory};
 use shapeshift_model::{ModelConfig, Seed, StageState};
 use shapeshift_node::{NodeDirectory, NodeSettings, create_private_directory, get_stage_file_name, write_private_file};
@@ -224,10 +224,7 @@ fn load_tokenizer(model: &ImportedModel) -> anyhow::Result<Option<Tokenizer>> {
     }
     Tokenizer::check_settings(&path)?;
     let tokenizer = Tokenizer::load(&path)?;
-    let messages = ["system", "user"].map(|role| ChatMessage::from_text(role, "Hello"));
-    // Some templates require a system message, and others refuse one.
-    let result = tokenizer.encode_chat(&messages).or_else(|_| tokenizer.encode_chat(&messages[1..]));
-    result.context("the chat template cannot render a test chat")?;
+    tokenizer.check_chat_template().context("the chat template cannot render a test chat")?;
     Ok(Some(tokenizer))
 }
 

@@ -30,6 +30,8 @@ pub struct PrepareOptions {
     pub validation_corpus: Vec<PathBuf>,
     /// A Hugging Face `tokenizer.json` or its directory. `None`, or a dataset of byte tokens, selects byte tokens.
     pub tokenizer: Option<PathBuf>,
+    /// Replaces the chat template of `tokenizer`, which must be a Hugging Face one.
+    pub chat_template: Option<String>,
     /// The JSON field or Parquet column that holds each document.
     pub text_field: String,
     /// The format of every file. `None` infers it from each file's name and first lines.
@@ -44,6 +46,7 @@ impl Default for PrepareOptions {
             corpus: Vec::new(),
             validation_corpus: Vec::new(),
             tokenizer: None,
+            chat_template: None,
             text_field: "text".to_owned(),
             format: None,
             keep_blank_lines: None,
@@ -176,8 +179,12 @@ impl<'a> Preparation<'a> {
                 if stored_manifest.is_none() {
                     files.check_settings(&path)?;
                 }
-                let TokenizerFiles { definition, config, .. } = files;
+                let TokenizerFiles { definition, mut config, .. } = files;
+                config.chat_template = options.chat_template.clone().or(config.chat_template);
                 (Tokenizer::parse_definition(&path, definition.as_bytes(), config, rules)?, Some(definition))
+            }
+            None if options.chat_template.is_some() => {
+                return Err(DataError::ChatTemplate("a dataset of byte tokens cannot record a template".into()));
             }
             None => (Tokenizer::for_bytes(), None),
         };

@@ -38,6 +38,7 @@ pub struct TokenizerConfig {
 }
 
 /// Converts between text and tokens.
+#[derive(Clone)]
 pub struct Tokenizer {
     /// `None` selects byte tokens.
     model: Option<tokenizers::Tokenizer>,
@@ -109,6 +110,19 @@ impl Tokenizer {
             vocabulary_size,
             render_options: RenderOptions::default(),
         })
+    }
+
+    /// Returns a copy that renders conversations with the Jinja `template`.
+    pub fn with_chat_template(&self, template: &str) -> Self {
+        let config = TokenizerConfig { chat_template: Some(template.to_owned()), ..self.config.clone() };
+        Self { config, ..self.clone() }
+    }
+
+    /// Fails unless the chat template can render a minimal conversation.
+    pub fn check_chat_template(&self) -> Result<(), DataError> {
+        let messages = ["system", "user"].map(|role| ChatMessage::from_text(role, "Hello"));
+        // Some templates require a system message, and others refuse one.
+        self.encode_chat(&messages).or_else(|_| self.encode_chat(&messages[1..])).map(drop)
     }
 
     pub(crate) fn with_render_options(self, render_options: RenderOptions) -> Self {

@@ -20,7 +20,7 @@ static RECENT_CHARACTER: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\P{Age=
 static RECENT_COMBINING_CHARACTER: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"[\P{Age=9.0}--\p{S}]").expect("the pattern is valid"));
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct InputAdapter {
     removes_separators: bool,
     /// See [`find_rescored_piece`].

@@ -255,6 +255,14 @@ impl RunConfig {
         )?;
         require(!progress_timeout.is_zero(), "serving.progress_timeout", format!("{progress_timeout:?}"), "positive")?;
         require(validation_tokens > 0, "serving.validation_tokens", validation_tokens, "positive")?;
+        let (template_bytes, limit) =
+            (self.serving.chat_template.as_ref().map_or(0, String::len), ServingConfig::MAX_CHAT_TEMPLATE_BYTES);
+        require(
+            template_bytes <= limit,
+            "the size of serving.chat_template",
+            template_bytes,
+            &format!("at most {limit} bytes"),
+        )?;
         let (interval, eviction_timeout) = (self.rotation.interval, self.membership.eviction_timeout);
         require(!interval.is_zero(), "rotation.interval", format!("{interval:?}"), "positive")?;
         require(

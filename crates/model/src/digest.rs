@@ -31,6 +31,9 @@ pub(crate) fn compute_state_digest(
     for subspace in &optimizer.subspaces {
         hasher.update(&hash_values(&subspace.directions)).update(&hash_values(&subspace.eigenvalues));
     }
+    if let Some(rope_theta) = optimizer.rope_theta {
+        hasher.update(&rope_theta.to_le_bytes());
+    }
     hasher.finalize().into()
 }
 

@@ -39,6 +39,15 @@ impl RopeScaling {
     }
 }
 
+pub(crate) fn check_rope_theta(rope_theta: f32) -> Result<(), ModelError> {
+    ModelError::check_config(
+        rope_theta.is_finite() && rope_theta >= 1.0,
+        "model.rope_theta",
+        rope_theta,
+        "must be finite and at least 1",
+    )
+}
+
 impl ModelConfig {
     /// Computes the cosines and sines of `positions`. Frequencies are rounded to f32, as in `transformers`.
     pub fn create_rope_table(&self, positions: impl IntoIterator<Item = usize>) -> RopeTable {

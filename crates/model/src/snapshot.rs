@@ -22,6 +22,7 @@ use crate::state::convert_values;
 use crate::{BoundaryBases, Layout, MatrixLayout, ModelConfig, ModelError, StageState, StageWeights};
 
 const BASIS_DIGEST_KEY: &str = "basis_digest";
+const ROPE_THETA_KEY: &str = "rope_theta";
 const BASES_NAME: &str = "boundary_bases";
 const MOMENTUM_NAME: &str = "optimizer.momentum";
 const SECOND_MOMENTS_NAME: &str = "optimizer.second_moments";
@@ -130,6 +131,9 @@ impl StageState {
         if let Some(digest) = basis_digest {
             metadata[BASIS_DIGEST_KEY] = blake3::Hash::from(digest).to_string().into();
         }
+        if let Some(rope_theta) = optimizer.rope_theta {
+            metadata[ROPE_THETA_KEY] = rope_theta.to_string().into();
+        }
         let mut header = Map::from_iter([("__metadata__".to_owned(), metadata)]);
         let mut offset = 0;
         for (name, dtype, shape, bytes) in &tensors {
@@ -192,6 +196,9 @@ impl StageState {
             MatrixValues::Dense(values)
         };
         let mut optimizer = OptimizerState { update_count: read_integer("update_count")?, ..Default::default() };
+        let rope_theta = header.metadata().as_ref().and_then(|metadata| metadata.get(ROPE_THETA_KEY));
+        optimizer.rope_theta = rope_theta.map(|text| text.parse()).transpose().map_err(create_error)?;
+        optimizer.rope_theta.into_iter().try_for_each(crate::rope::check_rope_theta)?;
         let mut momentum_tensor_count = 0;
         if optimizer.update_count > 0 {
             let (matrices, value_count) = (layout.get_trainable_matrices(), layout.get_trainable_value_count());

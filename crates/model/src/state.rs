@@ -73,7 +73,7 @@ impl StageState {
         }
         let interior_digest = compute_state_digest(weights.get_stage_index(), &data_seed, &optimizer, &matrix_digests);
         Self {
-            weights,
+            weights: weights.with_rope_theta(optimizer.rope_theta),
             master_copy,
             optimizer: optimizer.into(),
             data_seed,

@@ -76,6 +76,7 @@ impl PartialUpdate {
         let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
         let codec = ReductionCodec::new(model, stage_index, codec_config);
         let mut optimizer = parent.optimizer.start_step(weights.get_layout());
+        optimizer.rope_theta = optimizer_config.rope_theta.or(optimizer.rope_theta);
         if let ReductionCodec::Whitened(codec) = &codec
             && optimizer.subspaces.is_empty()
         {

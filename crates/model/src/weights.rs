@@ -94,6 +94,12 @@ impl StageWeights {
         Self { config, pass_cache: Arc::default(), ..self.clone() }
     }
 
+    /// `None` keeps the present value.
+    pub(crate) fn with_rope_theta(self, rope_theta: Option<f32>) -> Self {
+        let Some(rope_theta) = rope_theta.filter(|value| *value != self.config.rope_theta) else { return self };
+        Self { config: ModelConfig { rope_theta, ..self.config }, pass_cache: Arc::default(), ..self }
+    }
+
     pub(crate) fn with_bases(&self, bases: Option<Arc<BoundaryBases>>) -> Self {
         Self { bases, ..self.clone() }
     }

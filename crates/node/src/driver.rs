@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use shapeshift_data::Dataset;
 use shapeshift_model::{Seed, StageState};
 use shapeshift_network::{Incoming, NetworkConfig, Priority};
 use shapeshift_protocol::Node;
@@ -12,6 +13,7 @@ use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{
     ConsensusRequest, ExitReason, InitialWeights, Input, Output, TICK_INTERVAL, TransferSpool,
 };
+use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::version::Version;
 use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
@@ -183,6 +185,10 @@ impl Driver {
             self.follow_datasets();
             self.update_memory_limits();
         }
+    }
+
+    pub fn find_opened_dataset(&self, digest: Digest) -> Option<Arc<Dataset>> {
+        self.state.stage_zero.as_ref()?.datasets.find_opened_dataset(digest)
     }
 
     pub fn follow_datasets(&self) {

@@ -151,8 +151,9 @@ pub(crate) fn list_learning_rates(ledger: &Ledger, step: u64) -> BTreeMap<&'stat
 }
 
 fn describe_validation(ledger: &Ledger) -> Option<Validation> {
-    let (result, config) = (ledger.serving.validation?, ledger.get_config());
-    let periodic_token_count = config.serving.validation_tokens.next_multiple_of(config.model.sequence_length);
+    let (result, config) = (ledger.serving.validation.as_ref()?, ledger.get_config());
+    let sequence_count = config.serving.get_validation_sequence_count(&config.model).max(result.dataset_losses.len());
+    let periodic_token_count = sequence_count * config.model.sequence_length;
     Some(Validation {
         step: result.position.step,
         loss: result.loss,

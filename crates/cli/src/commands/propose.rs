@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use shapeshift_data::Tokenizer;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
 use shapeshift_protocol::inference::MAX_TOP_COUNT;
@@ -15,10 +16,11 @@ use shapeshift_protocol::ledger::amendments::{
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, RevenueSplit, validate_name};
 use shapeshift_protocol::version::Position;
 
+use crate::corpus::read_chat_template;
 use crate::founder::{
-    DEFAULT_VALIDITY, Execution, FounderOptions, Founders, RecoveryOptions, WeightedDataset, check_retry_age,
-    fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id, print_ledgers, refuse_misspelled_name,
-    submit_action,
+    CHAT_TEMPLATE_SETTING, DEFAULT_VALIDITY, Execution, FounderOptions, Founders, RecoveryOptions, WeightedDataset,
+    check_retry_age, fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id, print_ledgers,
+    refuse_misspelled_name, submit_action,
 };
 use crate::import::check_unrecorded_context_limit;
 use crate::inference::ensure_api_key;
@@ -94,8 +96,11 @@ enum Action {
     #[command(after_help = format!("Settings:\n  {}", list_changeable_settings().join("\n  ")))]
     Configure {
         /// A setting and its value, such as containment.max_activation_rms=1e7.
-        #[arg(value_name = "NAME=VALUE", required = true, value_parser = parse_setting)]
+        #[arg(value_name = "NAME=VALUE", required_unless_present = "chat_template", value_parser = parse_setting)]
         settings: Vec<(String, String)>,
+        /// Set serving.chat_template to this file's Jinja template.
+        #[arg(long, value_name = "FILE", value_parser = read_chat_template)]
+        chat_template: Option<String>,
         /// The first step with these settings. [default: every step from now on, also after a rollback]
         #[arg(long, value_name = "N")]
         from_step: Option<u64>,
@@ -114,8 +119,9 @@ enum Action {
     /// Encrypt the accounts' names for the present founders. Needs --data-dir.
     ResealNames,
     /// Train the following steps on another dataset, or on a mixture. All need the tokenizer of the first.
+    /// Conversations that were prepared with another chat template also make that the API's.
     Dataset {
-        /// An output of `prepare`, and its relative share of the tokens. The first one supplies the validation split.
+        /// An output of `prepare`, and its relative share of the tokens.
         #[arg(value_name = "DIR[=WEIGHT]", required = true)]
         datasets: Vec<WeightedDataset>,
         /// The first step with these datasets. [default: every step from now on, also after a rollback]
@@ -368,8 +374,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 warmup_step_count: warmup_steps,
             })
         }
-        Action::Configure { settings, from_step: first_step, import } => {
+        Action::Configure { mut settings, chat_template, from_step: first_step, import } => {
+            settings.extend(chat_template.map(|template| (CHAT_TEMPLATE_SETTING.to_owned(), template)));
             let settings = collect_settings(settings)?;
+            if let Some(template) = settings.get(CHAT_TEMPLATE_SETTING) {
+                Tokenizer::for_bytes().with_chat_template(template).check_chat_template()?;
+            }
             if let Some(length) = settings.get("model.sequence_length").and_then(|text| text.parse().ok()) {
                 let data_dir = arguments.founder.data_dir.as_deref();
                 check_unrecorded_context_limit(genesis.get_original_config(), length, import.as_deref(), data_dir)?;
@@ -390,8 +400,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Dataset { datasets, from_step: first_step, uploaded, first_dataset } => {
             let first_directory = first_dataset.or_else(|| Some(arguments.founder.data_dir.as_ref()?.join("dataset")));
             let first_directory = first_directory.context("pass --first-dataset DIR")?;
-            let mixture = Some(install_mixture(&genesis, &datasets, &first_directory, uploaded)?);
-            FounderAction::ScheduleChange(ScheduledChange { first_step, mixture, ..Default::default() })
+            let change = install_mixture(&genesis, &datasets, &first_directory, uploaded)?;
+            FounderAction::ScheduleChange(ScheduledChange { first_step, ..change })
         }
         Action::BillingKey { billing_key, allowance } => FounderAction::SetBillingKey { billing_key, allowance },
         Action::Checkpoint => FounderAction::PinCheckpoint,

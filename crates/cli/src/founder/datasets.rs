@@ -1,17 +1,19 @@
 //! Checks the datasets that a proposal names, and gives them to a member of stage 0.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
-use shapeshift_data::{Dataset, DatasetManifest, get_hash_file_name};
+use shapeshift_data::{Dataset, DatasetManifest, HuggingFaceTokenizer, get_hash_file_name};
 use shapeshift_node::locate_dataset;
 use shapeshift_protocol::genesis::Genesis;
-use shapeshift_protocol::ledger::amendments::Mixture;
+use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
 use shapeshift_protocol::version::Digest;
 
 use crate::corpus::fit_config_to_dataset;
 
+pub const CHAT_TEMPLATE_SETTING: &str = "serving.chat_template";
 /// The sum of a mixture's weights in the ledger.
 const WEIGHT_SCALE: f64 = 1e9;
 
@@ -35,13 +37,13 @@ impl FromStr for WeightedDataset {
 }
 
 /// `first_directory` has the manifest of the genesis's dataset. Unless `is_uploaded`, it receives each of the other
-/// `datasets` as a subdirectory.
+/// `datasets` as a subdirectory. The change also sets the chat template of their conversations, if the run has another.
 pub fn install_mixture(
     genesis: &Genesis,
     datasets: &[WeightedDataset],
     first_directory: &Path,
     is_uploaded: bool,
-) -> anyhow::Result<Mixture> {
+) -> anyhow::Result<ScheduledChange> {
     let has_weights = datasets.iter().all(|dataset| dataset.weight.is_some());
     ensure!(has_weights || datasets.len() == 1, "each dataset of a mixture needs a weight, as in web=0.8 code=0.2");
     let first =
@@ -49,18 +51,21 @@ pub fn install_mixture(
     let first = first.with_context(|| {
         format!("--first-dataset {} does not hold the manifest of the genesis's dataset", first_directory.display())
     })?;
+    let (first_tokenizer, first_template) = split_chat_template(&first);
     let total_weight: f64 = datasets.iter().map(|dataset| dataset.weight.unwrap_or(1.0)).sum();
     let (mut mixture, mut new_datasets) = (Mixture(Vec::new()), Vec::new());
+    let mut templates = BTreeSet::new();
     for WeightedDataset { directory, weight } in datasets {
         let name = directory.display().to_string();
         let manifest = DatasetManifest::read(directory)
             .with_context(|| format!("{name} is not an output of `shapeshift prepare`"))?;
+        let (tokenizer, template) = split_chat_template(&manifest);
         ensure!(
-            manifest.tokenizer == first.tokenizer,
+            tokenizer == first_tokenizer && (template.is_some() || first_template.is_none()),
             "the tokenizer of {name} differs from the run's; prepare it with --tokenizer {}",
             first_directory.display()
         );
-
+        templates.extend((manifest.has_conversations() || template != first_template).then_some(template));
         fit_config_to_dataset(&mut genesis.config.clone(), &manifest, &name)?;
         let digest = Digest(manifest.get_digest());
         if digest.0 != genesis.dataset_digest && !is_uploaded {
@@ -69,10 +74,21 @@ pub fn install_mixture(
         mixture.0.push((digest, (weight.unwrap_or(1.0) / total_weight * WEIGHT_SCALE).round() as u32));
     }
     mixture.validate()?;
+    ensure!(templates.len() <= 1, "the datasets of a mixture must be prepared with the same --chat-template");
+    let present_template = genesis.config.serving.chat_template.clone().or(first_template);
+    let template = templates.pop_first().filter(|template| *template != present_template);
+    let settings = template.map(|text| (CHAT_TEMPLATE_SETTING.to_owned(), text.unwrap_or_else(|| "none".to_owned())));
     for (manifest, directory, digest) in new_datasets {
         link_dataset(&manifest, directory, &locate_dataset(first_directory, genesis.dataset_digest, digest))?;
     }
-    Ok(mixture)
+    Ok(ScheduledChange { first_step: None, settings: settings.into_iter().collect(), mixture: Some(mixture) })
+}
+
+/// Returns the tokenizer of `manifest` without its chat template, and that template.
+fn split_chat_template(manifest: &DatasetManifest) -> (Option<HuggingFaceTokenizer>, Option<String>) {
+    let mut tokenizer = manifest.tokenizer.clone();
+    let template = tokenizer.as_mut().and_then(|tokenizer| tokenizer.config.chat_template.take());
+    (tokenizer, template)
 }
 
 fn link_file(source_path: &Path, path: &Path) -> std::io::Result<()> {

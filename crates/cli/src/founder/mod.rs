@@ -24,7 +24,7 @@ use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 
 pub use self::accounts::seal_proposal;
-pub use self::datasets::{WeightedDataset, install_mixture};
+pub use self::datasets::{CHAT_TEMPLATE_SETTING, WeightedDataset, install_mixture};
 pub use self::invitation_signer::InvitationSigner;
 pub use self::key_changes::apply_founder_changes;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};

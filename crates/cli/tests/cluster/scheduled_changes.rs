@@ -121,6 +121,58 @@ fn prepare_named_dataset(workspace: &Workspace, name: &str) {
     workspace.run_successfully(&format!("prepare --corpus corpus.txt --output {name}"));
 }
 
+#[test]
+fn changed_validation_covers_each_dataset_of_a_mixture() {
+    let workspace = Workspace::new();
+    workspace.append_config("[serving]\nvalidation_interval = '0s'");
+    let mut local = workspace.spawn_local("--stages 2 --steps 1 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    prepare_named_dataset(&workspace, "word");
+    propose_action(&workspace, "dataset cluster/dataset=1 word=3");
+    propose_action(&workspace, "configure serving.validation_interval=100ms serving.validation_tokens=160");
+    propose_action(&workspace, "extend --steps 40");
+    let status =
+        workspace.wait_for_status("cluster", |status| status["serving"]["validation"]["position"]["step"] == 40);
+    let validation = &status["serving"]["validation"];
+    let [text_loss, word_loss] = [0, 1].map(|index| validation["dataset_losses"][index].as_f64().unwrap());
+    assert!(text_loss > 2.0 && word_loss < 0.5 && validation["token_count"] == 160, "{validation}");
+    assert!((validation["loss"].as_f64().unwrap() - 0.25 * text_loss - 0.75 * word_loss).abs() < 1e-9, "{validation}");
+}
+
+#[test]
+fn chat_template_changes_by_itself_and_with_a_dataset() {
+    let workspace = Workspace::new();
+    let vocabulary = serde_json::Map::from_iter(('a'..='z').zip(0..).map(|(name, id)| (name.into(), id.into())));
+    let model = serde_json::json!({"type": "BPE", "vocab": vocabulary, "merges": []});
+    workspace.write_file("tokenizer.json", &serde_json::json!({"version": "1.0", "model": model}).to_string());
+    workspace.write_file("corpus.txt", &"abcdefgh".repeat(5000));
+    let record =
+        serde_json::json!({"messages": [{"role": "user", "content": "a"}, {"role": "assistant", "content": "gh"}]});
+    workspace.write_file("chat.jsonl", &format!("{record}\n").repeat(2000));
+    for (name, separator) in [("first", "c"), ("second", "f"), ("invalid", "{{ raise_exception('refused') }}")] {
+        let template = format!("{{% for message in messages %}}{{{{ message.content }}}}{separator}{{% endfor %}}");
+        workspace.write_file(&format!("{name}.jinja"), &template);
+    }
+    let mut local =
+        workspace.spawn_local("--stages 2 --steps 30 --corpus corpus.txt --tokenizer tokenizer.json --keep-running");
+    local.wait_for_output("Rotating and serving");
+    let wait_for_reply = |expected: &str| {
+        let command = "generate --chat a --temperature 0 --max-tokens 1 --data-dir cluster";
+        wait_until(&format!("the reply {expected}"), || workspace.run_successfully(command).trim() == expected);
+    };
+    workspace.assert_failure("propose configure --chat-template invalid.jinja --data-dir cluster", "refused");
+    propose_action(&workspace, "configure --chat-template first.jinja");
+    wait_for_reply("d");
+
+    for name in ["first", "second"] {
+        let options = format!("--tokenizer cluster/dataset --chat-template {name}.jinja --output {name}");
+        workspace.run_successfully(&format!("prepare --corpus chat.jsonl {options}"));
+    }
+    workspace.assert_failure("propose dataset first=1 second=1 --data-dir cluster", "the same --chat-template");
+    propose_action(&workspace, "dataset cluster/dataset=1 second=1");
+    wait_for_reply("g");
+}
+
 /// Returns the directory in which `node` stores the later dataset `name`.
 fn locate_copy(workspace: &Workspace, node: &NodeEntry, name: &str) -> PathBuf {
     let digest = DatasetManifest::read(&workspace.get_path(name)).unwrap().get_digest();

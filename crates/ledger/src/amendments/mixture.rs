@@ -12,7 +12,7 @@ use crate::version::Digest;
 use crate::{Ledger, MAX_COUNTER};
 
 /// A member of stage 0 holds the manifest of each dataset in memory.
-const MAX_DATASET_COUNT: usize = 16;
+pub(crate) const MAX_DATASET_COUNT: usize = 16;
 /// Locating a batch takes time in proportion to its distance from the saved step.
 const MAX_STEP_DISTANCE: u64 = 1024;
 /// A rollback skips to no higher position of a dataset, so that training cannot reach `MAX_COUNTER` from there.
@@ -67,6 +67,12 @@ impl Mixture {
             return Ok(());
         };
         Err(AmendmentRefusal::InvalidValue(reason))
+    }
+
+    /// Divides `sequence_count` for a validation: one sequence for each dataset, and the others by the weights.
+    pub fn divide_validation(&self, sequence_count: usize) -> impl Iterator<Item = usize> + '_ {
+        let other_count = sequence_count.saturating_sub(self.0.len()) as u64;
+        self.divide_sequences(other_count, 0).map(|(_, count)| count as usize + 1)
     }
 
     /// Divides `sequence_count` by the weights. `step` varies the rounding, so that the mean of each part is exact.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::learning_rate::LearningRateChange;
 use self::learning_rate::LearningRatePeriod;
-pub(crate) use self::mixture::{DataPosition, MAX_SKIPPED_POSITION};
+pub(crate) use self::mixture::{DataPosition, MAX_DATASET_COUNT, MAX_SKIPPED_POSITION};
 pub use self::mixture::{DatasetSequences, Mixture};
 pub use self::schedule::ScheduledChange;
 pub use self::settings::{SettingChanges, list_changeable_settings};

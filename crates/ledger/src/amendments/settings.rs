@@ -27,12 +27,13 @@ const POLICY_SETTINGS: [&str; 10] = [
     "optimizer.warmup_fraction",
 ];
 /// The result of an update depends on these, so its log record and its offer carry their changes.
-const UPDATE_SETTINGS: [&str; 15] = [
+const UPDATE_SETTINGS: [&str; 16] = [
     "codec.reduction_bits",
     "codec.state_rounding_threshold",
     "codec.whitening_feedback",
     "codec.whitening_step",
     "codec.whitening_threshold",
+    "model.rope_theta",
     "optimizer.adam_beta1",
     "optimizer.adam_beta2",
     "optimizer.boundary_learning_rate",
@@ -44,15 +45,18 @@ const UPDATE_SETTINGS: [&str; 15] = [
     "optimizer.stale_gradient_weight",
     "optimizer.weight_decay",
 ];
-const OTHER_SETTINGS: [&str; 11] = [
+const OTHER_SETTINGS: [&str; 14] = [
     "codec.activation_bits",
     "codec.gradient_bits",
     "codec.row_coding",
     "model.sequence_length",
     "placement.max_open_members_per_stage",
     "serving.cache_bytes",
+    "serving.chat_template",
     "serving.max_request_count",
     "serving.progress_timeout",
+    "serving.validation_interval",
+    "serving.validation_tokens",
     "training.batch_tokens",
     "training.microbatch_sequences",
     "training.reduction_stripe_bytes",
@@ -85,6 +89,9 @@ impl Genesis {
             config = RunConfig::deserialize(fields)
                 .map_err(|error| AmendmentRefusal::InvalidValue(format!("{name} cannot be {text:?}: {error}")))?;
         }
+        // `model` keeps the value of the versions from before the change, whose snapshots do not name one.
+        let rope_theta = std::mem::replace(&mut config.model.rope_theta, self.get_original_config().model.rope_theta);
+        config.optimizer.rope_theta = changes.contains_key("model.rope_theta").then_some(rope_theta);
         Ok(config)
     }
 

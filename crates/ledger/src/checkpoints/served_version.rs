@@ -168,7 +168,7 @@ impl Ledger {
         let (config, state) = (&self.genesis.config, &mut self.checkpoints);
         (state.checks.awaits_baseline, state.checks.baseline_position) = (false, None);
         if loss < MAX_LOSS {
-            let sequence_count = config.serving.validation_tokens.div_ceil(config.model.sequence_length);
+            let sequence_count = config.serving.get_check_token_count().div_ceil(config.model.sequence_length);
             let mut baseline = LossTrend::new(loss);
             baseline.add_sample(loss, sequence_count as u64, 1, &config.checkpoints);
             let agrees = |trend: &LossTrend| !baseline.is_spike(trend.min_smoothed_loss, &config.checkpoints);

@@ -17,6 +17,11 @@ const TREE_BYTES: usize = 32 << 10;
 const TOTAL_TREE_BYTES: usize = 6 << 20;
 /// The first drafts are accepted so often that they are kept even for a wide model or a congested pipeline.
 const MIN_DRAFT_TOKEN_COUNT: usize = 3;
+/// Bounds the memory and the duration of one scoring request.
+pub const MAX_SCORED_TOKEN_COUNT: usize = 1 << 22;
+pub const MAX_SCORED_SEQUENCE_COUNT: usize = 1 << 14;
+/// A check of a version only has to detect a spike, and new answers wait for it.
+const MAX_CHECK_TOKEN_COUNT: usize = 2048;
 
 /// Limits of inference.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +43,9 @@ pub struct ServingConfig {
     pub validation_tokens: usize,
     /// Whether two operators must compute each stage of every answer and score.
     pub verify_answers: bool,
+    /// Replaces the Jinja chat template of the run's tokenizer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub chat_template: Option<String>,
 }
 
 impl Default for ServingConfig {
@@ -50,11 +58,26 @@ impl Default for ServingConfig {
             validation_interval: Duration::from_secs(60),
             validation_tokens: 2048,
             verify_answers: true,
+            chat_template: None,
         }
     }
 }
 
 impl ServingConfig {
+    /// Every node holds up to 64 scheduled templates.
+    pub const MAX_CHAT_TEMPLATE_BYTES: usize = 32 << 10;
+
+    /// Returns the number of tokens with which a gateway checks a version.
+    pub fn get_check_token_count(&self) -> usize {
+        self.validation_tokens.min(MAX_CHECK_TOKEN_COUNT)
+    }
+
+    /// Returns the number of sequences in a periodic validation, within the limits of one scoring request.
+    pub fn get_validation_sequence_count(&self, model: &ModelConfig) -> usize {
+        let max_count = MAX_SCORED_SEQUENCE_COUNT.min(MAX_SCORED_TOKEN_COUNT / model.sequence_length);
+        self.validation_tokens.div_ceil(model.sequence_length).min(max_count)
+    }
+
     /// Returns the size of a draft tree while `request_count` answers are in progress at the gateway, which uses
     /// the fraction `draft_scale` of its budget.
     pub fn get_draft_token_count(&self, model: &ModelConfig, request_count: usize, draft_scale: f64) -> usize {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::final_charges::ReplacedProcess;
+use crate::amendments::MAX_DATASET_COUNT;
 use crate::metering::{AttemptPayments, AvailableVersions, Metering, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
 use crate::view::RunView;
@@ -23,12 +24,15 @@ pub enum Purpose {
 }
 
 /// A validation loss measured through the live cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Validation {
     pub position: Position,
-    /// In nats per token.
+    /// In nats per token, with the weights of the mixture.
     pub loss: f64,
     pub token_count: u64,
+    /// The loss on each dataset that has a target, in the order of the mixture. It is empty for a single dataset.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dataset_losses: Vec<Option<f64>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -226,10 +230,11 @@ impl ServingLedger {
             self.update_pins(run, &mut lease, update);
             self.update_reservations(run, metering, &mut lease, update);
             metering.allocate_revenue();
-            let recorded_position = self.validation.map(|validation| validation.position);
+            let recorded_position = self.validation.as_ref().map(|validation| validation.position);
             let is_current = |position| Some(position) >= recorded_position && is_selectable(run, position);
-            if update.validation.is_some_and(|validation| is_current(validation.position)) {
-                self.validation = update.validation;
+            let is_valid = |it: &Validation| is_current(it.position) && it.dataset_losses.len() <= MAX_DATASET_COUNT;
+            if update.validation.as_ref().is_some_and(is_valid) {
+                self.validation.clone_from(&update.validation);
             }
         }
         let ServingLedger { versions, leases, .. } = self;

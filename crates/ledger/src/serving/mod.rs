@@ -5,6 +5,9 @@ mod final_charges;
 mod leases;
 mod reservations;
 
-pub use self::config::{ServingConfig, get_cache_bytes, get_message_row_count, get_row_bytes};
+pub use self::config::{
+    MAX_SCORED_SEQUENCE_COUNT, MAX_SCORED_TOKEN_COUNT, ServingConfig, get_cache_bytes, get_message_row_count,
+    get_row_bytes,
+};
 pub use self::final_charges::FinalCharges;
 pub use self::leases::{Lease, LeaseCommand, LeaseUpdate, Purpose, ServingLedger, Settlement, Validation};

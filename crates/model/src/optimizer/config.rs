@@ -52,6 +52,10 @@ pub struct OptimizerConfig {
     /// Not a setting: see [`Self::with_staleness`].
     #[serde(skip)]
     pub is_stale: bool,
+    /// A proposal's value of `model.rope_theta`. An update writes it into its result, so that every version is evaluated
+    /// with its own value (`journal/scheduled-changes.md`).
+    #[serde(skip)]
+    pub rope_theta: Option<f32>,
 }
 
 impl Default for OptimizerConfig {
@@ -73,6 +77,7 @@ impl Default for OptimizerConfig {
             stale_gradient_weight: 4.0,
             extrapolation_gain: 0.0,
             is_stale: false,
+            rope_theta: None,
         }
     }
 }
@@ -141,6 +146,7 @@ impl OptimizerConfig {
             let requirement = format!("must be between {} and {}", range.start(), range.end());
             ModelError::check_config(range.contains(&value), parameter, value, requirement)?;
         }
+        self.rope_theta.into_iter().try_for_each(crate::rope::check_rope_theta)?;
         ModelError::check_config(self.muon_group_size != Some(0), "optimizer.muon_group_size", 0, "must be positive")?;
         let iteration_count = self.newton_schulz_iteration_count.unwrap_or(MAX_ITERATION_COUNT);
         ModelError::check_config(

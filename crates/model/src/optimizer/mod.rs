@@ -35,6 +35,8 @@ pub(crate) struct OptimizerState {
     pub(crate) second_moments: Vec<f32>,
     /// One for each trainable matrix, after the first update with the whitened codec.
     pub(crate) subspaces: Vec<Subspace>,
+    /// The last [`OptimizerConfig::rope_theta`] that an update had. It replaces the value of the genesis.
+    pub(crate) rope_theta: Option<f32>,
 }
 
 /// Returns the number of second moments that `matrix` has: 0 unless Adam trains it.
@@ -50,6 +52,7 @@ impl OptimizerState {
             momentum: MatrixValues::default(),
             second_moments: self.second_moments.clone(),
             subspaces: self.subspaces.clone(),
+            rope_theta: self.rope_theta,
         };
         state.second_moments.resize(layout.get_matrices().iter().map(get_second_moment_count).sum(), 0.0);
         state

@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use proptest::prelude::*;
 use safetensors::SafeTensors;
-use shapeshift_model::{FoldKind, ModelConfig, Seed, StageState, rotate_stages};
+use shapeshift_model::{FoldKind, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed, StageState, rotate_stages};
 
-use crate::fixtures::{create_config, list_configs, train_stages};
+use crate::fixtures::{compute_max_difference, compute_probe, create_batch, create_config, list_configs, train_stages};
 
 static STAGE_FILE: LazyLock<(Vec<u8>, [u8; 32])> = LazyLock::new(|| {
     let state = &train_stages(&create_config(), 1)[0];
@@ -34,6 +34,31 @@ fn restore_identical_state() {
             }
         }
     }
+}
+
+#[test]
+fn changed_rope_theta_survives_folds_and_snapshots() {
+    let (config, (inputs, targets)) = (create_config(), create_batch(0, 4));
+    let train_step = |rope_theta| {
+        let optimizer = OptimizerConfig { rope_theta, ..OptimizerConfig::default() };
+        let mut trainer = ReferenceTrainer::from_stages(train_stages(&config, 8), &optimizer, 0, 1).unwrap();
+        trainer.train_step(&inputs, &targets).unwrap();
+        trainer.get_stages().to_vec()
+    };
+    let restore_stages = |config: &ModelConfig, stages: &[Arc<StageState>]| {
+        let files = stages.iter().map(|state| state.to_safetensors(0, 0)).enumerate();
+        Vec::from_iter(files.map(|(index, file)| StageState::from_safetensors(config, index, &file).unwrap().into()))
+    };
+    let [unchanged, changed] = [None, Some(3.0)].map(train_step);
+    assert_ne!(changed[0].get_digest(), unchanged[0].get_digest());
+    let expected = compute_probe(&restore_stages(&ModelConfig { rope_theta: 3.0, ..config.clone() }, &unchanged));
+    assert!(compute_max_difference(&expected, &compute_probe(&unchanged)) > 0.01);
+    assert_eq!(compute_probe(&changed), expected);
+
+    let rotated = rotate_stages(&changed, &Seed::from_bytes([5; 32]), FoldKind::Boundary);
+    let restored = restore_stages(&config, &rotated);
+    assert_eq!(restored[0].get_digest(), rotated[0].get_digest());
+    assert!(compute_max_difference(&expected, &compute_probe(&restored)) < 1e-4);
 }
 
 #[test]

@@ -345,6 +345,10 @@ impl DatasetTracker {
         }
     }
 
+    pub fn find_opened_dataset(&self, digest: Digest) -> Option<Arc<Dataset>> {
+        self.state.lock().datasets.get(&digest)?.opened_dataset.clone()
+    }
+
     /// Counts the shards in the manifests of the open datasets.
     pub fn count_shards(&self) -> usize {
         let state = self.state.lock();

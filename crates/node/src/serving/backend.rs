@@ -176,7 +176,7 @@ impl Backend for ClusterBackend {
     fn get_model(&self) -> Result<ServedModel, Refusal> {
         let run = self.inference.get_run().map_err(convert_error)?;
         let context_length = *run.sequence_length.lock();
-        Ok(ServedModel { name: MODEL_NAME.to_owned(), context_length, tokenizer: run.get_dataset().get_tokenizer() })
+        Ok(ServedModel { name: MODEL_NAME.to_owned(), context_length, tokenizer: run.get_tokenizer() })
     }
 
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {

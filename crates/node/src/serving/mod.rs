@@ -8,6 +8,7 @@ mod generations;
 mod read_barrier;
 mod replay;
 mod terminal;
+mod validation;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -15,11 +16,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shapeshift_data::Dataset;
+use shapeshift_data::{Dataset, Tokenizer};
 use shapeshift_protocol::config::RunConfig;
-use shapeshift_protocol::inference::{
-    NgramModel, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse,
-};
+use shapeshift_protocol::inference::{NgramModel, Scores, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
 use tokio::sync::{RwLock, SetOnce, mpsc};
@@ -28,7 +27,6 @@ use self::delivery_log::DeliveryLog;
 pub(crate) use self::final_charges::ChargeSubmission;
 use self::read_barrier::ReadBarrier;
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
-use crate::dataset::run_blocking;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 
@@ -69,6 +67,8 @@ struct Run {
     sequence_length: Mutex<usize>,
     /// A proposal can replace it with one that has the same tokenizer.
     dataset: Mutex<Arc<Dataset>>,
+    /// That of `dataset`, with `serving.chat_template`.
+    tokenizer: Mutex<Arc<Tokenizer>>,
     /// Set by the first request. The inner cell is set once the model is built.
     ngrams: OnceLock<Arc<OnceLock<Arc<NgramModel>>>>,
 }
@@ -119,27 +119,20 @@ impl Inference {
 
     /// Enables requests, and measures the validation loss at the configured interval until the node stops.
     pub async fn serve_run(self: Arc<Self>, config: RunConfig, dataset: Arc<Dataset>) {
-        let interval = config.serving.validation_interval;
-        let sequence_count = config.serving.validation_tokens.div_ceil(config.model.sequence_length);
+        let tokenizer = match &config.serving.chat_template {
+            Some(template) => dataset.get_tokenizer().with_chat_template(template).into(),
+            None => dataset.get_tokenizer(),
+        };
         let run = self.run.get_or_init(|| Run {
             sequence_length: config.model.sequence_length.into(),
             dataset: dataset.clone().into(),
+            tokenizer: tokenizer.clone().into(),
             ngrams: OnceLock::new(),
         });
         *run.dataset.lock() = dataset;
+        *run.tokenizer.lock() = tokenizer;
         *run.sequence_length.lock() = config.model.sequence_length;
-        while !interval.is_zero() {
-            tokio::time::sleep(interval).await;
-            let Ok(status) = self.handle.get_status().await.map(|reply| reply.status) else { return };
-            let validated_step = status.serving.validation.map_or(0, |validation| validation.position.step);
-            if status.is_coordinator
-                && status.saved_step != validated_step
-                && status.divergence.is_none()
-                && let Err(error) = self.validate_model(sequence_count).await
-            {
-                tracing::debug!(%error, "periodic validation failed");
-            }
-        }
+        self.validate_periodically(&config).await;
     }
 
     /// Passes one of the state machine's responses to its caller.
@@ -161,22 +154,6 @@ impl Inference {
             return Err(NodeError::Refused("the node has not been admitted to its run yet".into()));
         }
         self.score_sequences(ServingRequest::Probe).await
-    }
-
-    /// Scores at most `max_sequence_count` validation sequences, and has the ledger record their loss.
-    pub async fn validate_model(self: &Arc<Self>, max_sequence_count: usize) -> Result<Scores, NodeError> {
-        let run = self.get_run()?;
-        let (dataset, sequence_length) = (run.get_dataset(), *run.sequence_length.lock());
-        let sequences =
-            run_blocking(move || dataset.read_validation_sequences(max_sequence_count, sequence_length)).await?;
-        let (inputs, targets) = (sequences.inputs, sequences.targets);
-        self.score_sequences(ServingRequest::Score(ScoringRequest {
-            inputs,
-            targets,
-            sequence_length,
-            is_validation: true,
-        }))
-        .await
     }
 
     async fn score_sequences(self: &Arc<Self>, request: ServingRequest) -> Result<Scores, NodeError> {
@@ -214,6 +191,10 @@ impl Inference {
 impl Run {
     fn get_dataset(&self) -> Arc<Dataset> {
         self.dataset.lock().clone()
+    }
+
+    fn get_tokenizer(&self) -> Arc<Tokenizer> {
+        self.tokenizer.lock().clone()
     }
 
     /// The first call starts to build the n-gram model. Until then, and without a readable corpus, the drafter uses only

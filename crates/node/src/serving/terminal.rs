@@ -81,7 +81,7 @@ impl Inference {
 
     async fn start_answer(self: &Arc<Self>, request: PromptRequest) -> Result<Answer, NodeError> {
         let run = self.get_run()?;
-        let tokenizer = run.get_dataset().get_tokenizer();
+        let tokenizer = run.get_tokenizer();
         let is_chat = matches!(request.prompt, Prompt::Chat(_));
         let prompt = match request.prompt {
             Prompt::Text(text) => tokenizer.encode(&text)?,

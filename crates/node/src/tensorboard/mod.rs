@@ -127,10 +127,16 @@ impl TensorBoardLog {
         if self.timeline.checkpoints.is_empty() || self.timeline.first_epoch == ledger.checkpoints.timeline_epoch {
             self.timeline = describe_timeline(ledger);
         }
-        if let Some(result) = ledger.serving.validation.filter(|result| result.position.step <= ledger.get_saved_step())
+        if let Some(result) =
+            ledger.serving.validation.as_ref().filter(|it| it.position.step <= ledger.get_saved_step())
         {
             let tag = format!("validation/loss_on_{}_tokens", result.token_count);
             self.log_scalar(&tag, result.position.step, result.loss as f32);
+            for (index, loss) in
+                (0..).zip(&result.dataset_losses).filter_map(|(index, loss)| Some((index, loss.as_ref()?)))
+            {
+                self.log_scalar(&format!("{tag}/dataset_{index}"), result.position.step, *loss as f32);
+            }
         }
         if self.sample_time.elapsed() < SAMPLE_INTERVAL {
             return;

@@ -91,8 +91,9 @@ pub struct ScoringRequest {
     /// The token that follows each input token.
     pub targets: Vec<u32>,
     pub sequence_length: usize,
-    /// Records the mean loss in the ledger as the run's validation loss.
-    pub is_validation: bool,
+    /// The weight and the sequence count of each dataset, in the order of `inputs`. Unless it is empty, the ledger records
+    /// the result as the run's validation loss.
+    pub validation_parts: Vec<(u32, usize)>,
 }
 
 impl ScoringRequest {
@@ -104,7 +105,7 @@ impl ScoringRequest {
         let sequence_length = model.sequence_length.min(32);
         let get_token = |index: usize| (usize::from(TEXT[index % TEXT.len()]) % model.vocabulary_size) as u32;
         let get_tokens = |start: usize| (start..start + SEQUENCE_COUNT * sequence_length).map(get_token).collect();
-        Self { inputs: get_tokens(0), targets: get_tokens(1), sequence_length, is_validation: false }
+        Self { inputs: get_tokens(0), targets: get_tokens(1), sequence_length, validation_parts: Vec::new() }
     }
 
     /// Makes every target a valid token, and returns the indices of those that were not ignored.
@@ -133,8 +134,12 @@ pub struct Scores {
 impl Scores {
     /// Returns the mean loss in nats per token.
     pub fn compute_loss(&self) -> f64 {
-        -self.log_probabilities.iter().copied().map(f64::from).sum::<f64>() / self.log_probabilities.len() as f64
+        compute_mean_loss(&self.log_probabilities)
     }
+}
+
+pub(crate) fn compute_mean_loss(log_probabilities: &[f32]) -> f64 {
+    -log_probabilities.iter().copied().map(f64::from).sum::<f64>() / log_probabilities.len() as f64
 }
 
 /// Asks for a continuation of a prompt.

@@ -128,7 +128,7 @@ impl LeaseHolder {
         if let Some(pending) =
             resolved.filter(|pending| is_applied(pending) && !pending.update.settles_previous_process)
         {
-            self.validation.take_if(|validation| Some(*validation) == pending.update.validation);
+            self.validation.take_if(|validation| Some(&*validation) == pending.update.validation.as_ref());
             let settlements = pending.update.settlements.iter().filter(|entry| entry.completion_tokens.is_some());
             endings.extend(settlements.map(|settlement| (settlement.request_id, ServingResponse::Settled)));
             for request_id in pending.barrier_requests.into_iter().filter(|id| self.barrier_requests.remove(id)) {
@@ -233,7 +233,7 @@ impl LeaseHolder {
             let update = LeaseUpdate { settlements, settles_previous_process: true, ..idle_update };
             return Some(PendingUpdate { number, update, ..PendingUpdate::default() });
         }
-        let mut update = LeaseUpdate { validation: self.validation, ..idle_update.clone() };
+        let mut update = LeaseUpdate { validation: self.validation.clone(), ..idle_update.clone() };
         let (mut waiting_groups, mut used_pins) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
         // A new charge would overwrite the stored ones.
         let has_replaced_charges = context.ledger.admission.is_active(context.member_id)

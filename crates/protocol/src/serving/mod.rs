@@ -207,7 +207,7 @@ impl Serving {
         let (stream_count, cache_bytes) = self.worker.get_cache_usage();
         ServingStatus {
             pinned_versions: ledger.serving.get_pinned_versions(0).map(|version| version.position).collect(),
-            validation: ledger.serving.validation,
+            validation: ledger.serving.validation.clone(),
             request_count: self.gateway.get_request_count(),
             has_unstored_charges: self.gateway.has_unstored_charges(environment),
             failover_count: self.gateway.failover_count,

@@ -5,15 +5,14 @@ use super::stream::{SentChunk, Stream};
 use crate::config::RunConfig;
 use crate::context::Context;
 use crate::inference::{
-    AnswerOptions, GenerationRequest, SampledToken, Scores, ScoringRequest, ServingError, ServingResponse, TokenDetails,
+    AnswerOptions, GenerationRequest, SampledToken, Scores, ScoringRequest, ServingError, ServingResponse,
+    TokenDetails, compute_mean_loss,
 };
-use crate::ledger::serving::{Purpose, get_cache_bytes, get_message_row_count};
+use crate::ledger::serving::{
+    MAX_SCORED_SEQUENCE_COUNT, MAX_SCORED_TOKEN_COUNT, Purpose, Validation, get_cache_bytes, get_message_row_count,
+};
 use crate::message::{Chunk, OutputKind, StreamId};
 use crate::version::Position;
-
-/// Bounds the memory and the duration of one scoring request.
-const MAX_SCORED_TOKEN_COUNT: usize = 1 << 22;
-const MAX_SCORED_SEQUENCE_COUNT: usize = 1 << 14;
 
 pub(super) struct Task {
     pub streams: Vec<Stream>,
@@ -106,8 +105,23 @@ impl Task {
         }
     }
 
-    pub fn is_validation(&self) -> bool {
-        matches!(&self.kind, TaskKind::Scoring { request, .. } if request.is_validation)
+    /// Returns `None` unless the task is a validation.
+    pub fn create_validation(&self, position: Position, scores: &Scores) -> Option<Validation> {
+        let TaskKind::Scoring { request, counted_indices, .. } = &self.kind else { return None };
+        let (mut token_count, mut start, mut dataset_losses) = (0, 0, Vec::new());
+        for (_, sequence_count) in &request.validation_parts {
+            token_count += sequence_count * request.sequence_length;
+            let end = counted_indices.partition_point(|index| *index < token_count);
+            dataset_losses
+                .push(scores.log_probabilities.get(start..end).filter(|_| start < end).map(compute_mean_loss));
+            start = end;
+        }
+        let weights = request.validation_parts.iter().map(|(weight, _)| f64::from(*weight));
+        let parts = weights.zip(&dataset_losses).filter_map(|(weight, loss)| Some((weight, (*loss)?)));
+        let total_weight: f64 = parts.clone().map(|(weight, _)| weight).sum();
+        let loss = parts.map(|(weight, loss)| weight / total_weight * loss).reduce(|sum, term| sum + term)?;
+        dataset_losses.retain(|_| request.validation_parts.len() > 1);
+        Some(Validation { position, loss, token_count: token_count as u64, dataset_losses })
     }
 
     /// Returns the number of tokens that the caller has received. Before the first, the version may still change.

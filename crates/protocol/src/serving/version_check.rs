@@ -105,7 +105,7 @@ impl VersionChecker {
         Some(SampleJob {
             sources,
             seed: rng.random(),
-            target_count: context.ledger.get_config().serving.validation_tokens,
+            target_count: context.ledger.get_config().serving.get_check_token_count(),
         })
     }
 
@@ -150,6 +150,11 @@ impl Job for SampleJob {
                 sample.targets.extend(sequence.targets);
             }
         }
-        Ok(ScoringRequest { inputs: sample.inputs, targets: sample.targets, sequence_length, is_validation: false })
+        Ok(ScoringRequest {
+            inputs: sample.inputs,
+            targets: sample.targets,
+            sequence_length,
+            validation_parts: Vec::new(),
+        })
     }
 }

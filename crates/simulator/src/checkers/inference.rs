@@ -51,7 +51,7 @@ impl World {
                 inputs,
                 targets,
                 sequence_length: PROMPT_LENGTH,
-                is_validation: false,
+                validation_parts: Vec::new(),
             })
         } else {
             ServingRequest::Generate(GenerationRequest {

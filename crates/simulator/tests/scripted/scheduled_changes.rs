@@ -60,6 +60,39 @@ fn change_starts_at_its_step_and_a_rollback_returns_to_the_earlier_settings() {
 }
 
 #[test]
+fn each_version_keeps_the_rope_theta_of_its_step() {
+    let mut config = create_config(3, 3);
+    (config.training.steps, config.checkpoints.interval_steps) = (1, Some(2));
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == 1);
+    let absent = cluster.list_replicas(1)[2];
+    cluster.stop_node(absent);
+    cluster.execute_action(0, create_change(Some(4), "model.rope_theta=50"));
+    let train_until = |cluster: &mut TestCluster, total_steps| {
+        cluster.execute_action(0, FounderAction::Extend { total_steps });
+        cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == total_steps);
+    };
+    let wait_for_rope_theta = |cluster: &mut TestCluster, node_index, expected: f32| {
+        cluster.wait_until(|cluster| {
+            let (disk, version) = (cluster.read_disk(node_index), cluster.ledger.get_saved_version(1).unwrap());
+            let state = restore_stored_version(&disk, &cluster.ledger.genesis, 1, version);
+            state.inspect(|state| assert_eq!(state.get_weights().get_config().rope_theta, expected)).is_ok()
+        })
+    };
+    // The ledger already has the settings of step 4.
+    train_until(&mut cluster, 3);
+    let present = cluster.list_replicas(1)[0];
+    wait_for_rope_theta(&mut cluster, present, 10_000.0);
+    train_until(&mut cluster, 5);
+    cluster.restart_node(absent);
+    wait_for_rope_theta(&mut cluster, absent, 50.0);
+
+    cluster.execute_action(0, FounderAction::Pause);
+    roll_back(&mut cluster, 2, 1);
+    wait_for_rope_theta(&mut cluster, present, 10_000.0);
+}
+
+#[test]
 fn every_step_of_the_schedule_must_have_valid_settings() {
     let LedgerDriver { mut run, mut ledger } = LedgerDriver::form(create_config(3, 3), 1);
     for (first_step, settings, expected_error) in [
@@ -69,6 +102,9 @@ fn every_step_of_the_schedule_must_have_valid_settings() {
         (None, "codec.reduction_bits=9", Some("codec.reduction_bits")),
         (None, "model.sequence_length=0", Some("model.sequence_length")),
         (None, "training.batch_tokens=18446744073709551608", Some("training.batch_tokens")),
+        (None, "model.rope_theta=0", Some("model.rope_theta")),
+        (None, "serving.validation_tokens=0", Some("serving.validation_tokens")),
+        (None, &format!("serving.chat_template={}", "x".repeat(32_769)), Some("at most 32768 bytes")),
         (None, "model.width=16", Some("cannot be changed")),
         (Some(5), "model.sequence_length=2", None),
         (Some(10), "training.batch_tokens=30", None),

@@ -48,7 +48,8 @@ fn validation_of_an_abandoned_version_is_not_recorded() {
     run.train_until(6);
     let position = run.ledger.get_saved_position().unwrap();
     run.roll_back(4, 0);
-    let validation = Some(crate::serving::Validation { position, loss: 1.0, token_count: 1 });
+    let validation =
+        Some(crate::serving::Validation { position, loss: 1.0, token_count: 1, dataset_losses: Vec::new() });
     run.update_lease(MemberId(0), LeaseUpdate { validation, ..LeaseUpdate::default() });
     assert_eq!(run.ledger.serving.validation, None);
 }

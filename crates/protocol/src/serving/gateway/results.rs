@@ -4,7 +4,6 @@ use super::Gateway;
 use crate::context::Context;
 use crate::event::Event;
 use crate::inference::{ChargeTemplate, Failure, ServingError, ServingResponse};
-use crate::ledger::serving::Validation;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
 use crate::serving::lanes::split_stream_number;
@@ -108,9 +107,8 @@ impl Gateway {
         }
         match response {
             Some(ServingResponse::Scores(scores)) => {
-                if request.task.is_validation() {
-                    let token_count = request.task.streams.iter().map(|stream| stream.tokens.len() as u64).sum();
-                    self.lease.validation = Some(Validation { position, loss: scores.compute_loss(), token_count });
+                if let Some(validation) = request.task.create_validation(position, &scores) {
+                    self.lease.validation = Some(validation);
                 }
                 self.end_request(context, request_id, ServingResponse::Scores(scores));
             }

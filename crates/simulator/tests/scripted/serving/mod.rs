@@ -117,8 +117,12 @@ fn score_sequences_on_several_replicas_with_one_version() {
     let tokens: Vec<u32> =
         (0..=4 * sequence_length).map(|index| (index * index / 7 % VOCABULARY_SIZE) as u32).collect();
     let (inputs, targets) = (tokens[..tokens.len() - 1].to_vec(), tokens[1..].to_vec());
-    let request =
-        ScoringRequest { inputs: inputs.clone(), targets: targets.clone(), sequence_length, is_validation: true };
+    let request = ScoringRequest {
+        inputs: inputs.clone(),
+        targets: targets.clone(),
+        sequence_length,
+        validation_parts: vec![(1, inputs.len() / sequence_length)],
+    };
     let position = cluster.save_version();
     let request_id = cluster.submit_request(0, ServingRequest::Score(request));
     cluster.run_until(|cluster| cluster.find_busy_nodes(1).len() > 1);
@@ -133,7 +137,10 @@ fn score_sequences_on_several_replicas_with_one_version() {
     }
     cluster.stopped_nodes.clear();
     cluster.assert_idle();
-    assert_eq!(cluster.ledger.serving.validation.map(|validation| validation.loss), Some(scores.compute_loss()));
+    assert_eq!(
+        cluster.ledger.serving.validation.as_ref().map(|validation| validation.loss),
+        Some(scores.compute_loss())
+    );
     let has_targets = |message: &ServingMessage| matches!(message, ServingMessage::Targets { .. });
     let mut target_messages = cluster.delivered_messages.iter().filter(|(_, message)| has_targets(message));
     assert!(target_messages.all(|(stage_index, _)| *stage_index == STAGE_COUNT - 1));
