@@ -110,6 +110,7 @@ the code of its time; [docs/](../docs) describes the present.
 ## Serving and billing
 
 - [Serving only checked versions](checked-versions.md)
+- [Published models](published-models.md)
 - [Replicated charges, permanent statements and a gateway's authority](replicated-charges.md)
 - [Paying the hosts](revenue-split.md)
 - [Pinned versions, routes and metering](serving-versions.md)

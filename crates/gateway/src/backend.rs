@@ -13,10 +13,16 @@ pub type Authentication<'a> = BoxFuture<'a, Result<(), Refusal>>;
 /// The pending result of [`Backend::get_account`].
 pub type AccountLookup<'a> = BoxFuture<'a, Result<AccountStatus, Refusal>>;
 
+/// The pending result of [`Backend::find_model`].
+pub type ModelLookup<'a> = BoxFuture<'a, Result<ServedModel, Refusal>>;
+
 /// A source of tokens. No method may block.
 pub trait Backend: Send + Sync + 'static {
-    /// Describes the served model, or says why none can be served yet.
-    fn get_model(&self) -> Result<ServedModel, Refusal>;
+    /// Describes the served models, the default one first, or says why none can be served yet.
+    fn list_models(&self) -> Result<Vec<ServedModel>, Refusal>;
+
+    /// Returns the model that a request's `model` selects.
+    fn find_model<'a>(&'a self, name: Option<&'a str>) -> ModelLookup<'a>;
 
     /// Checks that `api_key` exists. It is called before the request body is read.
     fn authenticate(&self, api_key: &str) -> Authentication<'_>;
@@ -56,11 +62,13 @@ pub enum GenerationEvent {
     Progress,
 }
 
-/// The model behind the API.
+/// A model behind the API.
 #[derive(Clone)]
 pub struct ServedModel {
     /// The name that `/v1/models` lists.
     pub name: String,
+    /// False for the default model, which follows training.
+    pub is_published: bool,
     /// The limit on prompt tokens plus generated tokens.
     pub context_length: usize,
     /// The run's tokenizer.
@@ -119,6 +127,8 @@ pub struct GenerationRequest {
     pub request_digest: [u8; 32],
     /// The `request_digest` of release 0.3.0, if it differs.
     pub released_digest: Option<[u8; 32]>,
+    /// The request's `model`.
+    pub model_name: Option<String>,
     /// The prompt's tokens.
     pub prompt: Vec<u32>,
     /// The limit on generated tokens.
@@ -182,6 +192,9 @@ pub enum Refusal {
     /// Status 403: the account is not granted the requested top log-probabilities.
     #[error("{0}")]
     PermissionDenied(String),
+    /// Status 404.
+    #[error("{0}")]
+    UnknownModel(String),
     /// Status 409: the `Idempotency-Key` belongs to another request, or allows no further answer.
     #[error("{0}")]
     IdempotencyConflict(String),

@@ -71,6 +71,7 @@ impl From<Refusal> for ApiError {
             Refusal::InvalidApiKey => (StatusCode::UNAUTHORIZED, "invalid_api_key"),
             Refusal::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request"),
             Refusal::PermissionDenied(_) => (StatusCode::FORBIDDEN, "permission_denied"),
+            Refusal::UnknownModel(_) => (StatusCode::NOT_FOUND, "model_not_found"),
             Refusal::IdempotencyConflict(_) => (StatusCode::CONFLICT, "idempotency_conflict"),
             Refusal::InsufficientQuota(_) => (StatusCode::TOO_MANY_REQUESTS, "insufficient_quota"),
             Refusal::RateLimited(_) => (StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded"),

@@ -27,7 +27,7 @@ mod stop;
 
 pub use backend::{
     AccountLookup, AccountStatus, Authentication, Backend, GeneratedToken, GenerationEvent, GenerationOptions,
-    GenerationRequest, Outcome, ReadConsistency, Refusal, ScoredToken, ServedModel, TokenSource,
+    GenerationRequest, ModelLookup, Outcome, ReadConsistency, Refusal, ScoredToken, ServedModel, TokenSource,
 };
 pub use server::{GatewayConfig, serve};
 pub use stop::StopMatcher;

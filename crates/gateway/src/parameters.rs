@@ -11,9 +11,16 @@ use serde_json::{Map, Value, json};
 
 use crate::error::ApiError;
 
-/// Parameters that describe the caller and never change an answer. A run has one model, so `model` is among them.
+/// Parameters that describe the caller and never change an answer, and `model`, which `read_model_name` reads.
 const IGNORED_NAMES: [&str; 7] =
     ["model", "user", "metadata", "safety_identifier", "prompt_cache_key", "service_tier", "parallel_tool_calls"];
+
+/// Returns the `model` of a body, without parsing the values of its other parameters.
+pub(crate) fn read_model_name(body: &[u8]) -> Option<String> {
+    let json = serde_json::from_slice::<BTreeMap<String, Option<&RawValue>>>(body).ok()?.remove("model")??;
+    // A value that is no string must not select the default model where names are checked.
+    Some(serde_json::from_str(json.get()).unwrap_or_else(|_| json.get().to_owned()))
+}
 
 /// The parameters that have not been taken yet. A null parameter counts as absent.
 pub(crate) struct Parameters {

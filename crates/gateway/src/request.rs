@@ -99,6 +99,9 @@ impl CompletionRequest {
     ) -> Result<Self, ApiError> {
         let mut parameters = Parameters::parse_body(body)?;
         let (mut digest, mut released_digest) = (parameters.compute_digest(), None);
+        if model.is_published {
+            digest = blake3::keyed_hash(&digest, model.name.as_bytes()).into();
+        }
         let mut stop_strings = take_stop_strings(&mut parameters)?;
         let (prompt_name, prompts, top_count, echoes_prompt) = match endpoint {
             Endpoint::Completion => (

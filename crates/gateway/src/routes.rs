@@ -21,6 +21,7 @@ use crate::cors::allow_api_origins;
 use crate::delivery::{Delivery, UnflushedFrames};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
+use crate::parameters::read_model_name;
 use crate::request::{Choice, CompletionRequest, Endpoint};
 use crate::response::Responder;
 use crate::server::GatewayConfig;
@@ -109,14 +110,15 @@ impl FromRequestParts<Arc<ApiState>> for ApiKey {
 }
 
 async fn list_models(State(state): SharedState, _: ApiKey) -> Result<Json<Value>, ApiError> {
-    Ok(Json(json!({"object": "list", "data": [format_model(&state.backend.get_model()?, state.start_time)]})))
+    let models = Vec::from_iter(state.backend.list_models()?.iter().map(|model| format_model(model, state.start_time)));
+    Ok(Json(json!({"object": "list", "data": models})))
 }
 
 async fn get_model(State(state): SharedState, _: ApiKey, Path(name): Path<String>) -> Result<Json<Value>, ApiError> {
-    let model = state.backend.get_model()?;
+    let model = state.backend.find_model(Some(&name)).await?;
     if name != model.name {
         let message = format!("the model {name:?} does not exist; this run serves {:?}", model.name);
-        return Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message));
+        return Err(Refusal::UnknownModel(message).into());
     }
     Ok(Json(format_model(&model, state.start_time)))
 }
@@ -162,7 +164,8 @@ async fn create_completion(
     body: Body,
 ) -> Result<Response, ApiError> {
     let body = state.body_reader.read_body(body, &api_key).await?;
-    let model = state.backend.get_model()?;
+    let model_name = read_model_name(body.get_bytes());
+    let model = state.backend.find_model(model_name.as_deref()).await?;
     let permit = Arc::clone(&state.tokenization_permits).acquire_owned().await.map_err(ApiError::from_internal)?;
     let idempotent_request_id = derive_request_id(&api_key, &headers);
     let (parser_model, backend) = (model.clone(), Arc::clone(&state.backend));
@@ -183,6 +186,7 @@ async fn create_completion(
         has_idempotency_key: idempotent_request_id.is_some(),
         request_digest: request.digest,
         released_digest: request.released_digest,
+        model_name: model_name.clone(),
         prompt: choice.prompt.tokens.clone(),
         max_token_count: choice.max_token_count,
         temperature: request.temperature,

@@ -326,6 +326,9 @@ impl Ledger {
         let training_loss = save.training_loss.or(self.saved.as_ref().and_then(|saved| saved.training_loss));
         self.saved = Some(SavedVersion { position: save.position, stages, training_loss });
         self.remove_finished_plans();
+        if is_fold {
+            self.record_private_basis(is_new_step);
+        }
         self.record_save(save, is_new_step);
         if !is_fold && self.is_change_due() {
             self.apply_due_changes(&mixture);

@@ -6,6 +6,7 @@ use crate::admission::AdmissionState;
 use crate::checkpoints::CheckpointState;
 use crate::identity::PublicKey;
 use crate::serving::Purpose;
+use crate::version::Position;
 use crate::{Genesis, Member, MemberId, SavedVersion};
 
 #[derive(Clone, Copy)]
@@ -20,9 +21,16 @@ pub(crate) struct RunView<'a> {
 }
 
 impl RunView<'_> {
-    /// The version that a new request pins.
+    /// The version that a new request pins. A published model in the saved epoch's bases has no digests.
     pub fn select_version(&self, purpose: Purpose) -> Option<&SavedVersion> {
-        self.checkpoints.select_version(purpose, self.saved)
+        self.checkpoints.select_version(purpose, self.saved).filter(|_| purpose.get_checkpoint().is_none())
+    }
+
+    /// The position that a new request pins.
+    pub fn select_position(&self, purpose: Purpose) -> Option<Position> {
+        let Some(checkpoint) = purpose.get_checkpoint() else { return Some(self.select_version(purpose)?.position) };
+        let position = Position { epoch: self.saved?.position.epoch, ..checkpoint };
+        self.checkpoints.is_served_publication(checkpoint).then_some(position)
     }
 
     pub fn get_operator(&self, member_id: MemberId) -> Option<PublicKey> {

@@ -170,6 +170,12 @@ impl Driver {
         {
             recorder.record_saved_version(version, state);
         }
+        if let Some(ledger) = self.node.get_ledger() {
+            let mut publications = self.inference.publications.lock();
+            if *publications != ledger.checkpoints.publications {
+                publications.clone_from(&ledger.checkpoints.publications);
+            }
+        }
         if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {
             *self.inference.keys.lock() = ledger.metering.get_keys();
         }

@@ -12,6 +12,7 @@ use crate::error::NodeError;
 use crate::work_summary::WorkSummary;
 
 /// Work for the event loop. The queue is unbounded because each item answers one job, storage request or client.
+#[allow(clippy::large_enum_variant, reason = "most commands are inputs, and a box would cost each an allocation")]
 pub(crate) enum Command {
     Input(Input),
     Call(Box<dyn FnOnce(&mut Driver) + Send>),

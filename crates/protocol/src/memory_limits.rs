@@ -17,6 +17,8 @@ pub struct MemoryLimits {
     pub unsaved_update_count: usize,
     /// The superseded versions that are kept for requests: pinned ones, the served one and its candidate.
     pub pinned_version_count: usize,
+    /// The published checkpoints that are kept in memory.
+    pub published_model_count: usize,
     /// The closed steps whose weights and tensors are kept for verification.
     pub closed_step_count: usize,
     /// The key-value caches of all requests.
@@ -34,6 +36,7 @@ impl MemoryLimits {
         microbatch_token_count: usize::MAX,
         unsaved_update_count: usize::MAX,
         pinned_version_count: usize::MAX,
+        published_model_count: usize::MAX,
         closed_step_count: usize::MAX,
         cache_byte_count: usize::MAX,
         pool_byte_count: usize::MAX,

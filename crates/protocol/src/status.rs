@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::checkpoints::CheckpointStatus;
+pub use self::checkpoints::{CheckpointStatus, PublishedModelStatus};
 use self::checkpoints::{
     describe_dropped_checkpoints, describe_failed_rollback, describe_fallback, describe_pending_pins,
-    describe_rollback_wait, describe_served_step, list_checkpoints,
+    describe_rollback_wait, describe_served_step, describe_unchecked_publications, list_checkpoints,
+    list_published_models,
 };
 pub use self::recovery::{HistoryStatus, LedgerQueryResult};
 pub use self::verification::{VerdictStatus, VerificationStatus};
@@ -89,6 +90,8 @@ pub struct Status {
     /// The complete checkpoints, by step.
     #[serde(default)]
     pub checkpoints: Vec<CheckpointStatus>,
+    #[serde(default)]
+    pub published_models: Vec<PublishedModelStatus>,
     /// Why the run has paused itself.
     #[serde(default)]
     pub divergence: Option<String>,
@@ -192,6 +195,7 @@ impl Status {
             is_paused: ledger.is_paused,
             training_loss: ledger.saved.as_ref().and_then(|saved| omit_zero_loss(saved.training_loss)),
             checkpoints: list_checkpoints(ledger),
+            published_models: list_published_models(ledger),
             learning_rate_factor: Some(ledger.get_learning_rate_factor(saved_step + 1)).filter(|factor| *factor != 1.0),
             changed_settings: ledger.get_setting_changes(),
             datasets: ledger
@@ -209,6 +213,7 @@ impl Status {
                 .chain(describe_fallback(ledger))
                 .chain(describe_dropped_checkpoints(ledger))
                 .chain(describe_pending_pins(ledger))
+                .chain(describe_unchecked_publications(ledger))
                 .collect(),
             stages,
             verification: VerificationStatus::from_ledger(ledger),

@@ -18,6 +18,9 @@ pub struct Arguments {
     /// Send the prompt as a user's message in the model's chat template.
     #[arg(long)]
     chat: bool,
+    /// The name of a published model [default: the version that follows training].
+    #[arg(long, value_name = "NAME")]
+    model: Option<String>,
     /// The most tokens to generate. The answer also ends when the context is full.
     #[arg(long, value_name = "N", default_value_t = 100)]
     max_tokens: usize,
@@ -48,6 +51,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     anyhow::ensure!(arguments.chat || !prompt.is_empty(), "PROMPT is empty, but must have at least one token");
     let prompt = if arguments.chat { Prompt::Chat(prompt) } else { Prompt::Text(prompt) };
     let request = PromptRequest {
+        model: arguments.model,
         prompt,
         max_token_count: arguments.max_tokens,
         sampling,

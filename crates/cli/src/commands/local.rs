@@ -245,6 +245,7 @@ async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
 /// Generates a short text with the trained model.
 async fn generate_sample(directory: &Path) -> anyhow::Result<String> {
     let request = PromptRequest {
+        model: None,
         prompt: Prompt::Text(SAMPLE_PROMPT.into()),
         max_token_count: SAMPLE_TOKEN_COUNT,
         sampling: Sampling { temperature: 0.6, top_p: 0.95, seed: 0 },

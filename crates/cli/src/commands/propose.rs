@@ -68,6 +68,25 @@ enum Action {
         #[arg(long, value_name = "N")]
         epoch: Option<u64>,
     },
+    /// Pin a checkpoint and serve it to the requests whose "model" is NAME. A name that exists moves to it.
+    Publish {
+        /// Up to 64 ASCII letters, digits and characters of "._-/:".
+        name: String,
+        /// The saved step, or a checkpoint's step as `status` lists it.
+        #[arg(long, value_name = "N")]
+        step: u64,
+        /// The checkpoint's epoch, if rollbacks have left several of this step. [default: the present timeline's]
+        #[arg(long, value_name = "N")]
+        epoch: Option<u64>,
+        /// The limit on prompt plus answer, in tokens. [default: the checkpoint's model.sequence_length]
+        #[arg(long, value_name = "N")]
+        context_length: Option<usize>,
+    },
+    /// Stop serving a published model. Its checkpoint stays pinned.
+    Unpublish {
+        /// The name that `publish` has given.
+        name: String,
+    },
     /// Make a checkpoint the saved version. A paused or diverged run stays paused.
     Rollback {
         /// The checkpoint's step, as `status` lists it.
@@ -404,6 +423,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             FounderAction::ScheduleChange(ScheduledChange { first_step, ..change })
         }
         Action::BillingKey { billing_key, allowance } => FounderAction::SetBillingKey { billing_key, allowance },
+        Action::Publish { name, step, epoch, context_length } => {
+            FounderAction::PublishModel { name, step, epoch, context_length }
+        }
+        Action::Unpublish { name } => FounderAction::UnpublishModel(name),
         Action::Checkpoint => FounderAction::PinCheckpoint,
         Action::ReleaseCheckpoint { step, epoch: None } => FounderAction::ReleaseCheckpoint { step },
         Action::ReleaseCheckpoint { step, epoch: Some(epoch) } => {

@@ -143,6 +143,10 @@ fn print_status(status: &Status) {
     status.served_step_reason.iter().for_each(|reason| print_line(&format!("Served: {reason}")));
     let rotation = status.pending_epoch.map(|epoch| format!(", rotating to epoch {epoch}")).unwrap_or_default();
     print_line(&format!("Epoch:  {epoch} (rotations: {rotation_count}){rotation}"));
+    if !status.published_models.is_empty() {
+        let models = Vec::from_iter(status.published_models.iter().map(ToString::to_string));
+        print_line(&format!("Published models: {}", models.join(", ")));
+    }
     if !status.checkpoints.is_empty() {
         let checkpoints = Vec::from_iter(status.checkpoints.iter().map(ToString::to_string));
         print_line(&format!("Checkpoints: {}", checkpoints.join(", ")));

@@ -45,10 +45,14 @@ impl ScriptedBackend {
 }
 
 impl Backend for ScriptedBackend {
-    fn get_model(&self) -> Result<ServedModel, Refusal> {
+    fn list_models(&self) -> Result<Vec<ServedModel>, Refusal> {
         let context_length = self.context_length.unwrap_or(64);
         let tokenizer = self.tokenizer.clone().unwrap_or_else(|| Arc::new(Tokenizer::for_bytes()));
-        Ok(ServedModel { name: "org/model".into(), context_length, tokenizer })
+        Ok(vec![ServedModel { name: "org/model".into(), is_published: false, context_length, tokenizer }])
+    }
+
+    fn find_model<'a>(&'a self, _: Option<&'a str>) -> shapeshift_gateway::ModelLookup<'a> {
+        Box::pin(async { Ok(self.list_models()?.remove(0)) })
     }
 
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {

@@ -47,6 +47,10 @@ impl Ledger {
             FounderAction::ReleaseCheckpointAt(position) => {
                 self.release_checkpoint(position.step, Some(position.epoch))?
             }
+            FounderAction::PublishModel { name, step, epoch, context_length } => {
+                self.publish_model(proposal, name, (*step, *epoch), *context_length)?
+            }
+            FounderAction::UnpublishModel(name) => self.unpublish_model(name)?,
             FounderAction::RollBack { step, skipped_step_count } => {
                 self.begin_rollback(proposal, *step, None, *skipped_step_count)?
             }

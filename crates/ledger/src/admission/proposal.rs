@@ -94,6 +94,10 @@ pub enum FounderAction {
     RevokeFirstMachine { vetting: Box<Vetting>, machine: PublicKey },
     /// Starts a new generation from a history that the founders have chosen.
     Restart(Box<RestartTerms>),
+    /// Serves the checkpoint of `step` under `name`. `epoch` selects among several of that step.
+    PublishModel { name: String, step: u64, epoch: Option<u64>, context_length: Option<usize> },
+    /// Stops serving a published name.
+    UnpublishModel(String),
 }
 
 impl FounderAction {
@@ -308,6 +312,13 @@ impl fmt::Display for FounderAction {
             Self::ReleaseCheckpointAt(Position { step, epoch }) => {
                 write!(formatter, "release the checkpoint of step {step} and epoch {epoch}")
             }
+            Self::PublishModel { name, step, epoch, context_length } => {
+                write!(formatter, "publish the checkpoint of step {step}")?;
+                epoch.iter().try_for_each(|epoch| write!(formatter, " and epoch {epoch}"))?;
+                write!(formatter, " as {name:?}")?;
+                context_length.iter().try_for_each(|length| write!(formatter, " with a context of {length} tokens"))
+            }
+            Self::UnpublishModel(name) => write!(formatter, "withdraw the published model {name:?}"),
             Self::ScheduleChange(change) => write!(formatter, "train with {change}"),
             Self::Recover { .. } | Self::Restart(_) => {
                 self.get_restart_terms().iter().try_for_each(|terms| terms.fmt(formatter))

@@ -6,6 +6,7 @@ mod divergence;
 mod expiry;
 mod loss_trend;
 mod pins;
+mod publications;
 mod refusals;
 mod replaced_version;
 mod rollback;
@@ -21,6 +22,8 @@ use self::ancestry::Ancestors;
 pub use self::divergence::Divergence;
 use self::loss_trend::{LossSample, LossTrend};
 use self::pins::PendingPin;
+use self::publications::PublishingTerms;
+pub use self::publications::{DEFAULT_MODEL_NAME, Publication, PublicationRefusal, Publications, UnknownModel};
 use self::refusals::{RefusalPairs, StepRefusals};
 pub use self::rollback::{Cancellation, Rollback};
 use self::served_version::VersionChecks;
@@ -86,6 +89,9 @@ pub struct Checkpoint {
     /// Where the founders' present warm-up began on this version's timeline. `None` if the version predates it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) first_warmup_step: Option<u64>,
+    /// `None` if the version is not known to be in a private basis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    publishing: Option<PublishingTerms>,
 }
 
 impl Checkpoint {
@@ -140,6 +146,11 @@ pub struct CheckpointState {
     pending_pins: BTreeMap<Position, PendingPin>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     checks: VersionChecks,
+    /// Identifies the private basis of the saved version: the first epoch in which it was recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    basis_epoch: Option<u64>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub publications: Publications,
 }
 
 impl CheckpointState {
@@ -244,6 +255,8 @@ pub enum CheckpointRefusal {
     TooManySkippedSequences(u64),
     #[error("no rollback of attempt {0} is prepared in every stage")]
     UnpreparedRollback(u64),
+    #[error(transparent)]
+    Publication(#[from] PublicationRefusal),
 }
 
 impl Ledger {
@@ -266,6 +279,7 @@ impl Ledger {
     pub fn awaits_checkpoint(&self, proposal: &Proposal) -> bool {
         match proposal.terms.action {
             FounderAction::PinCheckpoint => self.awaits_pin(proposal),
+            FounderAction::PublishModel { ref name, .. } => self.awaits_publication(name),
             ref action => {
                 let is_own = |rollback: &Rollback| rollback.proposal_id.is_none_or(|id| id == proposal.terms.id);
                 action.is_rollback() && self.checkpoints.rollback.as_ref().is_some_and(is_own)
@@ -380,6 +394,7 @@ impl Ledger {
             skipped_step_count,
             loss_trend,
             data_position: self.checkpoints.data_position.clone(),
+            publishing: self.create_publishing_terms(),
         });
     }
 
@@ -411,6 +426,7 @@ impl Ledger {
     /// The checkpoint then expires like a periodic one.
     pub(crate) fn release_checkpoint(&mut self, step: u64, epoch: Option<u64>) -> Result<(), CheckpointRefusal> {
         let index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.kind == CheckpointKind::Pinned)?;
+        self.checkpoints.check_unpublished(self.checkpoints.retained[index].saved.position)?;
         self.checkpoints.retained[index].kind = CheckpointKind::Periodic;
         self.expire_checkpoints();
         Ok(())

@@ -142,6 +142,7 @@ impl Ledger {
         if let Some(stage_index) = self.find_stage_without_source(checkpoint) {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
         }
+        self.checkpoints.check_rollback_basis(checkpoint)?;
         let (position, skipped_step_count) =
             (checkpoint.saved.position, checkpoint.skipped_step_count.saturating_add(skipped_step_count));
         if skipped_step_count > MAX_SKIPPED_STEP_COUNT {
@@ -239,13 +240,15 @@ impl Ledger {
         self.checkpoints.select_timeline(&target);
         self.metering.record_rollback();
         self.restore_warmup(&target);
+        let basis_epoch = target.get_basis_epoch();
         let Checkpoint { mut saved, loss_trend, data_position, is_unchecked, .. } = target;
         for (stage_index, stage) in saved.stages.iter_mut().enumerate() {
             stage.holders = self.list_prepared_members(&rollback, stage_index);
         }
         let (step, skipped_step_count) = (saved.position.step, rollback.skipped_step_count);
-        let CheckpointState { retained, cancelled_proposals, pending_pins, is_paused_after_rollback, .. } =
-            std::mem::take(&mut self.checkpoints);
+        let CheckpointState {
+            retained, cancelled_proposals, pending_pins, is_paused_after_rollback, publications, ..
+        } = std::mem::take(&mut self.checkpoints);
         self.is_paused |= is_paused_after_rollback && step < self.total_steps;
         self.checkpoints = CheckpointState {
             retained,
@@ -257,6 +260,8 @@ impl Ledger {
             skipped_step_count,
             loss_trend,
             data_position,
+            basis_epoch,
+            publications,
             ..Default::default()
         };
         saved.position.epoch = self.next_epoch;

@@ -55,6 +55,11 @@ impl CheckpointState {
         self.checks.awaits_baseline && self.select_baseline_version().is_some()
     }
 
+    /// Whether later losses, or a gateway's score, can still pass the unchecked `step` of the present timeline.
+    pub(super) fn can_pass_check(&self, step: u64) -> bool {
+        self.divergence.is_none() && step >= self.checks.last_spike_step
+    }
+
     fn select_baseline_version(&self) -> Option<&SavedVersion> {
         let checkpoint = self.checks.baseline_position.and_then(|position| self.find_checkpoint(position));
         self.checks.passed.as_ref().or(checkpoint.map(|checkpoint| &checkpoint.saved))

@@ -31,6 +31,9 @@ pub struct ReservationRequest {
     /// `None` for the first choice, and without an idempotency key.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub later_choice: Option<LaterChoice>,
+    /// The published checkpoint that answers. `None` for the default model.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub checkpoint: Option<Position>,
 }
 
 /// Quota and balance held for one answer.
@@ -248,7 +251,7 @@ impl Metering {
         request: &ReservationRequest,
         versions: Option<&AvailableVersions>,
     ) -> Result<(Reservation, Option<&Account>), MeteringError> {
-        let ReservationRequest { key_hash, limit, idempotency, later_choice } = *request;
+        let ReservationRequest { key_hash, limit, idempotency, later_choice, .. } = *request;
         let member = self.get_member(&key_hash)?.to_owned();
         let account = self.accounts.get(&member).ok_or(MeteringError::UnknownKey)?;
         let receipt = idempotency.and_then(|own| account.receipts.find_receipt(&own, later_choice, limit.prompt));

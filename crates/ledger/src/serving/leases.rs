@@ -21,6 +21,37 @@ const MAX_ROUTE_COUNT: usize = 2;
 pub enum Purpose {
     Generation,
     Scoring,
+    /// Answers of the published checkpoint at this position. A pin has the checkpoint's step and the epoch of its bases.
+    Published(Position),
+}
+
+impl Purpose {
+    /// Returns the purpose of the answers of the published `checkpoint`, or of the default model.
+    pub fn for_answers(checkpoint: Option<Position>) -> Self {
+        checkpoint.map_or(Self::Generation, Self::Published)
+    }
+
+    pub fn get_checkpoint(self) -> Option<Position> {
+        match self {
+            Self::Generation | Self::Scoring => None,
+            Self::Published(checkpoint) => Some(checkpoint),
+        }
+    }
+}
+
+/// The weights that compute a stream. A position alone is ambiguous, because training can reach the step of a
+/// published checkpoint again after a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ModelVersion {
+    pub position: Position,
+    /// The published checkpoint whose interior lies between the bases of `position.epoch`.
+    pub checkpoint: Option<Position>,
+}
+
+impl From<&(Purpose, Position)> for ModelVersion {
+    fn from(&(purpose, position): &(Purpose, Position)) -> Self {
+        Self { position, checkpoint: purpose.get_checkpoint() }
+    }
 }
 
 /// A validation loss measured through the live cluster.
@@ -148,42 +179,51 @@ impl ServingLedger {
         charges.any(|charge| lease.is_none_or(|lease| lease.find_reservation(charge.request_id).is_none()))
     }
 
-    pub fn is_pinned_by(&self, gateway: MemberId, position: Position) -> bool {
-        self.leases.get(&gateway).is_some_and(|lease| lease.pins.iter().any(|pin| pin.1 == position))
+    pub fn is_pinned_by(&self, gateway: MemberId, version: ModelVersion) -> bool {
+        self.leases.get(&gateway).is_some_and(|lease| lease.pins.iter().any(|pin| version == pin.into()))
+    }
+
+    /// Returns the pins of all leases, with repetitions.
+    pub fn list_pins(&self) -> impl Iterator<Item = &(Purpose, Position)> {
+        self.leases.values().flat_map(|lease| &lease.pins)
     }
 
     /// Returns the versions that `leases` and `other_pins` pin for `purpose`.
     fn get_positions(&self, purpose: Purpose, other_pins: &BTreeSet<(Purpose, Position)>) -> BTreeSet<Position> {
-        let pins = self.leases.values().flat_map(|lease| &lease.pins).chain(other_pins);
+        let pins = self.list_pins().chain(other_pins);
         pins.filter(|pin| pin.0 == purpose).map(|pin| pin.1).collect()
     }
 }
 
 /// Whether a new request may get the pinned version at `position`. An abandoned or diverged one only finishes its answers.
-fn is_selectable(run: RunView, position: Position) -> bool {
+fn is_selectable(run: RunView, purpose: Purpose, position: Position) -> bool {
+    if let Some(checkpoint) = purpose.get_checkpoint() {
+        return run.checkpoints.is_served_publication(checkpoint);
+    }
     run.select_version(Purpose::Scoring).is_some_and(|saved| saved.position == position)
         || run.checkpoints.is_shareable(position)
 }
 
 /// Returns the served version if there is room to pin it, and otherwise the newer of `pinned_positions` if it is selectable.
 fn select_position(run: RunView, purpose: Purpose, pinned_positions: &BTreeSet<Position>) -> Option<Position> {
-    let saved_position = run.select_version(purpose)?.position;
+    let saved_position = run.select_position(purpose)?;
     if pinned_positions.contains(&saved_position) || pinned_positions.len() < MAX_PINNED_VERSION_COUNT {
         return Some(saved_position);
     }
-    pinned_positions.last().copied().filter(|position| is_selectable(run, *position))
+    pinned_positions.last().copied().filter(|position| is_selectable(run, purpose, *position))
 }
 
 impl ServingLedger {
     pub(crate) fn get_available_versions(
         &self,
         run: RunView,
+        purpose: Purpose,
         other_pins: &BTreeSet<(Purpose, Position)>,
     ) -> Option<AvailableVersions> {
-        let saved_position = run.select_version(Purpose::Generation)?.position;
-        let mut pinned = self.get_positions(Purpose::Generation, other_pins);
-        let newest = select_position(run, Purpose::Generation, &pinned).unwrap_or(saved_position);
-        pinned.retain(|position| is_selectable(run, *position));
+        let saved_position = run.select_position(purpose)?;
+        let mut pinned = self.get_positions(purpose, other_pins);
+        let newest = select_position(run, purpose, &pinned).unwrap_or(saved_position);
+        pinned.retain(|position| is_selectable(run, purpose, *position));
         Some(AvailableVersions { newest, pinned, shares_charges: true, checks_shared_hold: true })
     }
 
@@ -231,7 +271,8 @@ impl ServingLedger {
             self.update_reservations(run, metering, &mut lease, update);
             metering.allocate_revenue();
             let recorded_position = self.validation.as_ref().map(|validation| validation.position);
-            let is_current = |position| Some(position) >= recorded_position && is_selectable(run, position);
+            let is_current =
+                |position| Some(position) >= recorded_position && is_selectable(run, Purpose::Scoring, position);
             let is_valid = |it: &Validation| is_current(it.position) && it.dataset_losses.len() <= MAX_DATASET_COUNT;
             if update.validation.as_ref().is_some_and(is_valid) {
                 self.validation.clone_from(&update.validation);
@@ -249,7 +290,8 @@ impl ServingLedger {
             }
         }
         leases.values_mut().for_each(|lease| lease.remove_expired_processes(run.ledger_index));
-        versions.retain(|position, _| leases.values().flat_map(|lease| &lease.pins).any(|pin| pin.1 == *position));
+        let pins = leases.values().flat_map(|lease| &lease.pins).map(ModelVersion::from);
+        versions.retain(|&position, _| pins.clone().any(|pin| pin == ModelVersion { position, checkpoint: None }));
         Ok(())
     }
 
@@ -257,11 +299,10 @@ impl ServingLedger {
     fn update_pins(&mut self, run: RunView, lease: &mut Lease, update: &LeaseUpdate) {
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
         for &purpose in &update.acquired_purposes {
-            let Some(saved) = run.select_version(purpose) else { continue };
             let Some(position) = select_position(run, purpose, &self.get_positions(purpose, &lease.pins)) else {
                 continue;
             };
-            if position == saved.position {
+            if let Some(saved) = run.select_version(purpose).filter(|saved| saved.position == position) {
                 self.versions.insert(position, saved.stages.iter().map(|stage| stage.digest).collect());
             } else if purpose == Purpose::Scoring {
                 continue;
@@ -279,22 +320,25 @@ impl ServingLedger {
         }
         payments
             .update_reservations(self.leases.values_mut().chain([&mut *lease]).flat_map(Lease::iterate_reservations));
-        if run.saved.is_some()
-            && select_position(run, Purpose::Generation, &self.get_positions(Purpose::Generation, &lease.pins))
-                .is_none()
-        {
-            return;
-        }
-        let versions = self.get_available_versions(run, &lease.pins);
+        let mut versions_by_purpose = BTreeMap::new();
         for (request_id, request) in &update.reservations {
+            let purpose = Purpose::for_answers(request.checkpoint);
+            let (has_version, versions) = versions_by_purpose.entry(purpose).or_insert_with(|| {
+                let position = select_position(run, purpose, &self.get_positions(purpose, &lease.pins));
+                (position.is_some(), self.get_available_versions(run, purpose, &lease.pins))
+            });
+            if run.saved.is_some() && !*has_version {
+                continue;
+            }
             if lease.reservations.len() + lease.expired_reservations.len()
                 < 2 * run.genesis.config.serving.max_request_count
                 && lease.find_reservation(*request_id).is_none()
                 && let Ok(reservation) = metering.reserve_tokens(request, versions.as_ref())
             {
                 // A retry shares the version of an attempt in progress, which another gateway may have pinned.
-                let position = reservation.position.filter(|position| self.versions.contains_key(position));
-                lease.pins.extend(position.map(|position| (Purpose::Generation, position)));
+                let is_held =
+                    |position: &Position| request.checkpoint.is_some() || self.versions.contains_key(position);
+                lease.pins.extend(reservation.position.filter(is_held).map(|position| (purpose, position)));
                 lease.reservations.insert(*request_id, reservation);
             }
         }

@@ -10,4 +10,6 @@ pub use self::config::{
     get_row_bytes,
 };
 pub use self::final_charges::FinalCharges;
-pub use self::leases::{Lease, LeaseCommand, LeaseUpdate, Purpose, ServingLedger, Settlement, Validation};
+pub use self::leases::{
+    Lease, LeaseCommand, LeaseUpdate, ModelVersion, Purpose, ServingLedger, Settlement, Validation,
+};

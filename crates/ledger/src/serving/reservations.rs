@@ -2,14 +2,22 @@
 
 use std::collections::BTreeSet;
 
+use super::Purpose;
 use crate::Ledger;
 use crate::metering::{MeteringError, ReservationRequest};
+use crate::version::Position;
 use crate::view::borrow_run_view;
 
 impl Ledger {
-    /// Returns why `requests`, which have one API key, cannot all be reserved now.
+    /// The position that a new request of `purpose` pins if there is room.
+    pub fn select_position(&self, purpose: Purpose) -> Option<Position> {
+        borrow_run_view!(self).select_position(purpose)
+    }
+
+    /// Returns why `requests`, which have one API key and one model, cannot all be reserved now.
     pub fn find_reservations_error(&self, requests: &[&ReservationRequest]) -> Option<MeteringError> {
-        let versions = self.serving.get_available_versions(borrow_run_view!(self), &BTreeSet::new());
+        let purpose = Purpose::for_answers(requests.first()?.checkpoint);
+        let versions = self.serving.get_available_versions(borrow_run_view!(self), purpose, &BTreeSet::new());
         self.metering.check_reservations(requests, versions.as_ref()).err()
     }
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{CacheId, StateId};
+use crate::EncodedBases;
 use crate::answer_options::AnswerOptions;
 use crate::sampler::{SampledToken, Sampling};
 
@@ -36,7 +37,17 @@ impl OutputKind {
 /// Computes the valid items together. An invalid item does not affect the others.
 pub struct InferenceJob {
     pub state: StateId,
+    /// Defines `state` if no earlier job has bound it.
+    pub source: Option<StateSource>,
     pub items: Vec<InferenceItem>,
+}
+
+/// The interior of one version between the boundary bases of another that has the same private basis.
+#[derive(Clone)]
+pub struct StateSource {
+    pub interior: StateId,
+    /// `None` for a model of one stage, which has no boundary.
+    pub bases: Option<EncodedBases>,
 }
 
 /// The next rows of one sequence: consecutive tokens, then a draft tree whose root is the last of them.

@@ -74,6 +74,8 @@ impl MemoryBudget {
         let stages = ledger.plans.iter().filter_map(|plan| plan.stages.get(*stage_index));
         let counts = stages.map(|stage| stage.get_microbatch_owners().iter().filter(|id| **id == member_id).count());
         let workload = ReplicaWorkload::new(&genesis.config, *stage_index, counts.max().unwrap_or(0), shard_count);
+        let published = ledger.checkpoints.list_published().filter(|_| ledger.is_quorum_member(member_id));
+        let workload = ReplicaWorkload { published_model_count: published.count(), ..workload };
         if std::mem::replace(&mut self.workload, workload) != workload {
             self.has_gpu = None;
         }

@@ -51,6 +51,8 @@ pub(crate) struct ReplicaWorkload {
     pub shard_count: usize,
     /// The tokens of its share of a batch beyond an equal share.
     pub extra_token_count: usize,
+    /// The published checkpoints that it may hold.
+    pub published_model_count: usize,
 }
 
 fn count_equal_share_tokens(config: &RunConfig, stage_index: usize) -> usize {
@@ -66,6 +68,7 @@ impl ReplicaWorkload {
         let extra_count = if extra_count < microbatch_tokens { 0 } else { extra_count };
         Self {
             shard_count,
+            published_model_count: 0,
             extra_token_count: extra_count.next_multiple_of(equal_count.div_ceil(SHARE_FRACTION_DIVISOR)),
         }
     }
@@ -226,6 +229,7 @@ impl<'a> MemoryModel<'a> {
                 config.training.max_unsaved_steps as usize,
             ),
             pinned_version_count: interpolate(required_version_count, MAX_PINNED_VERSION_COUNT),
+            published_model_count: (self.workload.published_model_count * level).div_ceil(LEVEL_COUNT),
             closed_step_count: (MAX_CLOSED_STEP_BYTES / self.count_closed_step_bytes()).clamp(1, MAX_CLOSED_STEP_COUNT),
             cache_byte_count: interpolate(required_cache_bytes.max(MIN_CACHE_BYTES).min(cache_bytes), cache_bytes),
             pool_byte_count: interpolate(
@@ -267,7 +271,9 @@ impl<'a> MemoryModel<'a> {
 
     fn count_version_bytes(&self, limits: &MemoryLimits) -> usize {
         let ancestor_count = self.config.get_ancestor_count(self.stage_index) as usize;
-        let version_count = ancestor_count + 1 + limits.unsaved_update_count + limits.pinned_version_count;
+        // A published model has the bases of its checkpoint, of the saved epoch and of two pinned ones.
+        let served_count = limits.pinned_version_count + 4 * limits.published_model_count;
+        let version_count = ancestor_count + 1 + limits.unsaved_update_count + served_count;
         let is_extrapolated = ancestor_count >= self.count_computing_steps();
         let copy_count = if is_extrapolated { self.count_open_steps(limits) } else { 0 };
         // Each version may have bases of its own: encoded, decoded and packed in both directions.
@@ -278,7 +284,7 @@ impl<'a> MemoryModel<'a> {
                 .estimate_rounded_weight_bytes(&self.config.optimizer) as usize,
             false => self.version_bytes,
         };
-        (1 + limits.unsaved_update_count) * self.version_bytes
+        (1 + limits.unsaved_update_count + limits.published_model_count) * self.version_bytes
             + (ancestor_count + limits.pinned_version_count) * weight_bytes
             + basis_bytes
             + copy_count * 4 * self.sizes.parameter_count
@@ -297,7 +303,8 @@ impl<'a> MemoryModel<'a> {
         let packed_bytes = if self.processor.has_bf16 { 4 } else { 8 } * sizes.operand_count + embedding_bytes;
         let operand_bytes = limits.weight_tape_count * self.get_weight_tape_bytes() + limits.deferred_byte_count;
         let step_bytes = packed_bytes + 4 * sizes.trainable_count + tape_bytes + operand_bytes;
-        let inference_bytes = limits.pinned_version_count * (4 * sizes.operand_count + embedding_bytes);
+        let inference_bytes =
+            (limits.pinned_version_count + limits.published_model_count) * (4 * sizes.operand_count + embedding_bytes);
         step_count * step_bytes + self.get_weight_tape_bytes() + inference_bytes
     }
 

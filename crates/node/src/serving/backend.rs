@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
 use shapeshift_gateway::{
-    AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome,
-    ReadConsistency, Refusal, ScoredToken, ServedModel, TokenSource,
+    AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest,
+    ModelLookup, Outcome, ReadConsistency, Refusal, ScoredToken, ServedModel, TokenSource,
 };
 use shapeshift_protocol::inference::{self};
 use shapeshift_protocol::inference::{
@@ -28,8 +28,6 @@ use super::{Inference, SETTLEMENT_TIMEOUT};
 use crate::driver::Driver;
 use crate::error::NodeError;
 
-/// The name under which the run's model is listed.
-const MODEL_NAME: &str = "shapeshift";
 /// A burst of connections beyond the backlog would wait a second for retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
@@ -95,7 +93,7 @@ impl Inference {
         };
         let refresh_snapshot = async {
             while let Ok(overview) = self.handle.call_driver(read_state).await {
-                let context_length = backend.get_model().ok().map(|model| model.context_length);
+                let context_length = self.get_run().ok().map(|run| *run.sequence_length.lock());
                 sender.send_replace(Overview { context_length, ..overview });
                 tokio::time::sleep(SNAPSHOT_INTERVAL).await;
             }
@@ -173,10 +171,21 @@ pub(super) async fn apply_confirmation_timeout(
 }
 
 impl Backend for ClusterBackend {
-    fn get_model(&self) -> Result<ServedModel, Refusal> {
-        let run = self.inference.get_run().map_err(convert_error)?;
-        let context_length = *run.sequence_length.lock();
-        Ok(ServedModel { name: MODEL_NAME.to_owned(), context_length, tokenizer: run.get_tokenizer() })
+    fn list_models(&self) -> Result<Vec<ServedModel>, Refusal> {
+        let publications = self.inference.publications.lock().clone();
+        let names = [None].into_iter().chain(publications.iter().map(|(name, _)| Some(name)));
+        names.map(|name| self.inference.describe_model(&publications, name).map_err(convert_error)).collect()
+    }
+
+    fn find_model<'a>(&'a self, name: Option<&'a str>) -> ModelLookup<'a> {
+        let describe_model = move || self.inference.describe_model(&self.inference.publications.lock(), name);
+        Box::pin(async move {
+            // A name that selects the default model needs no barrier: the reservation checks it in a current ledger.
+            if matches!(describe_model(), Err(ServingError::UnknownModel(_))) {
+                self.inference.wait_for_current_ledger("the model is not in").await?;
+            }
+            describe_model().map_err(convert_error)
+        })
     }
 
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {
@@ -248,6 +257,7 @@ pub(super) fn convert_requests(
 ) -> Vec<inference::GenerationRequest> {
     let convert_request = |(request, payer): NewChoice| inference::GenerationRequest {
         payer: Some(payer),
+        model: request.model_name,
         prompt: request.prompt,
         max_token_count: request.max_token_count,
         stop_tokens: request.stop_tokens,
@@ -312,6 +322,7 @@ pub(super) fn convert_error(error: ServingError) -> Refusal {
     let message = error.to_string();
     match error {
         ServingError::InvalidRequest(_) => Refusal::InvalidRequest(message),
+        ServingError::UnknownModel(_) => Refusal::UnknownModel(message),
         ServingError::TopCountLimit { .. } => Refusal::PermissionDenied(message),
         ServingError::Metering(MeteringError::UnknownKey) => Refusal::InvalidApiKey,
         ServingError::Metering(MeteringError::IdempotencyKeyReused | MeteringError::RetryLimitExceeded) => {

@@ -17,9 +17,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shapeshift_data::{Dataset, Tokenizer};
+use shapeshift_gateway::ServedModel;
 use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::inference::{NgramModel, Scores, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::io::Input;
+use shapeshift_protocol::ledger::checkpoints::{DEFAULT_MODEL_NAME, Publications};
 use shapeshift_protocol::metering::KeyHash;
 use tokio::sync::{RwLock, SetOnce, mpsc};
 
@@ -60,6 +62,8 @@ pub(crate) struct Inference {
     http_join_lock: tokio::sync::Mutex<()>,
     /// The ledger's API keys. The event loop updates them, so that a new key is valid as soon as it is committed.
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
+    /// The ledger's published models, which the event loop updates likewise.
+    pub publications: Mutex<Publications>,
 }
 
 /// What a node of stage 0 knows once it has the dataset.
@@ -114,6 +118,7 @@ impl Inference {
             http_thread: Mutex::default(),
             http_join_lock: tokio::sync::Mutex::default(),
             keys: Mutex::default(),
+            publications: Mutex::default(),
         })
     }
 
@@ -181,6 +186,17 @@ impl Inference {
         let pending_requests = (request_id..).take(request_count).map(subscribe_request).collect();
         self.handle.send_input(Input::Serving { request_id, request });
         pending_requests
+    }
+
+    /// Describes the model that `name` selects among `publications`.
+    fn describe_model(&self, publications: &Publications, name: Option<&str>) -> Result<ServedModel, ServingError> {
+        let (run, publication) = (self.get_run()?, publications.resolve_name(name)?);
+        Ok(ServedModel {
+            name: publication.and(name).unwrap_or(DEFAULT_MODEL_NAME).to_owned(),
+            is_published: publication.is_some(),
+            context_length: publication.map_or_else(|| *run.sequence_length.lock(), |it| it.context_length),
+            tokenizer: run.get_tokenizer(),
+        })
     }
 
     fn get_run(&self) -> Result<&Run, ServingError> {

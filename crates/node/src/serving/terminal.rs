@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_data::{ChatMessage, StreamDecoder};
-use shapeshift_gateway::StopMatcher;
+use shapeshift_gateway::{ServedModel, StopMatcher};
 use shapeshift_protocol::inference::{GenerationRequest, SampledToken, Sampling, ServingRequest, ServingResponse};
 
 use super::{Inference, PendingRequest};
@@ -28,6 +28,9 @@ pub enum Prompt {
 pub struct PromptRequest {
     /// The text to continue.
     pub prompt: Prompt,
+    /// The name of a published model.
+    #[serde(default)]
+    pub model: Option<String>,
     /// The limit on generated tokens. It is lowered to what fits into the context.
     pub max_token_count: usize,
     /// The sampling parameters.
@@ -81,19 +84,24 @@ impl Inference {
 
     async fn start_answer(self: &Arc<Self>, request: PromptRequest) -> Result<Answer, NodeError> {
         let run = self.get_run()?;
-        let tokenizer = run.get_tokenizer();
+        let ServedModel { name, context_length, tokenizer, .. } =
+            self.describe_model(&self.publications.lock(), request.model.as_deref())?;
+        if let Some(model) = request.model.as_ref().filter(|model| **model != name) {
+            return Err(NodeError::Refused(format!("the model {model:?} does not exist; this run serves {name:?}")));
+        }
         let is_chat = matches!(request.prompt, Prompt::Chat(_));
         let prompt = match request.prompt {
             Prompt::Text(text) => tokenizer.encode(&text)?,
             Prompt::Tokens(tokens) => tokens,
             Prompt::Chat(content) => tokenizer.encode_chat(&[ChatMessage::from_text("user", content)])?,
         };
-        let free_token_count = run.sequence_length.lock().saturating_sub(prompt.len()).max(1);
+        let free_token_count = context_length.saturating_sub(prompt.len()).max(1);
         let context = if is_chat { &[] } else { &prompt[..] };
         let stop_string = tokenizer.get_chat_stop_string().filter(|_| is_chat);
         let stop_matcher = StopMatcher::new(Vec::from_iter(stop_string.map(str::to_owned)));
         let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, context));
         let pending = self.submit_request(ServingRequest::Generate(GenerationRequest {
+            model: request.model,
             prompt,
             max_token_count: request.max_token_count.min(free_token_count),
             stop_tokens: stop_tokens.clone(),

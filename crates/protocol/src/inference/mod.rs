@@ -13,6 +13,7 @@ pub use shapeshift_model::sampler::{SampledToken, Sampling, compute_log_probabil
 pub(crate) use self::ngram::Candidates;
 pub use self::ngram::NgramModel;
 use crate::ledger::MemberId;
+use crate::ledger::checkpoints::UnknownModel;
 use crate::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use crate::version::Position;
 
@@ -145,6 +146,8 @@ pub(crate) fn compute_mean_loss(log_probabilities: &[f32]) -> f64 {
 /// Asks for a continuation of a prompt.
 #[derive(Clone)]
 pub struct GenerationRequest {
+    /// The name of a published model. `None` selects the default one.
+    pub model: Option<String>,
     pub prompt: Vec<u32>,
     pub max_token_count: usize,
     /// Tokens that end the answer, of which they are part.
@@ -213,6 +216,10 @@ pub enum ServingError {
     TopCountLimit { top_count: u8, limit: u8 },
     #[error("the stages have not confirmed this gateway's ledger within serving.progress_timeout={timeout:?}")]
     UnconfirmedLedger { timeout: Duration },
+    #[error(transparent)]
+    UnknownModel(#[from] UnknownModel),
+    #[error("the founders published another checkpoint under the requested name before the answer began")]
+    ModelChanged,
 }
 
 /// Why a stream broke.

@@ -6,7 +6,7 @@ pub use shapeshift_model::compute::OutputKind;
 
 use crate::inference::{Failure, SampledToken, Scores, ServingError};
 use crate::ledger::MemberId;
-use crate::ledger::serving::FinalCharges;
+use crate::ledger::serving::{FinalCharges, ModelVersion};
 use crate::version::Position;
 
 /// Names one sequence's route and key-value caches. A retry opens a new stream.
@@ -80,6 +80,9 @@ pub struct Chunk {
     pub index: u32,
     /// An index at which the ledger pins the stream's version. A receiver that is behind it waits before it refuses.
     pub ledger_index: u64,
+    /// See `ModelVersion::checkpoint`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub checkpoint: Option<Position>,
     /// The most rows that the stream's cache will hold, drafts included.
     pub capacity: u32,
     /// The nodes of the previous chunk's draft tree that stay in the cache, without the root.
@@ -108,6 +111,11 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    /// `position` is that of the chunk's batch.
+    pub(crate) fn get_version(&self, position: Position) -> ModelVersion {
+        ModelVersion { position, checkpoint: self.checkpoint }
+    }
+
     /// Whether `payload`, which must hold activations, is finite.
     pub(crate) fn has_finite_activations(&self) -> bool {
         self.payload.as_chunks().0.iter().all(|bytes| f32::from_le_bytes(*bytes).is_finite())

@@ -109,7 +109,11 @@ impl Archive {
 
     /// Returns a state that [`Self::acquire_state`] keeps in memory.
     pub fn find_state(&self, digest: Digest) -> Option<StateId> {
-        self.loaded_states.get(&digest).map(|(archived, _)| archived.state.clone())
+        self.find_loaded(digest).map(|archived| archived.state.clone())
+    }
+
+    pub fn find_loaded(&self, digest: Digest) -> Option<&ArchivedState> {
+        self.loaded_states.get(&digest).map(|(archived, _)| archived)
     }
 
     pub fn is_verified(&self, key: ArchiveKey) -> bool {

@@ -119,7 +119,8 @@ impl Replica {
         let checkpoints = &ledger.checkpoints;
         let target = checkpoints.rollback.as_ref().and_then(|rollback| checkpoints.find_checkpoint(rollback.position));
         let required = target.into_iter().chain(checkpoints.get_served_checkpoint());
-        for checkpoint in required.clone() {
+        let published = checkpoints.list_published().take(context.environment.memory_limits.published_model_count);
+        for checkpoint in required.clone().chain(published.clone()) {
             // The state may come from another file with the same digest. This one is then written again.
             let key = get_key(context, checkpoint);
             if let Some(state) = self.archive.acquire_state(context, key.version.digest) {
@@ -140,7 +141,7 @@ impl Replica {
             )
         };
         let previous_times = std::mem::take(&mut self.checkpoint_shortage_times);
-        let mut designated = Vec::new();
+        let mut designated = Vec::from_iter(published.filter(is_missing));
         for checkpoint in checkpoints.retained.iter().rev().filter(is_missing) {
             if count_available_holders(context, checkpoint, |_| false) < TARGET_HOLDER_COUNT {
                 let shortage_time = previous_times.get(&checkpoint.saved.position).copied().unwrap_or(context.now);

@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shapeshift_data::Dataset;
+use shapeshift_model::EncodedBases;
 use shapeshift_model::compute::{JobError, StateId};
 
 use self::archive::{Archive, ArchiveJobResult, ArchiveKey};
@@ -141,9 +142,10 @@ impl Replica {
         self.chain.find(version).map(|held| held.state.clone()).or_else(|| self.archive.find_state(version.digest))
     }
 
-    /// Like [`Self::find_state`], for inference only.
-    pub fn find_weights(&self, version: Version) -> Option<StateId> {
-        self.chain.find(version).map(|held| held.weights.clone()).or_else(|| self.find_state(version))
+    /// Like [`Self::find_state`], for inference only. Also returns the version's boundary bases.
+    pub fn find_weights(&self, version: Version) -> Option<(StateId, Option<EncodedBases>)> {
+        let held = self.chain.find(version).map(|held| (held.weights.clone(), held.bases.clone()));
+        held.or_else(|| self.archive.find_loaded(version.digest).map(|it| (it.state.clone(), it.bases.clone())))
     }
 
     pub fn get_held_position(&self) -> Option<Position> {

@@ -38,7 +38,13 @@ impl Transcript {
 
     /// Appends every field of `chunk` on which a stage's output depends.
     pub fn append_chunk(&mut self, position: Position, chunk: &Chunk) {
-        let header = (position, &chunk.accepted_nodes, chunk.token_count, &chunk.draft_parents, chunk.output);
+        let header = (
+            (position, chunk.checkpoint),
+            &chunk.accepted_nodes,
+            chunk.token_count,
+            &chunk.draft_parents,
+            chunk.output,
+        );
         let payload_digest = *blake3::hash(&chunk.payload).as_bytes();
         self.0 = truncate_digest(&compute_digest(TRANSCRIPT_DOMAIN, &(self.0, header, payload_digest)));
     }

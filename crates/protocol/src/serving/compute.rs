@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
-use shapeshift_model::compute::{CacheId, InferenceItem, InferenceJob, InferenceOutput, StateId};
+use shapeshift_model::compute::{CacheId, InferenceItem, InferenceJob, InferenceOutput};
 
+use super::versions::Weights;
 use crate::context::Context;
 use crate::io::{JobLane, JobPriority, RoleOutput};
 use crate::message::Chunk;
@@ -28,7 +29,7 @@ pub(crate) struct BatchOutput {
 }
 
 /// A job that fails as a whole has lost the caches of all `items`.
-pub(super) fn submit_batch(context: &mut Context, position: Position, state: StateId, mut items: Vec<BatchItem>) {
+pub(super) fn submit_batch(context: &mut Context, position: Position, weights: Weights, mut items: Vec<BatchItem>) {
     let job_items = items.iter_mut().map(|item| InferenceItem {
         cache: item.cache.clone(),
         retained_rows: std::mem::take(&mut item.retained_rows),
@@ -40,7 +41,7 @@ pub(super) fn submit_batch(context: &mut Context, position: Position, state: Sta
         targets: std::mem::take(&mut item.targets),
         earlier_samples: std::mem::take(&mut item.earlier_samples),
     });
-    let job = InferenceJob { state, items: job_items.collect() };
+    let job = InferenceJob { state: weights.state, source: weights.source, items: job_items.collect() };
     context.submit_job(JobLane::Inference, JobPriority::CriticalPath, job, move |result| {
         let outputs = result.unwrap_or_else(|_| items.iter().map(|_| InferenceOutput::MissingCache).collect());
         Box::new(BatchOutput { position, items: items.into_iter().zip(outputs).collect() })

@@ -13,7 +13,7 @@ use self::admission::{find_client_id, select_payer_identities};
 use super::authority::Authority;
 use super::charge_replication::ChargeSender;
 use super::lanes::{
-    LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas,
+    LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, list_lane_replicas, list_model_replicas,
     split_stream_number, verifies_answers,
 };
 use super::lease::{LeaseHolder, find_refusal};
@@ -31,7 +31,7 @@ use super::{send_message, send_response};
 use crate::context::{Context, Environment};
 use crate::inference::{Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use crate::ledger::MemberId;
-use crate::ledger::serving::{Lease, Purpose, get_cache_bytes, get_row_bytes};
+use crate::ledger::serving::{Lease, get_cache_bytes, get_row_bytes};
 use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
 use crate::metering::{ReservationRequest, TokenCounts};
 use crate::version::Position;
@@ -175,13 +175,15 @@ impl Gateway {
         request: GenerationRequest,
     ) -> Result<(Task, Option<ReservationRequest>), ServingError> {
         let limit = TokenCounts { prompt: request.prompt.len() as u64, completion: request.max_token_count as u64 };
-        let reservation = request.payer.map(|payer| ReservationRequest {
+        let (payer, task) = (request.payer, Task::from_generation(request, context.ledger)?);
+        let reservation = payer.map(|payer| ReservationRequest {
             key_hash: payer.key_hash,
             limit,
             idempotency: payer.idempotency,
             later_choice: payer.later_choice,
+            checkpoint: task.checkpoint,
         });
-        Ok((Task::from_generation(request, context.ledger.get_config())?, reservation))
+        Ok((task, reservation))
     }
 
     /// Refuses at once what a missing stage, unpaid work or the gateway's capacity rules out. `tasks` have one payer.
@@ -193,17 +195,18 @@ impl Gateway {
     ) -> Result<Vec<Request>, ServingError> {
         let (ledger, config) = (context.ledger, context.ledger.get_config());
         let mut client_id = group_id;
-        if let Some((_, Some(reservation))) = tasks.first() {
+        if let Some((task, Some(reservation))) = tasks.first() {
             if !context.is_registered() {
                 return Err(ServingError::NotGateway);
             }
             client_id = find_client_id(context, &reservation.key_hash)?;
-            let has_no_replica = |stage_index: &usize| get_serving_replicas(ledger, *stage_index).next().is_none();
+            let list_replicas = |stage_index: &usize| list_model_replicas(ledger, *stage_index, task.checkpoint);
+            let has_no_replica = |stage_index: &usize| list_replicas(stage_index).next().is_none();
             if let Some(stage_index) = (0..ledger.get_stage_count()).find(has_no_replica) {
                 return Err(ServingError::MissingStage { stage_index });
             }
             let lacks_operators = |stage_index: &usize| {
-                let replicas = get_serving_replicas(ledger, *stage_index);
+                let replicas = list_replicas(stage_index);
                 verifies_answers(ledger)
                     && divide_replicas(ledger, replicas, REQUIRED_OPERATOR_COUNT, |_| 0).iter().any(Vec::is_empty)
             };
@@ -391,9 +394,7 @@ impl Gateway {
             if request.progress_time < latest_time && request.awaits_prompt_window(context.now) {
                 request.progress_time = latest_time.min(request.progress_time + elapsed);
             }
-            if request.task.get_purpose() == Purpose::Generation
-                && request.progress_time > request.response_time + PROGRESS_RESPONSE_INTERVAL
-            {
+            if request.task.is_answer() && request.progress_time > request.response_time + PROGRESS_RESPONSE_INTERVAL {
                 request.response_time = context.now;
                 send_response(context, request_id, ServingResponse::Progress);
             }
@@ -427,7 +428,7 @@ impl Gateway {
         for (&request_id, request) in self.requests.iter().filter(|(_, request)| {
             matches!(request.phase, Phase::Running(_)) && self.authority.permits_request(request)
         }) {
-            answer_count += usize::from(request.task.get_purpose() == Purpose::Generation);
+            answer_count += usize::from(request.task.is_answer());
             let client = clients.entry(request.slot.client_id).or_default();
             for (stream_index, stream) in request.task.streams.iter().enumerate() {
                 client.pending_token_count += stream.count_pending_tokens();

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::identity::PublicKey;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Chunk, StreamId};
+use crate::version::Position;
 
 /// The operators that must agree on each stage's output.
 pub(super) const REQUIRED_OPERATOR_COUNT: usize = 2;
@@ -39,6 +40,21 @@ pub(super) fn get_serving_replicas(ledger: &Ledger, stage_index: usize) -> impl 
     replicas.filter(is_serving)
 }
 
+/// Whether `member_id` can compute the published `checkpoint`. Every replica may still hold one that was withdrawn.
+pub(super) fn may_hold_model(ledger: &Ledger, member_id: MemberId, checkpoint: Option<Position>) -> bool {
+    let retained = checkpoint.filter(|position| ledger.checkpoints.find_checkpoint(*position).is_some());
+    retained.is_none_or(|position| ledger.holds_checkpoint(member_id, position))
+}
+
+/// Returns the serving replicas of `stage_index` that can compute the published `checkpoint`, or the default model.
+pub(super) fn list_model_replicas(
+    ledger: &Ledger,
+    stage_index: usize,
+    checkpoint: Option<Position>,
+) -> impl Iterator<Item = MemberId> + '_ {
+    get_serving_replicas(ledger, stage_index).filter(move |member_id| may_hold_model(ledger, *member_id, checkpoint))
+}
+
 /// Returns the number of an attempt's first lane, and the index of the lane with `stream_number`.
 pub(super) fn split_stream_number(stream_number: u64) -> (u64, usize) {
     let lane_index = stream_number % LANE_NUMBER_STRIDE;
@@ -54,8 +70,10 @@ pub(super) fn get_excluded_stream(chunk: &Chunk) -> Option<StreamId> {
 
 /// Returns the replicas of `stage_index` that the lane of `first_chunk` prefers.
 pub(super) fn list_lane_replicas(ledger: &Ledger, stage_index: usize, first_chunk: &Chunk) -> Vec<MemberId> {
-    let (lane_index, replicas) =
-        (split_stream_number(first_chunk.stream.number).1, get_serving_replicas(ledger, stage_index));
+    let (lane_index, replicas) = (
+        split_stream_number(first_chunk.stream.number).1,
+        list_model_replicas(ledger, stage_index, first_chunk.checkpoint),
+    );
     let get_penalty = |member_id| first_chunk.get_penalty(member_id);
     let Some(disputants) = first_chunk.disputants.filter(|ids| ledger.get_member_stage(ids[0]) == Some(stage_index))
     else {

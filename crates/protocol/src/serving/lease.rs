@@ -85,8 +85,11 @@ pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a 
     }
 }
 
-/// Refuses a metered request for more top log-probabilities than its account is granted.
+/// Refuses a request whose model has changed, or that asks for more top log-probabilities than its account is granted.
 fn find_grant_error(ledger: &Ledger, request: &Request) -> Option<ServingError> {
+    if let Err(error) = request.task.check_model(ledger) {
+        return Some(error);
+    }
     let limit = ledger.metering.find_account(&request.billing.as_ref()?.request.key_hash)?.max_top_count;
     let top_count = request.task.get_top_count();
     (top_count > limit).then_some(ServingError::TopCountLimit { top_count, limit })
@@ -153,7 +156,7 @@ impl LeaseHolder {
                     Some(Refusal { error, is_final: true }) => {
                         endings.extend(group.iter().map(|id| (*id, ServingResponse::Failed(error.clone().into()))));
                     }
-                    None if !lease.granted_pins.contains_key(&Purpose::Generation) => {
+                    None if !lease.granted_pins.contains_key(&requests[&group[0]].task.get_purpose()) => {
                         self.acquisition_retry_time = Some(context.now + ACQUISITION_RETRY_INTERVAL);
                     }
                     _ => {}

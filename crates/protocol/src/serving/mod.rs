@@ -26,6 +26,7 @@ mod task;
 mod unpaid_work;
 mod verification;
 mod version_check;
+mod versions;
 mod worker;
 
 use std::any::Any;
@@ -33,7 +34,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_data::Dataset;
-use shapeshift_model::compute::StateId;
 
 pub use self::authority::AUTHORITY_DURATION;
 use self::charge_replication::PeerCharges;
@@ -46,6 +46,7 @@ use self::probe::RemoteProbes;
 pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
 use self::version_check::{CHECK_REQUEST_ID, VersionChecker, report_check};
+use self::versions::HeldWeights;
 use self::worker::Worker;
 use crate::context::{Context, Environment};
 use crate::inference::{ServingRequest, ServingResponse};
@@ -144,6 +145,7 @@ impl Serving {
 
     /// Must precede `handle_ledger_change` if the new ledger need not descend from the previous one.
     pub fn discard_history(&mut self, context: &mut Context) {
+        self.worker.versions.discard_history();
         self.gateway.discard_history(context);
     }
 
@@ -163,15 +165,19 @@ impl Serving {
         }
     }
 
-    /// Must run before the replica sees the change, while `find_state` still returns the previous saved version.
-    pub fn handle_ledger_change(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
-        self.worker.update_states(context, find_state);
+    /// Must run before the replica sees the change, while `find_weights` still returns the previous saved version.
+    pub fn handle_ledger_change(
+        &mut self,
+        context: &mut Context,
+        find_weights: impl Fn(Version) -> Option<HeldWeights>,
+    ) {
+        self.worker.update_states(context, find_weights);
         self.gateway.handle_ledger_change(context);
         self.advance_gateway(context);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
-        self.worker.update_states(context, find_state);
+    pub fn handle_tick(&mut self, context: &mut Context, find_weights: impl Fn(Version) -> Option<HeldWeights>) {
+        self.worker.update_states(context, find_weights);
         self.worker.handle_tick(context);
         self.probes.send_requests(context);
         self.peer_charges.handle_tick(context);

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::lanes::{
-    REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas, verifies_answers,
+    REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas, may_hold_model,
+    verifies_answers,
 };
 use super::send_message;
 use crate::context::Context;
@@ -245,6 +246,7 @@ impl Router {
             let is_unreachable = context.get_link(*peer).is_some_and(|link| !link.unreachable_duration.is_zero());
             let delay = context.get_round_trip_time(*peer) / 2 + state.load;
             (
+                !may_hold_model(context.ledger, *peer, first_chunk.checkpoint),
                 is_unreachable || state.is_silent,
                 first_chunk.lane_count > 0 && (has_refused || !lane_replicas.contains(peer)),
                 first_chunk.get_penalty(*peer),

@@ -10,9 +10,9 @@ use super::attestation::Transcript;
 use super::drafter::DraftTree;
 use super::lanes::{REQUIRED_OPERATOR_COUNT, list_lane_replicas, verifies_answers};
 use crate::context::Context;
+use crate::ledger::serving::ModelVersion;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Chunk, ChunkResult, OutputKind, StreamId};
-use crate::version::Position;
 
 /// The pause before the second retry of a stream. It doubles up to `MAX_BACKOFF_EXPONENT` times.
 const RETRY_BACKOFF: Duration = Duration::from_millis(200);
@@ -145,7 +145,7 @@ impl Stream {
     pub fn create_chunk(
         &mut self,
         new_id: StreamId,
-        position: Position,
+        ModelVersion { position, checkpoint }: ModelVersion,
         token_count: usize,
         tree: Option<DraftTree>,
         output: OutputKind,
@@ -169,6 +169,7 @@ impl Stream {
             stream: attempt.id,
             index: attempt.next_index,
             ledger_index: context.ledger.index,
+            checkpoint,
             capacity: self.capacity as u32,
             accepted_nodes: std::mem::take(&mut attempt.accepted_nodes),
             token_count: token_count as u32,

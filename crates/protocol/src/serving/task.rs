@@ -8,8 +8,10 @@ use crate::inference::{
     AnswerOptions, GenerationRequest, SampledToken, Scores, ScoringRequest, ServingError, ServingResponse,
     TokenDetails, compute_mean_loss,
 };
+use crate::ledger::Ledger;
 use crate::ledger::serving::{
-    MAX_SCORED_SEQUENCE_COUNT, MAX_SCORED_TOKEN_COUNT, Purpose, Validation, get_cache_bytes, get_message_row_count,
+    MAX_SCORED_SEQUENCE_COUNT, MAX_SCORED_TOKEN_COUNT, ModelVersion, Purpose, Validation, get_cache_bytes,
+    get_message_row_count,
 };
 use crate::message::{Chunk, OutputKind, StreamId};
 use crate::version::Position;
@@ -17,6 +19,8 @@ use crate::version::Position;
 pub(super) struct Task {
     pub streams: Vec<Stream>,
     kind: TaskKind,
+    /// The published checkpoint that answers.
+    pub checkpoint: Option<Position>,
     /// The `TokenDetails::prompt_scores` that have arrived.
     prompt_scores: Vec<Vec<SampledToken>>,
 }
@@ -52,14 +56,17 @@ impl Task {
         Ok(Self {
             streams,
             kind: TaskKind::Scoring { request, counted_indices, log_probabilities: vec![0.0; token_count] },
+            checkpoint: None,
             prompt_scores: Vec::new(),
         })
     }
 
-    pub fn from_generation(mut request: GenerationRequest, config: &RunConfig) -> Result<Self, ServingError> {
+    pub fn from_generation(mut request: GenerationRequest, ledger: &Ledger) -> Result<Self, ServingError> {
+        let (config, publication) =
+            (ledger.get_config(), ledger.checkpoints.publications.resolve_name(request.model.as_deref())?);
+        let context_length = publication.map_or(config.model.sequence_length, |it| it.context_length);
         let GenerationRequest { prompt, max_token_count, sampling, .. } = &request;
-        let (token_count, context_length) =
-            (prompt.len().saturating_add(*max_token_count), config.model.sequence_length);
+        let token_count = prompt.len().saturating_add(*max_token_count);
         if prompt.is_empty() || *max_token_count == 0 || token_count > context_length {
             return Err(ServingError::InvalidRequest(format!(
                 "prompt_tokens={} and max_tokens={max_token_count} must be positive and total at most the context \
@@ -88,14 +95,26 @@ impl Task {
         }
         let streams = vec![Stream::new(prompt.clone(), capacity)];
         request.max_draft_tokens = Some(draft_limit);
-        Ok(Self { streams, kind: TaskKind::Generation(request), prompt_scores: Vec::new() })
+        let checkpoint = publication.map(|publication| publication.checkpoint);
+        Ok(Self { streams, kind: TaskKind::Generation(request), checkpoint, prompt_scores: Vec::new() })
     }
 
     pub fn get_purpose(&self) -> Purpose {
         match self.kind {
             TaskKind::Scoring { .. } => Purpose::Scoring,
-            TaskKind::Generation(_) => Purpose::Generation,
+            TaskKind::Generation(_) => Purpose::for_answers(self.checkpoint),
         }
+    }
+
+    pub fn is_answer(&self) -> bool {
+        matches!(self.kind, TaskKind::Generation(_))
+    }
+
+    /// Checks that the request's `model` still selects the checkpoint that it selected at admission.
+    pub fn check_model(&self, ledger: &Ledger) -> Result<(), ServingError> {
+        let TaskKind::Generation(request) = &self.kind else { return Ok(()) };
+        let publication = ledger.checkpoints.publications.resolve_name(request.model.as_deref())?;
+        (publication.map(|it| it.checkpoint) == self.checkpoint).then_some(()).ok_or(ServingError::ModelChanged)
     }
 
     pub fn get_top_count(&self) -> u8 {
@@ -180,7 +199,14 @@ impl Task {
                 (Some(tree), choose_output(request, generated_count, true))
             }
         };
-        stream.create_chunk(new_id, position, token_count, tree, output, context)
+        stream.create_chunk(
+            new_id,
+            ModelVersion { position, checkpoint: self.checkpoint },
+            token_count,
+            tree,
+            output,
+            context,
+        )
     }
 
     /// Applies the last stage's `tokens` for `chunk`, and returns what the caller is to be told.

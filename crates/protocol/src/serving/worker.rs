@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shapeshift_model::compute::{CacheId, InferenceOutput, StateId};
+use shapeshift_model::compute::{CacheId, InferenceOutput};
 
 use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
 use super::compute::{BatchItem, BatchOutput, submit_batch};
@@ -13,12 +13,13 @@ use super::lanes::get_excluded_stream;
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
 use super::suspects::MAX_SUSPECT_COUNT;
+use super::versions::{HeldVersions, HeldWeights, Weights};
 use crate::context::Context;
 use crate::inference::Failure;
 use crate::ledger::MemberId;
-use crate::ledger::serving::{get_cache_bytes, get_message_row_count, get_row_bytes};
+use crate::ledger::serving::{ModelVersion, get_cache_bytes, get_message_row_count, get_row_bytes};
 use crate::message::{Batch, Chunk, ChunkResult, ServingMessage, StreamId};
-use crate::version::{Digest, Position, Version};
+use crate::version::{Position, Version};
 
 /// The bound on activations that wait for their turn, and separately on those that wait for the ledger.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -35,8 +36,7 @@ const STREAM_OVERHEAD_BYTES: usize = 1 << 10;
 #[derive(Default)]
 pub(super) struct Worker {
     pub router: Router,
-    /// The versions that requests use or may pin.
-    states: BTreeMap<Position, (Digest, StateId)>,
+    pub versions: HeldVersions,
     streams: BTreeMap<StreamId, StreamState>,
     cache_bytes: usize,
     queue: VecDeque<BatchItem>,
@@ -52,8 +52,8 @@ pub(super) struct Worker {
 }
 
 struct StreamState {
-    position: Position,
-    /// An index at which the ledger pins `position`.
+    version: ModelVersion,
+    /// An index at which the ledger pins `version`.
     ledger_index: u64,
     /// Where the most recent chunk came from.
     sender: MemberId,
@@ -73,20 +73,9 @@ struct StreamState {
 }
 
 impl Worker {
-    /// Keeps the saved, pinned and served versions, and the candidate. `find_state` returns what the replica holds.
-    pub fn update_states(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
-        let Context { ledger, stage_index, .. } = *context;
-        let saved = ledger.get_saved_version(stage_index);
-        // Within the memory limits the oldest pinned versions come first, so that their requests finish.
-        let versions = ledger.serving.get_pinned_versions(stage_index).chain(ledger.list_serving_versions(stage_index));
-        let mut positions = BTreeSet::from_iter(ledger.get_saved_position());
-        let superseded = versions.filter(|version| positions.insert(version.position));
-        let find_held = |version: Version| {
-            let held = self.states.get(&version.position).filter(|(digest, _)| *digest == version.digest);
-            Some((version.position, held.cloned().or_else(|| Some((version.digest, find_state(version)?)))?))
-        };
-        let superseded = superseded.filter_map(find_held).take(context.environment.memory_limits.pinned_version_count);
-        self.states = superseded.chain(saved.and_then(find_held)).collect();
+    /// `find_weights` returns what the replica holds.
+    pub fn update_states(&mut self, context: &mut Context, find_weights: impl Fn(Version) -> Option<HeldWeights>) {
+        self.versions.update_versions(context, find_weights);
         self.router.open_connections(context);
         for (sender, batch, arrival_time) in std::mem::take(&mut self.early_batches) {
             self.admit_batch(context, sender, batch, arrival_time);
@@ -103,8 +92,8 @@ impl Worker {
         let is_abandoned = |(id, stream): &(&StreamId, &StreamState)| {
             let ledger = context.ledger;
             context.now - stream.activity_time > IDLE_STREAM_TIMEOUT
-                || !self.states.contains_key(&stream.position)
-                || (ledger.index >= stream.ledger_index && !ledger.serving.is_pinned_by(id.gateway, stream.position))
+                || !self.versions.contains_version(stream.version)
+                || (ledger.index >= stream.ledger_index && !ledger.serving.is_pinned_by(id.gateway, stream.version))
         };
         let abandoned: Vec<_> = self.streams.iter().filter(is_abandoned).map(|(id, _)| *id).collect();
         self.close_streams(context, &abandoned);
@@ -160,8 +149,11 @@ impl Worker {
     fn admit_batch(&mut self, context: &mut Context, sender: MemberId, batch: Batch, arrival_time: Instant) {
         let count_bytes =
             |batch: &Batch| batch.chunks.iter().map(|chunk| chunk.payload.len()).sum::<usize>() + STREAM_OVERHEAD_BYTES;
-        if !self.states.contains_key(&batch.position)
-            && batch.chunks.iter().any(|chunk| context.ledger.index < chunk.ledger_index)
+        let is_early = |chunk: &Chunk| {
+            context.ledger.index < chunk.ledger_index
+                && !self.versions.contains_version(chunk.get_version(batch.position))
+        };
+        if batch.chunks.iter().any(is_early)
             && context.now - arrival_time < LEDGER_WAIT_TIMEOUT
             && self.early_batches.iter().map(|(_, batch, _)| count_bytes(batch)).sum::<usize>() < MAX_QUEUED_BYTES
         {
@@ -205,7 +197,7 @@ impl Worker {
     ) -> Result<(), Failure> {
         let stage_index = context.stage_index;
         let config = context.ledger.get_config();
-        if !self.states.contains_key(&position) {
+        if !self.versions.contains_version(chunk.get_version(position)) {
             return Err(Failure::MissingVersion { stage_index, position });
         }
         let row_bytes = if stage_index == 0 { size_of::<u32>() } else { get_row_bytes(&config.model) };
@@ -236,7 +228,7 @@ impl Worker {
         }
         let (previous_token_count, previous_draft_count) = stream.chunk_shape;
         let start_index = stream.token_count + chunk.accepted_nodes.len();
-        if stream.position != position
+        if stream.version != chunk.get_version(position)
             || start_index + chunk.get_row_count() > stream.capacity as usize
             || chunk.accepted_nodes.iter().any(|node| !(1..=previous_draft_count).contains(&usize::from(*node)))
         {
@@ -278,7 +270,7 @@ impl Worker {
         let known_tokens = if is_last_stage { KnownTokens::new(chunk) } else { KnownTokens::default() };
         let awaits_gateway = known_tokens.awaits_gateway();
         let stream = StreamState {
-            position,
+            version: chunk.get_version(position),
             ledger_index: chunk.ledger_index,
             sender: context.member_id,
             cache: CacheId::default(),
@@ -307,7 +299,7 @@ impl Worker {
         }
         let row_limit = get_message_row_count(&context.ledger.get_config().model);
         let (mut items, mut row_count, mut visited_streams) = (Vec::new(), 0, BTreeSet::new());
-        let mut version: Option<(Position, StateId)> = None;
+        let mut version: Option<(ModelVersion, Weights)> = None;
         let mut index = 0;
         while let Some(queued) = self.queue.get(index) {
             if !items.is_empty() && row_count + queued.chunk.get_row_count() > row_limit {
@@ -315,10 +307,10 @@ impl Worker {
             }
             index += 1;
             let Some(stream) = self.streams.get_mut(&queued.chunk.stream) else { continue };
-            let Some((_, state)) = self.states.get(&stream.position) else { continue };
+            let Some(weights) = self.versions.find_weights(stream.version) else { continue };
             if !visited_streams.insert(queued.chunk.stream)
                 || stream.known_tokens.awaits_gateway()
-                || version.get_or_insert_with(|| (stream.position, state.clone())).0 != stream.position
+                || version.get_or_insert((stream.version, weights)).0 != stream.version
             {
                 continue;
             }
@@ -329,9 +321,9 @@ impl Worker {
             (item.targets, item.earlier_samples) = stream.known_tokens.advance_to_chunk(&item.chunk, item.start_index);
             items.push(item);
         }
-        if let Some((position, state)) = version {
+        if let Some((version, weights)) = version {
             self.job_start_time = Some(context.now);
-            submit_batch(context, position, state, items);
+            submit_batch(context, version.position, weights, items);
         }
     }
 

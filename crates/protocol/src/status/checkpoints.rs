@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Ledger;
-use crate::ledger::checkpoints::CheckpointKind;
+use crate::ledger::checkpoints::{CheckpointKind, Publication};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CheckpointStatus {
@@ -51,6 +51,35 @@ pub(super) fn list_checkpoints(ledger: &Ledger) -> Vec<CheckpointStatus> {
     }));
     statuses.sort_by_key(|status| status.step);
     statuses
+}
+
+/// A checkpoint that answers the requests whose `model` is `name`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublishedModelStatus {
+    pub name: String,
+    pub step: u64,
+    pub context_length: usize,
+}
+
+impl fmt::Display for PublishedModelStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} (step {}, context {})", self.name, self.step, self.context_length)
+    }
+}
+
+pub(super) fn list_published_models(ledger: &Ledger) -> Vec<PublishedModelStatus> {
+    let describe_model = |(name, Publication { checkpoint, context_length }): (&str, _)| PublishedModelStatus {
+        name: name.to_owned(),
+        step: checkpoint.step,
+        context_length,
+    };
+    ledger.checkpoints.publications.iter().map(describe_model).collect()
+}
+
+pub(super) fn describe_unchecked_publications(ledger: &Ledger) -> impl Iterator<Item = String> {
+    ledger.checkpoints.list_published().filter(|checkpoint| checkpoint.is_unchecked).map(|checkpoint| {
+        format!("the published step {} answers no request until it has passed a check", checkpoint.saved.position.step)
+    })
 }
 
 pub(super) fn describe_rollback_wait(ledger: &Ledger) -> Option<String> {

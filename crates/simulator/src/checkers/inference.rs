@@ -55,6 +55,7 @@ impl World {
             })
         } else {
             ServingRequest::Generate(GenerationRequest {
+                model: None,
                 prompt: tokens.clone(),
                 max_token_count: expected_token_count,
                 stop_tokens: Vec::new(),

@@ -356,7 +356,8 @@ impl Coalition {
         let mut requests = tokio::task::JoinSet::new();
         for tokens in self.prompts.iter().cloned() {
             let (prompt, sampling) = (Prompt::Tokens(tokens), Sampling::GREEDY);
-            let request = PromptRequest { prompt, max_token_count: 1, sampling, max_draft_tokens: Some(0) };
+            let request =
+                PromptRequest { prompt, model: None, max_token_count: 1, sampling, max_draft_tokens: Some(0) };
             let cluster = &self.supervisor.cluster;
             requests.spawn(cluster.host.send_prompt(cluster.directory.0.clone(), request));
         }

@@ -16,6 +16,7 @@ enum LeaseState {
 
 fn create_request(key_index: u32) -> ReservationRequest {
     ReservationRequest {
+        checkpoint: None,
         key_hash: KeyHash::from_api_key("alice"),
         limit: TokenCounts { prompt: 10, completion: 50 },
         idempotency: Some(Idempotency::new(&KeyHash::from_api_key(&key_index.to_string()).0, b"body")),

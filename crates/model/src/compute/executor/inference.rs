@@ -2,9 +2,11 @@
 
 use super::Executor;
 use crate::answer_options::AnswerOptions;
-use crate::compute::{Device, InferenceItem, InferenceJob, InferenceOutput, JobError, OutputKind, StageConfig};
+use crate::compute::{
+    Device, InferenceItem, InferenceJob, InferenceOutput, JobError, OutputKind, StageConfig, StateId, StateSource,
+};
 use crate::sampler::{SampledToken, Sampling};
-use crate::{InferenceRequest, ModelError, StageInput, decode_rows, encode_rows};
+use crate::{BoundaryBases, InferenceRequest, ModelError, StageInput, decode_rows, encode_rows};
 
 /// Activations cross links unquantized, so that an answer does not depend on the route or the epoch's basis.
 const ACTIVATION_BITS: u8 = 32;
@@ -40,7 +42,10 @@ impl<D: Device> Executor<D> {
         config: StageConfig,
         job: &InferenceJob,
     ) -> Result<Vec<InferenceOutput>, JobError> {
-        let state = self.get_state(&job.state)?;
+        let state = match (self.get_state(&job.state), &job.source) {
+            (Err(_), Some(source)) => self.bind_state(config, &job.state, source)?,
+            (result, _) => result?,
+        };
         let mut items: Vec<_> = job.items.iter().map(|item| (item, self.decode_item(config, &state, item))).collect();
         let requests = items.iter_mut().filter_map(|(item, decoded)| Some(decoded.as_mut().ok()?.create_request(item)));
         let mut requests: Vec<_> = requests.collect();
@@ -60,6 +65,19 @@ impl<D: Device> Executor<D> {
             Err(_) => InferenceOutput::MissingCache,
         });
         Ok(outputs.collect())
+    }
+
+    /// Binds `handle` to the weights of `source`, which share the matrices of its interior.
+    fn bind_state(&self, config: StageConfig, handle: &StateId, source: &StateSource) -> Result<D::State, JobError> {
+        let mut state = D::get_host_state(&self.get_state(&source.interior)?).without_optimizer();
+        if config.model.stage_count > 1 {
+            let bases = source.bases.as_ref().filter(|_| state.get_encoded_bases().is_some());
+            let bytes = bases.ok_or(JobError::MissingResource("boundary bases"))?.bytes.clone();
+            state = state.with_bases(BoundaryBases::decode(config.model, config.stage_index, bytes)?.into());
+        }
+        let state = self.device.create_state(state);
+        self.resources.replace_state(handle, state.clone());
+        Ok(state)
     }
 
     /// Drops the rejected drafts from the cache and decodes the payload.

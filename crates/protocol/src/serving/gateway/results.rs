@@ -4,6 +4,7 @@ use super::Gateway;
 use crate::context::Context;
 use crate::event::Event;
 use crate::inference::{ChargeTemplate, Failure, ServingError, ServingResponse};
+use crate::ledger::serving::Purpose;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
 use crate::serving::lanes::split_stream_number;
@@ -200,19 +201,25 @@ impl Gateway {
             _ => {}
         }
         stream.schedule_retry(context.now);
-        let is_version_stale =
-            request.phase != context.ledger.get_saved_position().map_or(request.phase, Phase::Running);
+        let newest_position = match request.task.checkpoint {
+            Some(checkpoint) => context.ledger.select_position(Purpose::Published(checkpoint)),
+            None => context.ledger.get_saved_position(),
+        };
+        let is_version_stale = newest_position.map(Phase::Running) != Some(request.phase);
         if stream.failure_count < MAX_FAILURES_PER_VERSION || !is_version_stale {
             return;
         }
         if request.task.count_generated_tokens() == 0 {
-            if let Phase::Running(position) = std::mem::replace(&mut request.phase, Phase::AwaitingPin) {
+            if let Phase::Running(position) = std::mem::replace(&mut request.phase, Phase::AwaitingPin)
+                && request.task.checkpoint.is_none()
+            {
                 self.failed_position = Some(position);
             }
             request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
             request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
             (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
         } else if matches!(failure, Failure::MissingVersion { .. } | Failure::SingleOperator { .. })
+            && request.task.checkpoint.is_none()
             && has_several_superseded_pins(context.ledger)
         {
             self.end_request(

@@ -122,7 +122,7 @@ impl Cluster {
         cluster
     }
 
-    fn record_version(&mut self) -> Position {
+    pub fn record_version(&mut self) -> Position {
         let get_state = |index: &usize| {
             let (_, state) = self.get_process(*index).unwrap().get_saved_state().unwrap();
             self.nodes[*index].backend.as_ref().unwrap().get_host_state(&state).unwrap()

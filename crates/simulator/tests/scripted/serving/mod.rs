@@ -5,6 +5,7 @@ mod faulty_replicas;
 mod fixture;
 mod options;
 mod progress;
+mod publications;
 mod retries;
 mod settlements;
 mod verification;
@@ -32,6 +33,7 @@ fn create_unverified_config() -> ServingConfig {
 
 pub fn create_generation(max_token_count: usize) -> GenerationRequest {
     GenerationRequest {
+        model: None,
         prompt: PROMPT.to_vec(),
         max_token_count,
         stop_tokens: Vec::new(),

@@ -1,0 +1,250 @@
+//! Published models: checkpoints that answer requests under a name (`journal/published-models.md`).
+//!
+//! A published model is a checkpoint's interior between the boundary bases of the saved epoch, so every rotation
+//! covers it. That requires the checkpoint and the saved version to share their private basis.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Checkpoint, CheckpointKind, CheckpointRefusal, CheckpointState, MAX_PINNED_COUNT};
+use crate::admission::Proposal;
+use crate::serving::get_cache_bytes;
+use crate::version::Position;
+use crate::{Ledger, MemberId};
+
+/// The name of the version that follows training.
+pub const DEFAULT_MODEL_NAME: &str = "shapeshift";
+const MAX_NAME_COUNT: usize = 16;
+const MAX_NAME_BYTES: usize = 64;
+
+/// What a checkpoint in a private basis records, so that it can be published.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublishingTerms {
+    /// The `CheckpointState::basis_epoch` of the checkpoint's version.
+    pub(super) basis_epoch: u64,
+    sequence_length: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    /// The position of a pinned checkpoint.
+    pub checkpoint: Position,
+    /// The limit on prompt tokens plus generated tokens.
+    pub context_length: usize,
+}
+
+/// A request names a model that the run does not serve.
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
+#[error("the model {name:?} does not exist; this run serves {names:?}")]
+pub struct UnknownModel {
+    name: String,
+    names: Vec<String>,
+}
+
+/// The published models by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Publications {
+    by_name: std::collections::BTreeMap<String, Publication>,
+    /// Until the first publication, every name selects the default model.
+    checks_names: bool,
+}
+
+impl Publications {
+    pub fn iter(&self) -> impl Iterator<Item = (&str, Publication)> {
+        self.by_name.iter().map(|(name, publication)| (name.as_str(), *publication))
+    }
+
+    /// Returns the publication that a request's `model` selects, or `None` for the default model.
+    pub fn resolve_name(&self, name: Option<&str>) -> Result<Option<Publication>, UnknownModel> {
+        let Some(name) = name.filter(|name| self.checks_names && *name != DEFAULT_MODEL_NAME) else { return Ok(None) };
+        self.by_name.get(name).copied().map(Some).ok_or_else(|| UnknownModel {
+            name: name.chars().take(2 * MAX_NAME_BYTES).collect(),
+            names: [DEFAULT_MODEL_NAME.to_owned()].into_iter().chain(self.by_name.keys().cloned()).collect(),
+        })
+    }
+
+    fn find_name(&self, checkpoint: Position) -> Option<&str> {
+        self.iter().find(|(_, publication)| publication.checkpoint == checkpoint).map(|(name, _)| name)
+    }
+}
+
+/// Why a model cannot be published, or why a published model prevents another change.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum PublicationRefusal {
+    #[error(
+        "the model name {0:?} must have 1 to {MAX_NAME_BYTES} ASCII letters, digits and characters of \"._-/:\", and \
+         differ from {DEFAULT_MODEL_NAME:?}"
+    )]
+    InvalidName(String),
+    #[error("{MAX_NAME_COUNT} names are published, which is the limit; withdraw one with `propose unpublish`")]
+    TooManyNames,
+    #[error("no model is published as {0:?}")]
+    UnknownName(String),
+    #[error(
+        "the checkpoint of step {step} is not in the run's present private basis, which the first rotation creates; \
+         publish a later one, or the saved step after a rotation"
+    )]
+    OtherBasis { step: u64 },
+    #[error("the checkpoint of step {step} has passed no check, and may have diverged")]
+    Unchecked { step: u64 },
+    #[error("context_length={context_length} must be from 2 to {limit}, which {cause} allows")]
+    InvalidContextLength { context_length: usize, limit: usize, cause: &'static str },
+    #[error("the checkpoint of step {step} is published as {name:?}; withdraw it with `propose unpublish`")]
+    Published { step: u64, name: String },
+    #[error(
+        "the checkpoint of step {step} is not in the private basis of the published model {name:?}; withdraw that with \
+         `propose unpublish`"
+    )]
+    LostBasis { step: u64, name: String },
+    #[error("a rollback to step {step} is pending; publish after it has completed")]
+    PendingRollback { step: u64 },
+}
+
+impl Checkpoint {
+    pub(super) fn get_basis_epoch(&self) -> Option<u64> {
+        self.publishing.map(|terms| terms.basis_epoch)
+    }
+}
+
+impl CheckpointState {
+    /// Returns the checkpoints that have a name.
+    pub fn list_published(&self) -> impl Iterator<Item = &Checkpoint> + Clone {
+        self.retained.iter().filter(|checkpoint| self.publications.find_name(checkpoint.saved.position).is_some())
+    }
+
+    /// Whether the checkpoint at `position` may answer new requests.
+    pub fn is_served_publication(&self, position: Position) -> bool {
+        let is_ready = |checkpoint: &Checkpoint| checkpoint.is_complete && !checkpoint.is_unchecked;
+        self.list_published().any(|checkpoint| checkpoint.saved.position == position && is_ready(checkpoint))
+    }
+
+    /// Withdraws the names of checkpoints that a stage has lost before they were complete.
+    pub(super) fn withdraw_lost_publications(&mut self) {
+        let is_retained = |position| self.retained.iter().any(|checkpoint| checkpoint.saved.position == position);
+        self.publications.by_name.retain(|_, publication| is_retained(publication.checkpoint));
+    }
+
+    pub(super) fn check_unpublished(&self, position: Position) -> Result<(), PublicationRefusal> {
+        let name = self.publications.find_name(position);
+        name.map_or(Ok(()), |name| Err(PublicationRefusal::Published { step: position.step, name: name.to_owned() }))
+    }
+
+    /// Refuses a rollback to `target` after which the saved bases would not fit the published models.
+    pub(super) fn check_rollback_basis(&self, target: &Checkpoint) -> Result<(), PublicationRefusal> {
+        match self.publications.iter().next().filter(|_| target.get_basis_epoch() != self.basis_epoch) {
+            Some((name, _)) => {
+                Err(PublicationRefusal::LostBasis { step: target.saved.position.step, name: name.into() })
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Ledger {
+    /// Whether `member_id` has reported the file of the checkpoint at `position`.
+    pub fn holds_checkpoint(&self, member_id: MemberId, position: Position) -> bool {
+        let stage = self.checkpoints.find_checkpoint(position).zip(self.get_member_stage(member_id));
+        stage.is_some_and(|(checkpoint, index)| checkpoint.saved.stages[index].holders.contains(&member_id))
+    }
+
+    /// Runs after each saved fold, which includes the initial weights.
+    pub(crate) fn record_private_basis(&mut self, is_initial: bool) {
+        let has_basis =
+            !is_initial || (0..self.get_stage_count()).all(|index| self.get_config().has_compact_state(index));
+        // An earlier release may have folded the interior instead.
+        if has_basis && !self.awaits_adoption() {
+            self.checkpoints.basis_epoch =
+                self.checkpoints.basis_epoch.or(self.get_saved_position().map(|it| it.epoch));
+        }
+    }
+
+    pub(super) fn create_publishing_terms(&self) -> Option<PublishingTerms> {
+        let sequence_length = self.get_config().model.sequence_length;
+        self.checkpoints.basis_epoch.map(|basis_epoch| PublishingTerms { basis_epoch, sequence_length })
+    }
+
+    /// Whether the model `name` is published, but its checkpoint is incomplete or unchecked.
+    pub(super) fn awaits_publication(&self, name: &str) -> bool {
+        let publication = self.checkpoints.publications.by_name.get(name);
+        publication.is_some_and(|publication| !self.checkpoints.is_served_publication(publication.checkpoint))
+    }
+
+    /// Pins a checkpoint and makes `name` select it. `context_length` defaults to the checkpoint's sequence length.
+    pub(crate) fn publish_model(
+        &mut self,
+        proposal: &Proposal,
+        name: &str,
+        (step, epoch): (u64, Option<u64>),
+        context_length: Option<usize>,
+    ) -> Result<(), CheckpointRefusal> {
+        self.check_new_name(name)?;
+        let state = &self.checkpoints;
+        let found_index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.is_complete);
+        let find_terms =
+            |index: &usize| state.retained[*index].publishing.filter(|it| Some(it.basis_epoch) == state.basis_epoch);
+        // The saved step needs no checkpoint, or has one from before the first rotation.
+        let takes_checkpoint =
+            (step, epoch) == (self.get_saved_step(), None) && found_index.as_ref().ok().and_then(find_terms).is_none();
+        let saved_index = state.retained.iter().position(|it| Some(it.saved.position) == self.get_saved_position());
+        let index = if takes_checkpoint { saved_index } else { Some(found_index?) };
+        let terms = index.as_ref().map_or(self.create_publishing_terms(), find_terms);
+        let terms = terms.ok_or(PublicationRefusal::OtherBasis { step })?;
+        let context_length = context_length.unwrap_or(terms.sequence_length);
+        self.check_context_length(context_length)?;
+        let checkpoint = index.map(|index| &state.retained[index]);
+        let pinned_count = state.retained.iter().filter(|other| other.kind == CheckpointKind::Pinned).count();
+        let is_unchecked =
+            checkpoint.map_or(self.get_served_position() != self.get_saved_position(), |it| it.is_unchecked);
+        if let Some(rollback) = &state.rollback {
+            return Err(PublicationRefusal::PendingRollback { step: rollback.position.step }.into());
+        } else if is_unchecked && (checkpoint.is_some_and(|it| it.is_abandoned) || !state.can_pass_check(step)) {
+            return Err(PublicationRefusal::Unchecked { step }.into());
+        } else if checkpoint.is_none_or(|it| it.kind != CheckpointKind::Pinned) && pinned_count >= MAX_PINNED_COUNT {
+            return Err(CheckpointRefusal::TooManyPins);
+        } else if let Some((0, stage_index)) =
+            checkpoint.filter(|it| it.is_complete).map(|it| self.find_min_holder_count(it))
+        {
+            return Err(CheckpointRefusal::NoHolder { step, stage_index });
+        }
+        let index = index.unwrap_or_else(|| {
+            self.add_checkpoint(CheckpointKind::Pinned);
+            self.checkpoints.retained.len() - 1
+        });
+        let checkpoint = &mut self.checkpoints.retained[index];
+        let (position, is_complete) = (checkpoint.saved.position, checkpoint.is_complete);
+        let was_periodic = std::mem::replace(&mut checkpoint.kind, CheckpointKind::Pinned) == CheckpointKind::Periodic;
+        if !is_complete {
+            self.record_pin(position, proposal, was_periodic);
+        }
+        let publications = &mut self.checkpoints.publications;
+        publications.by_name.insert(name.to_owned(), Publication { checkpoint: position, context_length });
+        publications.checks_names = true;
+        Ok(())
+    }
+
+    fn check_new_name(&self, name: &str) -> Result<(), PublicationRefusal> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-/:".contains(&byte);
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_allowed) || name == DEFAULT_MODEL_NAME {
+            return Err(PublicationRefusal::InvalidName(name.to_owned()));
+        }
+        let by_name = &self.checkpoints.publications.by_name;
+        (by_name.len() < MAX_NAME_COUNT || by_name.contains_key(name))
+            .then_some(())
+            .ok_or(PublicationRefusal::TooManyNames)
+    }
+
+    fn check_context_length(&self, context_length: usize) -> Result<(), PublicationRefusal> {
+        let config = self.get_config();
+        let cache_limit = (config.serving.cache_bytes / get_cache_bytes(&config.model, 1), "serving.cache_bytes");
+        let imported_model = config.imported_model.as_ref();
+        let model_limit = imported_model.map(|it| (it.max_position_embeddings, "the model's max_position_embeddings"));
+        let (limit, cause) = model_limit.map_or(cache_limit, |limit| limit.min(cache_limit));
+        let refusal = PublicationRefusal::InvalidContextLength { context_length, limit, cause };
+        (2..=limit).contains(&context_length).then_some(()).ok_or(refusal)
+    }
+
+    /// The checkpoint stays pinned, and answers in progress finish.
+    pub(crate) fn unpublish_model(&mut self, name: &str) -> Result<(), CheckpointRefusal> {
+        let publication = self.checkpoints.publications.by_name.remove(name);
+        publication.map(drop).ok_or_else(|| PublicationRefusal::UnknownName(name.to_owned()).into())
+    }
+}

@@ -1,0 +1,139 @@
+"""Published checkpoints answer through the `openai` client while the run trains, rotates, restarts and rolls back."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import openai
+import pytest
+from local_cluster import LocalCluster, run_cluster
+from running_cluster import run_command, try_command
+
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
+
+@dataclass
+class PublishingRun:
+    cluster: LocalCluster
+    client: openai.OpenAI
+    # By name, the answer that the default model gave while the published step was the saved one.
+    expected_answers: dict[str, Any]
+
+    def propose(self, *arguments: object) -> None:
+        run_command("propose", *arguments, "--data-dir", self.cluster.directory)
+
+    def get_refusal(self, *arguments: object) -> str:
+        result = try_command("propose", *arguments, "--data-dir", self.cluster.directory)
+        assert result.returncode != 0
+        return str(result.stderr)
+
+    def fetch_status(self) -> Any:
+        return self.cluster.run_json_command("status", "--json")
+
+    def score_prompt(self, model: str, **parameters: Any) -> Any:
+        """Sends the request with which lm-evaluation-harness scores a document."""
+        options = {"prompt": "One morning, the", "max_tokens": 8, "temperature": 0, "echo": True, "logprobs": 1}
+        return self.client.completions.create(model=model, **(options | parameters))
+
+    def check_answer(self, name: str) -> int:
+        """Returns the answer's epoch."""
+        answer, expected = self.score_prompt(name), self.expected_answers[name]
+        assert (answer.model, answer.step, answer.choices[0].text) == (name, expected.step, expected.choices[0].text)
+        scores, expected_scores = (it.choices[0].logprobs.token_logprobs[1:] for it in (answer, expected))
+        assert scores == pytest.approx(expected_scores, abs=1e-3)
+        return int(answer.epoch)
+
+    def check_rotation(self, name: str) -> None:
+        first_epoch = self.check_answer(name)
+        self.cluster.wait_until("an answer from a later epoch", lambda: self.check_answer(name) > first_epoch)
+
+    def pause_at_checkpoint(self, min_step: int) -> Any:
+        """Returns the default model's answer at the checkpoint."""
+        self.cluster.wait_until("training", lambda: self.fetch_status()["saved_step"] >= min_step)
+        self.propose("pause")
+        self.propose("checkpoint")
+        step = self.fetch_status()["saved_step"]
+        self.cluster.wait_until("the check of the saved step", lambda: self.score_prompt("shapeshift").step == step)
+        return self.score_prompt("shapeshift")
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[PublishingRun]:
+    with run_cluster(tmp_path_factory.mktemp("cluster"), 100_000, rotation_interval="1s") as cluster:
+        client = openai.OpenAI(base_url=f"{cluster.url}/v1", api_key=cluster.read_api_key())
+        run = PublishingRun(cluster, client, {})
+        cluster.wait_until("a rotation", lambda: run.fetch_status()["rotation_count"] > 0)
+        assert run.score_prompt("any-name").model == "shapeshift"
+        step = 0
+        for name, options in [("first", []), ("org/second", ["--context-length", 300])]:
+            run.expected_answers[name] = run.pause_at_checkpoint(step + 20)
+            step = run.expected_answers[name].step
+            run.propose("resume")
+            run.propose("publish", name, "--step", step, *options)
+        yield run
+
+
+def test_published_models_keep_their_answers_during_training_and_rotations(run: PublishingRun) -> None:
+    first, second = run.expected_answers.values()
+    assert first.choices[0].logprobs.token_logprobs != second.choices[0].logprobs.token_logprobs
+    run.cluster.wait_until("a newer default model", lambda: run.score_prompt("shapeshift").step > second.step)
+    for name in run.expected_answers:
+        run.check_rotation(name)
+    parts = run_command("generate", "--model", "first", "--json", "a", "--data-dir", run.cluster.directory)
+    assert f'"step":{first.step},' in parts.stdout
+
+
+def test_each_model_has_its_own_context_length(run: PublishingRun) -> None:
+    lengths = {model.id: model.model_dump()["context_length"] for model in run.client.models.list()}
+    assert lengths == {"shapeshift": 128, "first": 128, "org/second": 300}
+    assert run.client.models.retrieve("org/second").id == "org/second"
+    assert run.score_prompt("org/second", prompt="a" * 290).usage.total_tokens == 298
+    with pytest.raises(openai.BadRequestError, match="context length is 128"):
+        run.score_prompt("first", prompt="a" * 290)
+
+
+def test_an_idempotency_key_belongs_to_one_model(run: PublishingRun) -> None:
+    headers = {"Idempotency-Key": "key"}
+    run.score_prompt("first", extra_headers=headers)
+    with pytest.raises(openai.ConflictError):
+        run.score_prompt("org/second", extra_headers=headers)
+
+
+def test_refusals(run: PublishingRun) -> None:
+    step = run.expected_answers["first"].step
+    with pytest.raises(openai.NotFoundError, match="org/second"):
+        run.score_prompt("frist")
+    assert "ASCII letters" in run.get_refusal("publish", "shapeshift", "--step", step)
+    assert "not among the eligible" in run.get_refusal("publish", "other", "--step", 99_999)
+    assert "serving.cache_bytes" in run.get_refusal("publish", "other", "--step", step, "--context-length", 10**9)
+    assert 'published as "first"' in run.get_refusal("release-checkpoint", "--step", step)
+    # The initial weights predate the private basis.
+    assert "private basis" in run.get_refusal("publish", "other", "--step", 0)
+    assert "private basis" in run.get_refusal("rollback", "--step", 0)
+
+
+def test_published_models_survive_a_restarted_stage_and_a_rollback(run: PublishingRun) -> None:
+    run.cluster.restart_nodes(run.cluster.kill_stage(1))
+
+    def is_answering() -> bool:
+        with suppress(openai.InternalServerError):
+            return run.check_answer("org/second") > 0
+        return False
+
+    run.cluster.wait_until("an answer from the restarted stage", is_answering)
+    first_step, second_step = (answer.step for answer in run.expected_answers.values())
+    run.propose("rollback", "--step", first_step, "--skip-steps", 100)
+    run.cluster.wait_until("the new timeline", lambda: run.fetch_status()["saved_step"] > second_step)
+    for name in run.expected_answers:
+        run.check_rotation(name)
+
+
+def test_a_name_moves_and_is_withdrawn(run: PublishingRun) -> None:
+    for expected in run.expected_answers.values():
+        run.propose("publish", "latest", "--step", expected.step)
+        assert run.score_prompt("latest").step == expected.step
+    assert "latest" in [model["name"] for model in run.fetch_status()["published_models"]]
+    run.propose("unpublish", "latest")
+    with pytest.raises(openai.NotFoundError):
+        run.score_prompt("latest")
