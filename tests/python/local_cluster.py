@@ -19,6 +19,7 @@ head_count = 2
 SMALL_MODEL_CONFIG = f"""{SMALL_MODEL_SHAPE}
 [serving]
 validation_interval = "2s"
+validation_tokens = 2048
 """
 
 

@@ -186,7 +186,7 @@ def test_import_refuses_a_model_that_would_answer_differently(
 
 def test_configuration_without_steps_only_serves(tmp_path: Path) -> None:
     save_model(tmp_path / "model", max_position_embeddings=48)
-    (tmp_path / "serving.toml").write_text('[serving]\nvalidation_interval = "2s"\n')
+    (tmp_path / "serving.toml").write_text('[serving]\nvalidation_interval = "2s"\nvalidation_tokens = 2048\n')
     options = [f"--import={tmp_path}/model", f"--config={tmp_path}/serving.toml", f"--report={tmp_path}/report.json"]
     # The second command resumes the run.
     for _ in range(2):

@@ -9,6 +9,8 @@ use shapeshift_node::{MemoryModel, Processor, estimate_disk_bytes};
 use shapeshift_protocol::{MachineSpeed, RunConfig, UploadSizes, project_step_seconds};
 use shapeshift_testbed::scenario::{NodeProfile, Scenario};
 
+use crate::token_value::{ShareFactor, list_share_factors};
+
 /// The payload's share of an uplink.
 const LINK_EFFICIENCY: f64 = 0.95;
 /// The usable share of a downlink with overlapped steps, whose senders collide there (`journal/full-links.md`).
@@ -50,6 +52,9 @@ pub struct RunEstimate {
     pub training_seconds: f64,
     /// The fraction of all stages' passes that run on stale weights.
     pub stale_microbatch_fraction: f64,
+    /// `saved_tokens_per_second` times every known share in `share_factors`.
+    pub equivalent_tokens_per_second: f64,
+    pub share_factors: Vec<ShareFactor>,
     pub stages: Vec<StageEstimate>,
 }
 
@@ -176,9 +181,15 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<R
         stages.iter().enumerate().map(|(index, profiles)| estimate_stage(config, index, profiles, step_seconds));
     let stale_stage_indices = (0..config.model.stage_count).filter(|index| config.get_max_lag(*index) > 0);
     let stale_fractions = stale_stage_indices.map(|index| f64::from(config.get_stale_microbatches(index).fraction));
+    let stale_microbatch_fraction = stale_fractions.fold(0.0, |sum, it| sum + it) / config.model.stage_count as f64;
+    let saved_tokens_per_second = config.training.batch_tokens as f64 / step_seconds;
+    let share_factors = list_share_factors(config, stale_microbatch_fraction);
+    let share: f64 = share_factors.iter().filter_map(|factor| factor.share).product();
     Ok(RunEstimate {
-        stale_microbatch_fraction: stale_fractions.fold(0.0, |sum, it| sum + it) / config.model.stage_count as f64,
-        saved_tokens_per_second: config.training.batch_tokens as f64 / step_seconds,
+        stale_microbatch_fraction,
+        saved_tokens_per_second,
+        equivalent_tokens_per_second: share * saved_tokens_per_second,
+        share_factors,
         step_seconds,
         training_seconds: config.training.steps as f64 * step_seconds,
         stages: stages.collect::<anyhow::Result<_>>()?,

@@ -25,6 +25,7 @@ mod run_config;
 mod runtime;
 mod status_line;
 mod target;
+mod token_value;
 
 use std::process::ExitCode;
 

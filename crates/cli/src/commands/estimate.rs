@@ -9,6 +9,7 @@ use shapeshift_testbed::scenario::{Scenario, UniformLink};
 
 use crate::estimate::{RunEstimate, StageEstimate, estimate_run};
 use crate::run_config::{RunOptions, read_toml};
+use crate::token_value::ShareFactor;
 
 const DEFAULT_LINK: &str = "100mbit,80ms";
 
@@ -44,26 +45,29 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn format_stage(stage: &StageEstimate) -> String {
-    let [memory, preferred_memory, gpu_memory, disk, writes] = [
+    let [memory, preferred_memory, gpu_memory, disk, writes, traffic] = [
         stage.memory_bytes,
         stage.preferred_memory_bytes,
         stage.gpu_memory_bytes,
         stage.disk_bytes,
         stage.disk_write_bytes_per_day,
+        stage.traffic_bytes_per_month,
     ]
     .map(|byte_count| byte_count as f64 / 1e9);
     let [parameters, upload] = [stage.parameter_count, stage.upload_bits_per_second].map(|count| count as f64 / 1e6);
     let StageEstimate { replica_count, compute_seconds, .. } = stage;
     format!(
         "{replica_count:>10}{parameters:>11.1}M{memory:>10.2}{preferred_memory:>11.2}{gpu_memory:>12.2}{disk:>7.1}\
-         {writes:>10.1}{upload:>8.1}{compute_seconds:>10.2}"
+         {writes:>10.1}{upload:>8.1}{traffic:>12.0}{compute_seconds:>10.2}"
     )
 }
 
 fn format_estimate(estimate: &RunEstimate) -> String {
     let mut lines = vec![
-        " Stages  Replicas  Parameters  Required  Preferred  GPU memory   Disk    Writes  Upload   Compute".to_owned(),
-        "                                RAM, GB    RAM, GB          GB     GB  GB a day  Mbit/s  s a step".to_owned(),
+        " Stages  Replicas  Parameters  Required  Preferred  GPU memory   Disk    Writes  Upload     Traffic   Compute"
+            .to_owned(),
+        "                                RAM, GB    RAM, GB          GB     GB  GB a day  Mbit/s  GB a month  s a step"
+            .to_owned(),
     ];
     for stages in estimate.stages.chunk_by(|first, second| format_stage(first) == format_stage(second)) {
         let indices = match stages {
@@ -81,5 +85,16 @@ fn format_estimate(estimate: &RunEstimate) -> String {
         "\nEstimated without faults: {saved_tokens_per_second:.0} tokens/s, {step_seconds:.2} s a step, {:.1} {unit} of training.",
         training_seconds / seconds
     ));
+    lines.push(format!(
+        "\nEquivalent: {:.0} tokens/s of a full-width, synchronous and uncompressed run.",
+        estimate.equivalent_tokens_per_second
+    ));
+    if !estimate.share_factors.is_empty() {
+        lines.push("These factors come from small models and short runs, and may not hold for this one:".to_owned());
+    }
+    lines.extend(estimate.share_factors.iter().map(|ShareFactor { name, share, evidence }| {
+        let share = share.map_or("not counted".to_owned(), |share| format!("x {share:.2}"));
+        format!("  {name:<19}{share:<13}{evidence}")
+    }));
     lines.join("\n")
 }

@@ -21,10 +21,13 @@ const MAX_VALUES_IN_FLIGHT: usize = 100_000_000;
 const MAX_DEFAULT_DEPTH: u64 = 8;
 /// With more than two steps in flight, the stages without a lag limit the period unless they are few.
 const DEEP_STALE_STAGE_FRACTION: f32 = 0.6;
-/// Each multiple of this in the largest stage adds the default `serving.validation_interval`, so that validation
-/// occupies a replica with two cores for about 1% of the time (`journal/cpu-cost.md`).
-const VALUES_PER_VALIDATION_INTERVAL: usize = 16 << 20;
-const MAX_VALIDATION_INTERVAL_FACTOR: usize = 10;
+/// Each multiple of this in the validation's tokens times the largest stage's values adds the default
+/// `serving.validation_interval`, so that a replica with two cores validates for about 1% of the time (`journal/cpu-cost.md`).
+const WORK_PER_VALIDATION_INTERVAL: usize = 32 << 30;
+const MAX_VALIDATION_INTERVAL_FACTOR: usize = 60;
+/// The losses within a sequence are correlated, so long sequences need more validation tokens.
+const MIN_VALIDATION_SEQUENCE_COUNT: usize = 16;
+const MAX_DEFAULT_VALIDATION_TOKENS: usize = 1 << 16;
 /// Products take most of a CPU's step from this width on (`journal/int8-passes.md`).
 const MIN_INT8_WIDTH: usize = 1024;
 
@@ -84,7 +87,12 @@ pub fn derive_defaults(
     settings.apply_defaults(config, |RunConfig { model, serving, .. }| {
         let is_int8 = !is_imported && model.width >= MIN_INT8_WIDTH;
         model.training_precision = if is_int8 { TrainingPrecision::Int8 } else { TrainingPrecision::Bf16 };
-        let factor = count_max_stage_values(model).div_ceil(VALUES_PER_VALIDATION_INTERVAL);
+        serving.validation_tokens = (MIN_VALIDATION_SEQUENCE_COUNT * model.sequence_length)
+            .clamp(RunConfig::default().serving.validation_tokens, MAX_DEFAULT_VALIDATION_TOKENS);
+    })?;
+    settings.apply_defaults(config, |RunConfig { model, serving, .. }| {
+        let work = count_max_stage_values(model).saturating_mul(serving.validation_tokens);
+        let factor = work.div_ceil(WORK_PER_VALIDATION_INTERVAL);
         serving.validation_interval =
             RunConfig::default().serving.validation_interval * factor.min(MAX_VALIDATION_INTERVAL_FACTOR) as u32;
     })?;

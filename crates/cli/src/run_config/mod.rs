@@ -297,8 +297,10 @@ pub mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         for (settings, expected_seconds) in [
             ("", 60),
-            ("model = { width = 2048, ffn_width = 6912 }", 240),
-            ("model = { width = 4096, ffn_width = 14336 }", 600),
+            ("model = { width = 2048, ffn_width = 6912 }\nserving.validation_tokens = 2048", 240),
+            ("model = { width = 2048, ffn_width = 6912 }", 1860),
+            ("model = { width = 1024, sequence_length = 2048 }", 420),
+            ("model = { width = 4096, ffn_width = 14336 }", 3600),
             ("model.width = 4096\nserving.validation_interval = '5s'", 5),
         ] {
             std::fs::write(&file, settings).unwrap();

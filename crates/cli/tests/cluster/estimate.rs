@@ -50,6 +50,30 @@ fn rehearsal_saves_and_rotates_with_the_estimated_upload() {
 }
 
 #[test]
+fn shipped_configurations_have_their_sizes_and_equivalent_rates() {
+    let workspace = Workspace::new();
+    workspace.write_file("scenario.toml", include_str!("../../../../scenarios/dorado-8b.toml"));
+    for (config, expected_billions) in [
+        (include_str!("../../../../configs/dorado-1b.toml"), 1.0),
+        (include_str!("../../../../configs/dorado-3b.toml"), 3.0),
+        (include_str!("../../../../configs/dorado-8b.toml"), 7.0),
+    ] {
+        workspace.write_file("config.toml", config);
+        let estimate = run_estimate(&workspace, "");
+        let list_numbers = |list: &str, name| {
+            Vec::from_iter(estimate[list].as_array().unwrap().iter().filter_map(|it| it[name].as_f64()))
+        };
+        assert_eq!((list_numbers("stages", "parameter_count").iter().sum::<f64>() / 1e9).round(), expected_billions);
+        let [rate, equivalent_rate] =
+            ["saved_tokens_per_second", "equivalent_tokens_per_second"].map(|name| estimate[name].as_f64().unwrap());
+        let shares = list_numbers("share_factors", "share");
+        assert!((shares[0] - 0.46).abs() + (equivalent_rate - rate * shares.iter().product::<f64>()).abs() < 1e-6);
+    }
+    let text = workspace.run_successfully("estimate --stages 4");
+    assert!(text.contains("GB a month") && text.trim_end().ends_with("uncompressed run."), "{text}");
+}
+
+#[test]
 fn estimate_refuses_a_gpu_that_cannot_hold_its_stage() {
     let workspace = Workspace::new();
     let scenario = include_str!("../../../../scenarios/dorado-8b.toml");

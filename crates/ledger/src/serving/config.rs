@@ -39,7 +39,7 @@ pub struct ServingConfig {
     /// How often the validation loss is measured during training. Zero turns the measurement off.
     #[serde(with = "humantime_serde")]
     pub validation_interval: Duration,
-    /// The number of tokens in that measurement.
+    /// The number of tokens in that measurement. The default resolves a change of 0.5% (`journal/planning-a-run.md`).
     pub validation_tokens: usize,
     /// Whether two operators must compute each stage of every answer and score.
     pub verify_answers: bool,
@@ -56,7 +56,7 @@ impl Default for ServingConfig {
             max_draft_tokens: 63,
             progress_timeout: Duration::from_secs(30),
             validation_interval: Duration::from_secs(60),
-            validation_tokens: 2048,
+            validation_tokens: 16_384,
             verify_answers: true,
             chat_template: None,
         }
