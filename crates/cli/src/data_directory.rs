@@ -1,13 +1,13 @@
 //! Checks and locks for the directory that `--data-dir` names.
 
-use std::fs::{File, Metadata, Permissions, TryLockError};
+use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use shapeshift_node::create_private_directory;
+use shapeshift_platform::files;
 
 /// A process that was just killed holds its locks until the kernel has released its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -18,7 +18,10 @@ pub fn check_unused_directory(directory: &Path, expected_kind: &str) -> anyhow::
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         entries => entries.with_context(|| format!("cannot use --data-dir {}", directory.display()))?,
     };
-    let mut names = entries.flatten().map(|entry| entry.file_name());
+    let mut names = entries
+        .flatten()
+        .map(|entry| entry.file_name())
+        .filter(|name| !files::is_internal_name(&name.to_string_lossy()));
     match names.find(|name| name != "lost+found" && Path::new(name).extension().is_none_or(|it| it != "partial")) {
         Some(name) => {
             bail!("--data-dir {} is not {expected_kind} and not empty: it contains {name:?}", directory.display())
@@ -30,6 +33,8 @@ pub fn check_unused_directory(directory: &Path, expected_kind: &str) -> anyhow::
 /// Creates `directory` if necessary, and locks it for as long as the returned file is open.
 pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     create_private_directory(directory)?;
+    // A directory that has another owner cannot be changed.
+    let _ = files::protect_directory(directory);
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match try_lock_directory(directory)? {
@@ -42,20 +47,14 @@ pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
 
 /// Returns `None` if another process holds the lock.
 pub fn try_lock_directory(directory: &Path) -> anyhow::Result<Option<File>> {
-    let file = File::open(directory).with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
-    // A directory that existed may let other users replace its files. One that has another owner cannot be changed.
-    let remove_write_access =
-        |metadata: Metadata| file.set_permissions(Permissions::from_mode(metadata.mode() & !0o022));
-    let _ = file.metadata().and_then(remove_write_access);
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => bail!("cannot lock --data-dir {}: {error}", directory.display()),
-    }
+    files::try_lock_directory(directory).with_context(|| format!("cannot lock --data-dir {}", directory.display()))
 }
 
-#[cfg(test)]
+#[cfg(all(test, unix))]
 mod tests {
+    use std::fs::Permissions;
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
     use super::*;
 
     #[test]

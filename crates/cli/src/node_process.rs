@@ -1,11 +1,11 @@
 //! The life of a node's process: standby, work, the handover, and the exit or the restart.
 
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use shapeshift_node::{ControlMonitor, Controls, NodeError, NodeHandle, Standby, StartOptions, StartedNode};
+use shapeshift_platform::process::Restarter;
 use shapeshift_protocol::Input;
 use shapeshift_protocol::io::TICK_INTERVAL;
 
@@ -13,11 +13,9 @@ use crate::progress::{print_error_line, print_line, write_with_timeout};
 use crate::runtime::StopSignals;
 use crate::status_line::StatusDisplay;
 
-/// Tells the next process why the handover has failed.
-const HANDOVER_FAILURE_VARIABLE: &str = "SHAPESHIFT_HANDOVER_FAILURE";
 /// The runtime needs a turn to deliver a signal that has already arrived.
 const SIGNAL_DELIVERY_DELAY: Duration = Duration::from_millis(10);
-const TRAFFIC_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const FILE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a graceful leave may take before the process exits anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,30 +25,6 @@ const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const CHARGE_NOTICE_DELAY: Duration = Duration::from_secs(2);
 
 type NodeTask = tokio::task::JoinHandle<Result<(), NodeError>>;
-
-/// Replaces the process by one that reads its options from the node's directory.
-pub struct Restarter {
-    /// Resolved at the start, because Linux gives no usable path once an upgrade has replaced the file.
-    executable_path: PathBuf,
-    directory: PathBuf,
-}
-
-impl Restarter {
-    pub fn new(directory: &Path) -> anyhow::Result<Self> {
-        let executable_path = std::env::current_exe().context("cannot find this executable")?;
-        Ok(Self { executable_path, directory: directory.to_owned() })
-    }
-
-    /// Returns only on a failure.
-    fn restart_process(&self, handover_failure: Option<String>) -> anyhow::Error {
-        let mut command = std::process::Command::new(&self.executable_path);
-        command.args(["node", "--data-dir"]).arg(&self.directory);
-        command.env(HANDOVER_FAILURE_VARIABLE, handover_failure.unwrap_or_default());
-        shapeshift_node::flush_background_writers();
-        let error = shapeshift_platform::process::replace_process(&mut command);
-        anyhow::Error::from(error).context(format!("cannot restart {}", self.executable_path.display()))
-    }
-}
 
 /// Says why the stage of a leaving node may still need its copy. A node that has just left no longer answers.
 async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
@@ -107,8 +81,7 @@ async fn wait_in_standby(
 ) -> anyhow::Result<bool> {
     let Some(reason) = controls.get_state().pause_reason else { return Ok(true) };
     tracing::info!(reason, "paused");
-    let handover_failure = std::env::var(HANDOVER_FAILURE_VARIABLE).ok().filter(|reason| !reason.is_empty());
-    let standby = Standby::new(controls.clone(), handover_failure);
+    let standby = Standby::new(controls.clone());
     tokio::select! {
         result = standby.wait_for_resumption() => Ok(result.map(|()| true)?),
         _ = signals.wait_for_signal() => Ok(false),
@@ -167,7 +140,7 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     };
     let _ = tokio::join!(
         StatusDisplay::stop_thread(display),
-        tokio::time::timeout(TRAFFIC_WRITE_TIMEOUT, monitor.store_traffic())
+        tokio::time::timeout(FILE_WRITE_TIMEOUT, monitor.store_traffic())
     );
     let outcome = outcome?;
     http_shutdown.await;
@@ -181,8 +154,13 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     }
     if let Some(reason) = restart_reason {
         write_with_timeout(move || print_line(&format!("The node is {reason}."))).await;
+        if let Some(failure) = failure.clone() {
+            tracing::warn!(reason = failure, "restarting without a handover");
+            let _ = tokio::time::timeout(FILE_WRITE_TIMEOUT, monitor.store_handover_failure(failure)).await;
+        }
+        shapeshift_node::flush_background_writers();
         if signals.run_until_signal(tokio::time::sleep(SIGNAL_DELIVERY_DELAY)).await.is_some() {
-            return Err(restarter.restart_process(failure));
+            return Err(restarter.restart_process()).context("cannot restart this process");
         }
     }
     if let Some(reason) = failure {

@@ -1,6 +1,7 @@
 //! The async runtime and the signals of long-running commands.
 
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use shapeshift_platform::process::StopSignalListener;
+pub use shapeshift_platform::process::raise_process_limits;
 
 /// Runs `future` on a single-threaded runtime on the calling thread.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
@@ -12,26 +13,18 @@ pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::R
 
 /// Receives SIGINT and SIGTERM, from its creation on.
 pub struct StopSignals {
-    interrupt: Signal,
-    terminate: Signal,
+    listener: StopSignalListener,
     received_signal: Option<&'static str>,
 }
 
 impl StopSignals {
     pub fn register() -> std::io::Result<Self> {
-        Ok(Self {
-            interrupt: signal(SignalKind::interrupt())?,
-            terminate: signal(SignalKind::terminate())?,
-            received_signal: None,
-        })
+        Ok(Self { listener: StopSignalListener::register()?, received_signal: None })
     }
 
     /// Returns the name of the next signal.
     pub async fn wait_for_signal(&mut self) -> &'static str {
-        let name = tokio::select! {
-            _ = self.interrupt.recv() => "SIGINT",
-            _ = self.terminate.recv() => "SIGTERM",
-        };
+        let name = self.listener.wait_for_signal().await;
         self.received_signal = Some(name);
         name
     }
@@ -51,11 +44,4 @@ impl StopSignals {
             _ = self.wait_for_signal() => None,
         }
     }
-}
-
-/// Raises the soft descriptor limit to the hard limit, for many child processes or HTTP connections.
-pub fn raise_descriptor_limit() {
-    let mut limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    limit.current = limit.maximum;
-    let _ = rustix::process::setrlimit(rustix::process::Resource::Nofile, limit);
 }

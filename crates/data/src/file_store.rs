@@ -3,8 +3,9 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+
+use shapeshift_platform::files::read_exact_at;
 
 use crate::manifest::DatasetFile;
 
@@ -38,7 +39,7 @@ impl FileStore for DirectoryStore {
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         let file = File::open(self.get_path(name))?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        file.read_exact_at(&mut bytes, range.start)?;
+        read_exact_at(&file, &mut bytes, range.start)?;
         Ok(bytes)
     }
 

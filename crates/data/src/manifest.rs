@@ -1,13 +1,13 @@
 //! The manifest, which names every file of a prepared dataset by its hash.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use shapeshift_platform::files::{create_temporary_file, sync_directory};
 
 use crate::error::{DataError, WithPath};
 use crate::shard;
@@ -215,23 +215,20 @@ impl DatasetFile {
 
 /// Writes a file that only its owner can read, as a node's copies are.
 pub(crate) fn write_atomically(directory: &Path, name: &str, contents: &[u8]) -> Result<(), DataError> {
-    write_with_mode(directory, name, contents, 0o600)
+    replace_file(directory, name, contents, true)
 }
 
 /// Writes a file of a preparation's output, whose mode the umask determines.
 pub(crate) fn write_output_file(directory: &Path, name: &str, contents: &[u8]) -> Result<(), DataError> {
-    write_with_mode(directory, name, contents, 0o666)
+    replace_file(directory, name, contents, false)
 }
 
 /// Writes and syncs a temporary file, then renames it to `name`.
-fn write_with_mode(directory: &Path, name: &str, contents: &[u8], mode: u32) -> Result<(), DataError> {
+fn replace_file(directory: &Path, name: &str, contents: &[u8], is_private: bool) -> Result<(), DataError> {
     let path = directory.join(name);
     fs::create_dir_all(directory).with_path(directory)?;
-    let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(mode))
-        .tempfile_in(directory)
-        .with_path(directory)?;
+    let mut file = create_temporary_file(directory, is_private).with_path(directory)?;
     file.write_all(contents).and_then(|()| file.as_file().sync_data()).with_path(&path)?;
     file.persist(&path).map_err(|error| error.error).with_path(&path)?;
-    File::open(directory).and_then(|handle| handle.sync_all()).with_path(directory)
+    sync_directory(directory).with_path(directory)
 }

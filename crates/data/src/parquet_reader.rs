@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
 use std::sync::Once;
@@ -13,6 +12,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use parquet::schema::types::Type;
+use shapeshift_platform::files::read_exact_at;
 
 use crate::error::{DataError, WithPath};
 use crate::reader::{Record, RecordKind, RecordSink, describe_missing_field, describe_wrong_type};
@@ -92,12 +92,12 @@ fn is_concatenation(file: &File, metadata: &ParquetMetaData) -> io::Result<bool>
     };
     let data_end = metadata.row_groups().iter().flat_map(|group| group.columns()).filter_map(get_end_offset).max();
     let (trailer_offset, mut footer_size) = (file.metadata()?.len().saturating_sub(TRAILER_BYTES), [0; 4]);
-    file.read_exact_at(&mut footer_size, trailer_offset)?;
+    read_exact_at(file, &mut footer_size, trailer_offset)?;
     let footer_offset = trailer_offset.saturating_sub(u32::from_le_bytes(footer_size).into());
     let scan_end = footer_offset.saturating_sub(data_end.unwrap_or(0));
     for offset in (0..scan_end).step_by(SCAN_BUFFER_BYTES as usize) {
         let mut buffer = vec![0; (scan_end - offset).min(SCAN_BUFFER_BYTES) as usize + FILE_BOUNDARY.len()];
-        file.read_exact_at(&mut buffer, offset)?;
+        read_exact_at(file, &mut buffer, offset)?;
         if memchr::memmem::find(&buffer, FILE_BOUNDARY).is_some() {
             return Ok(true);
         }

@@ -1,9 +1,9 @@
 //! Finds the files of the training and validation corpora.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
+use shapeshift_platform::files::read_path_id;
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{DataError, WithPath};
@@ -76,7 +76,7 @@ fn select_distinct_files(files: Vec<PathBuf>, summary: &mut CorpusSummary) -> Re
             let reason = "found a pipe, socket or device, expected a regular file; write the corpus to a file first";
             return Err(DataError::from_invalid_file(&path, reason));
         }
-        if inodes.insert((metadata.dev(), metadata.ino())) {
+        if inodes.insert(read_path_id(&path).with_path(&path)?) {
             distinct_files.push(path);
         } else {
             summary.skipped_paths.insert(path, SkipReason::Duplicate);
@@ -87,7 +87,7 @@ fn select_distinct_files(files: Vec<PathBuf>, summary: &mut CorpusSummary) -> Re
 
 /// Divides `files` into those that are also among `other_files`, under any name, and the rest.
 fn partition_files(files: &[PathBuf], other_files: &[PathBuf]) -> (Vec<PathBuf>, Vec<PathBuf>) {
-    let get_inode = |path: &PathBuf| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    let get_inode = |path: &PathBuf| read_path_id(path).ok();
     let other_inodes: BTreeSet<_> = other_files.iter().filter_map(get_inode).collect();
     files.iter().cloned().partition(|path| get_inode(path).is_some_and(|inode| other_inodes.contains(&inode)))
 }

@@ -135,7 +135,7 @@ impl Curves {
     pub(crate) fn write_file(&self, path: &Path) -> io::Result<()> {
         let temporary_path = path.with_added_extension("partial");
         std::fs::write(&temporary_path, serde_json::to_vec(self)?)?;
-        std::fs::File::open(&temporary_path)?.sync_data()?;
+        shapeshift_platform::files::sync_file(&temporary_path)?;
         std::fs::rename(temporary_path, path)
     }
 }

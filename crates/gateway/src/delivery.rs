@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
-use rustix::net::RecvFlags;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -129,7 +129,7 @@ impl AsyncWrite for ClientStream {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         // The first write to a connection that the client has closed succeeds, and the runtime may not have reported
         // the end of the input yet, for example after this process was suspended.
-        let is_closed = || rustix::net::recv(&self.socket, &mut [0; 1], RecvFlags::PEEK) == Ok((0, 0));
+        let is_closed = || matches!(SockRef::from(&self.socket).peek(&mut [std::mem::MaybeUninit::uninit()]), Ok(0));
         if self.unflushed_frames.0.borrow().is_some() && is_closed() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }

@@ -14,7 +14,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustix::process::{Resource, getrlimit};
+use shapeshift_platform::process::get_descriptor_limit;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -67,7 +67,7 @@ impl GatewayConfig {
     /// Returns `max_connection_count`, lowered so that accepted and refused connections cannot exhaust the process's
     /// descriptors. Their limit can change while it runs.
     fn compute_connection_limit(&self) -> usize {
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+        let descriptor_limit = get_descriptor_limit().unwrap_or(u64::MAX) as usize;
         let available_count = descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
         let connection_count = available_count.saturating_sub(MAX_REFUSED_CONNECTION_COUNT).max(available_count / 2);
         self.max_connection_count.min(connection_count)

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use shapeshift_backend_gpu::take_busy_duration;
 use shapeshift_model::compute::Garbage;
+use shapeshift_platform::process::{get_thread_cpu_time, lower_thread_priority};
 use shapeshift_protocol::io::{Input, JobLane, JobPriority, ScheduledJob};
 
 use crate::backend::NodeBackend;
@@ -90,14 +91,13 @@ impl ComputePool {
         let (thread_count, slowdown) =
             (if matches!(lane, JobLane::Chunk | JobLane::Data) { 1 } else { self.thread_count.get() }, self.slowdown);
         std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
-            lower_thread_priority(if lane == JobLane::Inference {
-                INFERENCE_NICE_INCREMENT
-            } else {
-                COMPUTE_NICE_INCREMENT
-            });
+            let nice_increment =
+                if lane == JobLane::Inference { INFERENCE_NICE_INCREMENT } else { COMPUTE_NICE_INCREMENT };
+            lower_thread_priority(nice_increment);
             // A pool shared between lanes could make a forward pass steal, and wait for, a whole fold.
             let _pool = rayon::ThreadPoolBuilder::new()
                 .num_threads(thread_count)
+                .start_handler(move |_| lower_thread_priority(nice_increment))
                 .use_current_thread()
                 .build()
                 .inspect_err(|error| tracing::warn!(%error, thread_count, "cannot start compute threads"));
@@ -126,17 +126,6 @@ impl Drop for ComputePool {
 
 fn is_gpu_pass(job: &ScheduledJob, backend: &dyn NodeBackend) -> bool {
     job.is_independent && backend.get_device_status().gpu_name.is_some()
-}
-
-fn get_thread_cpu_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
-/// On Linux the nice value belongs to the thread, and threads that it starts inherit it.
-fn lower_thread_priority(nice_increment: i32) {
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(nice_increment);
-    }
 }
 
 /// A blocking queue that is ordered by priority, then by arrival. `None` means closed.

@@ -1,12 +1,11 @@
 //! The layout of a node's directory.
 
-use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shapeshift_platform::files;
 
 use crate::error::NodeError;
 
@@ -68,6 +67,11 @@ impl NodeDirectory {
         self.0.join("curves.json")
     }
 
+    /// Why the handover before the present pause has failed.
+    pub(crate) fn get_handover_failure_path(&self) -> PathBuf {
+        self.0.join("handover-failure.txt")
+    }
+
     /// The traffic of the present month.
     pub(crate) fn get_traffic_path(&self) -> PathBuf {
         self.0.join("traffic.json")
@@ -81,8 +85,7 @@ impl NodeDirectory {
 
 /// Creates `directory` and its missing ancestors, accessible only to their owner.
 pub fn create_private_directory(directory: &Path) -> Result<(), NodeError> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
-    result.map_err(NodeError::describe_io("create directory", directory))
+    files::create_private_directory(directory).map_err(NodeError::describe_io("create directory", directory))
 }
 
 /// Reads and parses a JSON file.
@@ -107,11 +110,14 @@ pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<(), NodeError>
     }
     let temporary_path = path.with_added_extension("partial");
     let replace_file = || {
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        let _ = std::fs::remove_file(&temporary_path);
+        let mut file = files::create_secret_file(&temporary_path)?;
+        files::copy_owner(path, &file);
         file.write_all(contents)?;
         file.sync_data()?;
+        drop(file);
         std::fs::rename(&temporary_path, path)?;
-        File::open(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")))?.sync_all()
+        files::sync_directory(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")))
     };
     replace_file()
         .inspect_err(|_| drop(std::fs::remove_file(&temporary_path)))

@@ -27,7 +27,6 @@ mod machine_claim;
 mod memory;
 mod overview;
 mod recording;
-mod resources;
 mod rolling_file;
 mod run_log;
 mod serving;
@@ -53,15 +52,16 @@ pub use import::get_stage_file_name;
 pub use inspection::{MachineAssessment, Reachability, RunInspection, assess_machine, inspect_run};
 pub use memory::{MemoryModel, Processor, get_memory_budget_bytes};
 pub use recording::{Record, read_recording};
-pub use resources::{
-    get_available_disk_bytes, get_available_memory_bytes, get_peak_memory_bytes, get_total_memory_bytes,
-    read_resident_bytes,
-};
 pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};
 pub use settings::{Limits, NodeSettings, Supervision};
 pub use shapeshift_backend_gpu::{DeviceSelection, GpuProfile};
 pub use shapeshift_model::compute::ArithmeticFault;
+use shapeshift_platform::resources;
+pub use shapeshift_platform::resources::{
+    get_available_disk_bytes, get_available_memory_bytes, get_peak_memory_bytes, get_total_memory_bytes,
+    read_resident_bytes,
+};
 pub use start::{StartOptions, StartedNode};
 pub use stopped::StoppedNode;
 pub use work_summary::WorkSummary;

@@ -1,9 +1,10 @@
 //! Append-only line files of bounded size, for the event history and the log.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+
+use shapeshift_platform::files::{create_private_options, read_exact_at, read_file_id, read_path_id};
 
 /// Writes lines to `path`. At `max_bytes` the file is renamed to `path.1`, which replaces the previous one.
 pub struct RollingFile {
@@ -18,7 +19,7 @@ pub struct RollingFile {
 impl RollingFile {
     /// Opens `path` for appending.
     pub fn open(path: &Path, max_bytes: u64) -> io::Result<Self> {
-        let file = OpenOptions::new().create(true).read(true).append(true).mode(0o600).open(path)?;
+        let file = create_private_options().create(true).read(true).append(true).open(path)?;
         let byte_count = file.metadata()?.len();
         Ok(Self { path: path.to_owned(), file, byte_count, max_bytes, needs_termination: true })
     }
@@ -26,7 +27,9 @@ impl RollingFile {
     /// Terminates a line that a crash or a full disk left incomplete, so that it does not corrupt the next one.
     fn terminate_last_line(&mut self) -> io::Result<()> {
         let mut last_byte = [b'\n'];
-        self.file.read_at(&mut last_byte, self.file.metadata()?.len().saturating_sub(1))?;
+        if let Some(offset) = self.file.metadata()?.len().checked_sub(1) {
+            read_exact_at(&self.file, &mut last_byte, offset)?;
+        }
         if last_byte == [b'\n'] { Ok(()) } else { self.file.write_all(b"\n") }
     }
 
@@ -89,9 +92,8 @@ impl LineFollower {
     }
 
     fn open_replacement(&self) -> Option<File> {
-        let open_inode = self.reader.as_ref().and_then(|reader| reader.get_ref().metadata().ok()).map(|it| it.ino());
-        let current_inode = std::fs::metadata(&self.path).ok()?.ino();
-        (open_inode != Some(current_inode)).then(|| File::open(&self.path).ok()).flatten()
+        let open_id = self.reader.as_ref().and_then(|reader| read_file_id(reader.get_ref()).ok());
+        (open_id != Some(read_path_id(&self.path).ok()?)).then(|| File::open(&self.path).ok()).flatten()
     }
 
     fn drain_reader(&mut self, lines: &mut Vec<Vec<u8>>) {

@@ -74,6 +74,7 @@ impl StartedNode {
                 check_speed(&genesis.config, &settings)?;
             }
         }
+        let _ = std::fs::remove_file(directory.get_handover_failure_path());
         let backend = create_backend(&settings);
         let memory_budget = MemoryBudget::new(&settings);
         let supervision = settings.supervision.clone().unwrap_or_default();

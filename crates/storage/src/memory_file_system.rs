@@ -178,7 +178,7 @@ impl FileSystem for MemoryFileSystem {
         let inode = disk.get_inode(name)?;
         if inode.failing_read_count > 0 {
             inode.failing_read_count -= 1;
-            return Err(rustix::io::Errno::IO.into());
+            return Err(shapeshift_platform::files::create_device_error());
         }
         Ok(inode.bytes.clone())
     }

@@ -1,9 +1,10 @@
 //! The operating system's file system.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+
+use shapeshift_platform::files;
 
 use crate::{FileSystem, StorageError};
 
@@ -11,21 +12,18 @@ use crate::{FileSystem, StorageError};
 #[derive(Debug)]
 pub struct OsFileSystem {
     directory: PathBuf,
-    /// Holds the `flock`.
-    directory_handle: File,
+    _lock: File,
 }
 
 impl OsFileSystem {
-    /// Opens and locks `directory`, creating it and its missing ancestors with mode 0700.
+    /// Opens and locks `directory`, creating it and its missing ancestors for only this user.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self, StorageError> {
         let directory = directory.as_ref().to_path_buf();
         let describe_error = |operation, source| StorageError::Io { operation, path: directory.clone(), source };
         create_directory(&directory).map_err(|source| describe_error("create directory", source))?;
-        let directory_handle = File::open(&directory).map_err(|source| describe_error("open", source))?;
-        match directory_handle.try_lock() {
-            Ok(()) => Ok(Self { directory, directory_handle }),
-            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { directory }),
-            Err(TryLockError::Error(source)) => Err(describe_error("lock", source)),
+        match files::try_lock_directory(&directory).map_err(|source| describe_error("lock", source))? {
+            Some(_lock) => Ok(Self { directory, _lock }),
+            None => Err(StorageError::Locked { directory }),
         }
     }
 }
@@ -34,8 +32,9 @@ impl OsFileSystem {
 fn create_directory(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-    directory.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
+    files::create_private_directory(&directory)?;
+    files::check_file_system(&directory)?;
+    directory.ancestors().skip(1).take(missing_count).try_for_each(files::sync_directory)
 }
 
 impl FileSystem for OsFileSystem {
@@ -48,7 +47,7 @@ impl FileSystem for OsFileSystem {
         for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
             if entry.file_type()?.is_file() {
-                names.extend(entry.file_name().into_string());
+                names.extend(entry.file_name().into_string().ok().filter(|name| !files::is_internal_name(name)));
             }
         }
         Ok(names)
@@ -63,7 +62,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        OpenOptions::new().append(true).create(true).mode(0o600).open(self.directory.join(name))?.write_all(bytes)
+        files::create_private_options().append(true).create(true).open(self.directory.join(name))?.write_all(bytes)
     }
 
     fn truncate_file(&self, name: &str, byte_count: u64) -> io::Result<()> {
@@ -71,7 +70,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
-        File::open(self.directory.join(name))?.sync_data()
+        files::sync_file(&self.directory.join(name))
     }
 
     fn rename_file(&self, source_name: &str, target_name: &str) -> io::Result<()> {
@@ -86,6 +85,6 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory_handle.sync_all()
+        files::sync_directory(&self.directory)
     }
 }

@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use shapeshift_platform::files::read_exact_at;
 use tempfile::{NamedTempFile, TempPath};
 
 /// Stores immutable byte strings. Every call blocks.
@@ -37,7 +37,7 @@ impl SpooledFile for TempPath {
 /// Reads `range` of the file at `path`.
 pub fn read_file_range(path: &Path, range: Range<usize>) -> io::Result<Bytes> {
     let mut bytes = vec![0; range.len()];
-    File::open(path)?.read_exact_at(&mut bytes, range.start as u64)?;
+    read_exact_at(&File::open(path)?, &mut bytes, range.start as u64)?;
     Ok(bytes.into())
 }
 

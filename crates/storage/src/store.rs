@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::io::Errno;
+use shapeshift_platform::files::is_device_error;
 
 use crate::log_format::{FORMAT_VERSION, UnsupportedVersion, decode_log, encode_records};
 use crate::{FileSystem, StorageError};
@@ -138,10 +138,6 @@ fn read_with_retries(file_system: &impl FileSystem, name: &str) -> io::Result<Ve
         }
     }
     file_system.read_file(name)
-}
-
-fn is_device_error(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// Returns the contents of `name`. A file with a bad sector reads as zeros, which its caller repairs like other damage.

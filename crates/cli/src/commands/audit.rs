@@ -18,7 +18,7 @@ use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::progress::print_line;
 use crate::report::ReportOptions;
 use crate::run_config::RunOptions;
-use crate::runtime::raise_descriptor_limit;
+use crate::runtime::raise_process_limits;
 
 /// Shorter than a real run's, so that the strategies span many epochs. It only helps the coalition against pacing.
 const DEFAULT_ROTATION_INTERVAL: Duration = Duration::from_secs(2);
@@ -86,7 +86,8 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    raise_descriptor_limit();
+    anyhow::ensure!(shapeshift_platform::process::HAS_SIGNALS, "`audit` needs Unix signals");
+    raise_process_limits();
     let mut config = arguments.run.build_config()?;
     config.rotation.interval = arguments.run.rotation_interval.unwrap_or(DEFAULT_ROTATION_INTERVAL);
     config.placement.unguarded_stages = arguments.unguarded_stages.clone().or(config.placement.unguarded_stages);

@@ -21,7 +21,7 @@ use crate::founder::{
 };
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
-use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
+use crate::runtime::{StopSignals, block_on, raise_process_limits};
 
 const PROPOSAL_VALIDITY: Duration = Duration::from_secs(3600);
 /// Long enough for three rotations at the default interval, and short enough to end within two minutes on any machine.
@@ -48,7 +48,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    raise_descriptor_limit();
+    raise_process_limits();
     arguments.report.check_path(Some(&std::path::absolute(&arguments.cluster.data_dir)?))?;
     arguments.cluster.http.map(check_http_address).transpose()?;
     let cluster = open_cluster(&arguments.cluster)?;

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, write_json};
+use shapeshift_platform::process::Restarter;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, SecretKey};
 use shapeshift_testbed::cluster::exit_with_supervisor;
@@ -18,9 +19,9 @@ use crate::device::DeviceOption;
 use crate::exit_code::InvalidOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
 use crate::limit_options::LimitOptions;
-use crate::node_process::{Restarter, run_node};
+use crate::node_process::run_node;
 use crate::progress::print_error_line;
-use crate::runtime::{block_on, raise_descriptor_limit};
+use crate::runtime::{block_on, raise_process_limits};
 
 /// Every option is stored in the data directory, so a restart needs only --data-dir.
 #[derive(clap::Args)]
@@ -89,9 +90,14 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let restarter = Restarter::new(&arguments.data_dir)?;
+    let restarter = {
+        let mut directory_option = std::ffi::OsString::from("--data-dir=");
+        directory_option.push(&arguments.data_dir);
+        // The first command's options would undo `limit`.
+        Restarter::new(&["node".as_ref(), &directory_option]).context("cannot prepare this process's restarts")?
+    };
     crate::process_tuning::configure_node_memory();
-    raise_descriptor_limit();
+    raise_process_limits();
     let (options, _lock) = prepare_directory(arguments)?;
     crate::logging::log_to_file(&options.directory.get_log_path())?;
     block_on(run_node(options, restarter)).inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))

@@ -7,7 +7,7 @@ use shapeshift_testbed::units::BitRate;
 
 use crate::address::parse_listen_address;
 use crate::progress::{print_line, write_with_timeout};
-use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
+use crate::runtime::{StopSignals, block_on, raise_process_limits};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,7 +20,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    raise_descriptor_limit();
+    raise_process_limits();
     crate::logging::log_to_writer(std::io::stderr())?;
     let client_limit_bits_per_second = arguments.max_client_rate.map(|rate| rate.0);
     block_on(async {

@@ -25,7 +25,7 @@ pub struct PendingProposal {
 }
 
 fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
-    File::open(path.with_file_name("."))?.sync_all()
+    shapeshift_platform::files::sync_directory(&path.with_file_name("."))
 }
 
 impl PendingProposal {
@@ -84,7 +84,11 @@ impl PendingProposal {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        let proposal = std::io::read_to_string(&file)?.parse()?;
+        let proposal = match std::io::read_to_string(&file) {
+            // On Windows, another command's lock also prevents reading.
+            Err(_) if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) => return Ok(None),
+            result => result?.parse()?,
+        };
         if !is_match(&proposal) {
             return Ok(None);
         }

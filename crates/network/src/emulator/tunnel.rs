@@ -11,8 +11,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use shapeshift_platform::readiness::{CAN_POLL_BY_TIMER, ReadRegistration};
 use socket2::SockRef;
-use tokio::io::{Interest, unix::AsyncFd};
 
 use super::LinkConditions;
 
@@ -23,7 +23,7 @@ const MAX_READS_PER_INTERVAL: u32 = 4;
 
 pub(super) struct TunnelSocket {
     socket: Arc<UdpSocket>,
-    registration: Option<AsyncFd<Arc<UdpSocket>>>,
+    registration: Option<ReadRegistration>,
     /// Zero unless every sender shares this host's clock, which cancels the time spent in the buffer.
     usable_buffer_bytes: f64,
     /// When the socket was last found empty.
@@ -33,7 +33,8 @@ pub(super) struct TunnelSocket {
 impl TunnelSocket {
     pub fn new(socket: UdpSocket) -> io::Result<Self> {
         let is_loopback = socket.local_addr()?.ip().is_loopback();
-        let buffer_bytes = if is_loopback { SockRef::from(&socket).recv_buffer_size()? } else { 0 };
+        let buffer_bytes =
+            if is_loopback && CAN_POLL_BY_TIMER { SockRef::from(&socket).recv_buffer_size()? } else { 0 };
         Ok(Self {
             socket: Arc::new(socket),
             registration: None,
@@ -58,8 +59,10 @@ impl TunnelSocket {
     ) -> io::Result<Option<(usize, SocketAddr)>> {
         let now = Instant::now();
         if let Some(registration) = &self.registration {
-            while let Poll::Ready(guard) = registration.poll_read_ready(context) {
-                if let Ok(result) = guard?.try_io(|_| self.socket.recv_from(buffer)) {
+            while let Poll::Ready(result) = registration.poll_read(context, || self.socket.recv_from(buffer)) {
+                // Windows reports here that an earlier datagram has met a closed port.
+                let retried_kinds = [io::ErrorKind::WouldBlock, io::ErrorKind::ConnectionReset];
+                if !result.as_ref().is_err_and(|error| retried_kinds.contains(&error.kind())) {
                     return result.map(Some);
                 }
             }
@@ -77,7 +80,6 @@ impl TunnelSocket {
 
     /// Returns when the timer must fire, given the next delivery time. If that is too late for unread datagrams, it
     /// arranges a wakeup on arrival.
-    #[allow(deprecated, reason = "the replacement is unsafe; a socket that is never swapped is sound here")]
     pub fn prepare_wait(
         &mut self,
         context: &mut Context,
@@ -90,8 +92,8 @@ impl TunnelSocket {
             return Ok(Some(delivery_time.min(self.drain_time + interval)));
         }
         if self.registration.is_none() {
-            let registration = AsyncFd::with_interest(self.socket.clone(), Interest::READABLE)?;
-            if self.registration.insert(registration).poll_read_ready(context).is_ready() {
+            let registration = ReadRegistration::new(&self.socket)?;
+            if self.registration.insert(registration).poll_read(context, || Ok(())).is_ready() {
                 context.waker().wake_by_ref();
             }
         }

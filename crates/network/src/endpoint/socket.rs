@@ -18,8 +18,8 @@ use noq::{
     udp::{RecvMeta, Transmit, UdpSocketState},
 };
 use parking_lot::Mutex;
-use socket2::SockRef;
-use tokio::io::{Interest, unix::AsyncFd};
+use shapeshift_platform::readiness::{CAN_POLL_BY_TIMER, ReadRegistration};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use super::{MAX_STANDARD_DATAGRAM_BYTES, MIN_FULL_DATAGRAM_BYTES, jumbo::JUMBO_MTU};
 use crate::{
@@ -44,7 +44,7 @@ pub(super) struct QuicSocket {
     estimator: Arc<Mutex<UplinkEstimator>>,
     timers: Timers,
     /// `None` while `read_timer` replaces it.
-    registration: Option<AsyncFd<Arc<UdpSocket>>>,
+    registration: Option<ReadRegistration>,
     read_timer: Timer,
     read_interval: Duration,
     /// The bytes of full datagrams since the socket was last empty.
@@ -55,7 +55,13 @@ pub(super) struct QuicSocket {
 
 impl QuicSocket {
     pub fn bind(address: SocketAddr, estimator: &Arc<Mutex<UplinkEstimator>>, timers: &Timers) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            // On Windows, `[::]` otherwise excludes IPv4.
+            let _ = socket.set_only_v6(false);
+        }
+        socket.bind(&address.into())?;
+        let socket = UdpSocket::from(socket);
         // Some systems refuse a size above their limit instead of capping it. The default size also works.
         let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES);
         let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES);
@@ -75,11 +81,10 @@ impl QuicSocket {
     }
 
     /// Chooses between the reactor and the timer, after the socket has been emptied.
-    #[allow(deprecated, reason = "the replacement is unsafe; a socket that is never swapped is sound here")]
     fn prepare_wait(&mut self) -> io::Result<()> {
         let (now, read_bytes) = (Instant::now(), std::mem::take(&mut self.read_bytes));
         let is_within_train = match self.registration {
-            _ if read_bytes == 0 => false,
+            _ if read_bytes == 0 || !CAN_POLL_BY_TIMER => false,
             Some(_) => read_bytes < EFFICIENT_READ_BYTES[0] && now - self.drain_time < 4 * self.read_interval,
             None => read_bytes < EFFICIENT_READ_BYTES[1],
         };
@@ -90,7 +95,7 @@ impl QuicSocket {
             self.registration = None;
             self.read_timer.set_window(now + self.read_interval / 2, now + self.read_interval);
         } else if self.registration.is_none() {
-            self.registration = Some(AsyncFd::with_interest(self.socket.clone(), Interest::READABLE)?);
+            self.registration = Some(ReadRegistration::new(&self.socket)?);
         }
         Ok(())
     }
@@ -117,8 +122,7 @@ impl AsyncUdpSocket for QuicSocket {
         loop {
             let mut receive_datagrams = || self.state.recv((&*self.socket).into(), buffers, metadata);
             let result = if let Some(registration) = &self.registration {
-                let mut guard = ready!(registration.poll_read_ready(context))?;
-                guard.try_io(|_| receive_datagrams()).unwrap_or_else(|_| Err(io::ErrorKind::WouldBlock.into()))
+                ready!(registration.poll_read(context, receive_datagrams))
             } else {
                 ready!(Pin::new(&mut self.read_timer).poll(context));
                 receive_datagrams()

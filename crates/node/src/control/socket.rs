@@ -1,61 +1,30 @@
-//! An owner-only Unix socket in a directory, carrying length-prefixed JSON frames.
+//! Length-prefixed JSON frames over a directory's owner-only socket.
 
-use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shapeshift_platform::local_socket::{LocalListener, LocalStream, connect_to_directory};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{UnixListener, UnixStream};
 
-const SOCKET_FILE_NAME: &str = "control.sock";
 const FORMAT_VERSION: u8 = 1;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 
-/// The address of a directory's socket. `sun_path` holds only 108 bytes, so on Linux the address goes through a
-/// descriptor of the directory, which stays open as long as this value.
-struct SocketAddress {
-    path: PathBuf,
-    _directory: File,
-}
-
-impl SocketAddress {
-    fn resolve(directory: &Path) -> io::Result<Self> {
-        let file = File::open(directory)?;
-        let alias = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
-        let parent = if alias.is_dir() { &alias } else { directory };
-        Ok(Self { path: parent.join(SOCKET_FILE_NAME), _directory: file })
-    }
-}
-
 /// Accepts connections from processes of the same user.
-pub struct Listener(UnixListener);
+pub struct Listener(LocalListener);
 
 impl Listener {
     /// Replaces the socket in `directory`. The caller must hold that directory's lock.
     pub fn bind(directory: &Path) -> io::Result<Self> {
-        let address = SocketAddress::resolve(directory)?;
-        match std::fs::remove_file(&address.path) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => {}
-        }
-        let listener = UnixListener::bind(&address.path)?;
-        std::fs::set_permissions(&address.path, Permissions::from_mode(0o600))?;
-        Ok(Self(listener))
+        LocalListener::bind(directory).map(Self)
     }
 
-    /// Waits for the next connection from this process's user or from root.
+    /// Waits for the next connection from this process's user or from an administrator.
     pub async fn accept(&self) -> Connection {
-        let user_id = rustix::process::geteuid().as_raw();
         loop {
             match self.0.accept().await {
-                Ok((stream, _)) if stream.peer_cred().is_ok_and(|peer| [0, user_id].contains(&peer.uid())) => {
-                    return Connection(stream);
-                }
-                Ok(_) => tracing::warn!("refused a control connection from another user"),
+                Ok(stream) => return Connection(stream),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a control connection");
                     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
@@ -66,13 +35,12 @@ impl Listener {
 }
 
 /// One end of a control connection.
-pub struct Connection(UnixStream);
+pub struct Connection(LocalStream);
 
 impl Connection {
     /// Connects to the process that listens in `directory`.
     pub async fn connect(directory: &Path) -> io::Result<Self> {
-        let address = SocketAddress::resolve(directory)?;
-        Ok(Self(UnixStream::connect(&address.path).await?))
+        connect_to_directory(directory).await.map(Self)
     }
 
     /// Sends one frame.
@@ -118,8 +86,12 @@ fn check_frame_length(byte_count: usize) -> io::Result<usize> {
     Ok(byte_count)
 }
 
-#[cfg(test)]
+#[cfg(all(test, unix))]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use tokio::net::UnixStream;
+
     use super::*;
 
     #[tokio::test]
@@ -129,7 +101,7 @@ mod tests {
         std::fs::create_dir(&directory).unwrap();
         drop(Listener::bind(&directory).unwrap());
         let listener = Listener::bind(&directory).unwrap();
-        let mode = std::fs::metadata(directory.join(SOCKET_FILE_NAME)).unwrap().permissions().mode();
+        let mode = std::fs::metadata(directory.join("control.sock")).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600);
 
         let mut client = Connection::connect(&directory).await.unwrap();

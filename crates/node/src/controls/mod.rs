@@ -27,7 +27,7 @@ pub use self::schedule::DailySchedule;
 pub use self::standby::Standby;
 use self::traffic::MonthlyTraffic;
 use crate::dataset::run_blocking;
-use crate::directory::NodeDirectory;
+use crate::directory::{NodeDirectory, write_private_file};
 use crate::error::NodeError;
 use crate::settings::{Limits, NodeSettings};
 
@@ -151,6 +151,12 @@ impl ControlMonitor {
                 (write_time, written_bytes) = (Instant::now(), byte_count);
             }
         }
+    }
+
+    /// Tells the next process why the run may still need this node's copy.
+    pub async fn store_handover_failure(&self, reason: String) {
+        let path = self.controls.directory.get_handover_failure_path();
+        let _ = run_blocking(move || write_private_file(&path, reason.as_bytes())).await;
     }
 
     /// Stores the count of traffic, before the process ends.

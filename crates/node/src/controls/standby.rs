@@ -20,8 +20,8 @@ pub struct Standby {
 }
 
 impl Standby {
-    /// `handover_failure` says why the run may still need the copy that the previous process held.
-    pub fn new(controls: Arc<Controls>, handover_failure: Option<String>) -> Arc<Self> {
+    pub fn new(controls: Arc<Controls>) -> Arc<Self> {
+        let handover_failure = std::fs::read_to_string(controls.directory.get_handover_failure_path()).ok();
         let (mut status, identity) = (Status::default(), controls.identity);
         let mut metrics = NodeMetrics { pid: std::process::id(), is_standby: true, ..NodeMetrics::default() };
         if let Ok(Some(node)) = StoppedNode::read(&controls.directory) {

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shapeshift_data::{DataError, DatasetFile, DatasetManifest, VerifiedReader};
+use shapeshift_platform::files::read_timestamps;
 use shapeshift_protocol::status::DownloadProgress;
 use shapeshift_storage::ARCHIVE_SUFFIX;
 use tokio::sync::watch;
@@ -207,10 +207,6 @@ fn list_batch_files(manifest: &DatasetManifest, start_index: usize) -> (Vec<Data
         end_index += 1;
     }
     (files, end_index)
-}
-
-fn read_timestamps(path: &Path) -> Option<[i64; 4]> {
-    path.metadata().ok().map(|it| [it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()])
 }
 
 /// Returns a value that changes when a local copy of one of `files` is written, replaced or deleted.

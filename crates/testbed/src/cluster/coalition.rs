@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use rand::seq::IteratorRandom;
-use rustix::process::Signal;
 use shapeshift_node::{NodeDirectory, Prompt, PromptRequest, Record, read_recording};
+use shapeshift_platform::Signal;
 use shapeshift_protocol::inference::Sampling;
 
 use super::Cluster;
@@ -84,7 +84,7 @@ fn has_current_stage(node: &ClusterNode) -> bool {
 
 fn request_departure(node: &mut ClusterNode) {
     node.is_leaving = node.get_process_id().is_some();
-    node.send_signal(Signal::TERM);
+    node.send_signal(Signal::Terminate);
 }
 
 impl Coalition {
@@ -155,13 +155,13 @@ impl Coalition {
                 Strategy::Stall => {
                     self.join_run(&group, STALL_DURATION).await?;
                     let holders = self.get_coalition_nodes().iter().filter(|node| has_current_stage(node));
-                    holders.for_each(|node| node.send_signal(Signal::STOP));
+                    holders.for_each(|node| node.send_signal(Signal::Stop));
                 }
             }
         }
         if strategy == Strategy::Stall {
             self.wait_until(STALL_DURATION, |_| false).await?;
-            self.get_coalition_nodes().iter().for_each(|node| node.send_signal(Signal::CONT));
+            self.get_coalition_nodes().iter().for_each(|node| node.send_signal(Signal::Continue));
             self.join_run(&Vec::from_iter(self.honest_count..self.supervisor.nodes.len()), PROGRESS_TIMEOUT).await?;
         }
         self.finish_faults().await?;

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustix::process::Signal;
 use shapeshift_network::LinkConditions;
 use shapeshift_node::control::{Connection, ControlClient, ControlRequest};
 use shapeshift_node::{BreakpointHit, get_unix_seconds};
+use shapeshift_platform::Signal;
 use shapeshift_protocol::genesis::Contact;
 use tokio::task::JoinSet;
 
@@ -133,11 +133,11 @@ impl Supervisor {
                 self.schedule.add_task(LEAVE_POLL_INTERVAL, task);
             }
             Task::Start(node_index) => self.nodes[node_index].start_process(&self.cluster)?,
-            Task::Resume(node_index) => self.nodes[node_index].send_signal(Signal::CONT),
+            Task::Resume(node_index) => self.nodes[node_index].send_signal(Signal::Continue),
             Task::TogglePause { fault_index, elapsed, is_stopped } => {
                 let Fault { period, duration, .. } = self.cluster.scenario.faults[fault_index];
                 let period = period.filter(|_| duration.is_none_or(|duration| elapsed < duration));
-                let signal = if is_stopped && period.is_some() { Signal::STOP } else { Signal::CONT };
+                let signal = if is_stopped && period.is_some() { Signal::Stop } else { Signal::Continue };
                 let node_indices = &self.schedule.fired_faults[&fault_index].node_indices;
                 node_indices.iter().for_each(|index| self.nodes[*index].send_signal(signal));
                 if let Some(period) = period {
@@ -224,16 +224,16 @@ impl Supervisor {
                     .change_links(node_indices, |link| LinkConditions { send_delay, receive_delay, ..link })
                     .await;
             }
-            Action::Pause => Signal::STOP,
-            Action::Leave => Signal::TERM,
-            Action::Kill | Action::Restart | Action::Wipe => Signal::KILL,
+            Action::Pause => Signal::Stop,
+            Action::Leave => Signal::Terminate,
+            Action::Kill | Action::Restart | Action::Wipe => Signal::Kill,
         };
         // All signals go out before the first wait, so that the targets fail at the same moment.
         node_indices.iter().for_each(|index| self.nodes[*index].send_signal(signal));
         for &node_index in node_indices {
             let node = &mut self.nodes[node_index];
             node.is_leaving = action == Action::Leave;
-            if signal == Signal::KILL {
+            if signal == Signal::Kill {
                 node.kill_process();
             }
             if action == Action::Wipe {
@@ -272,7 +272,7 @@ impl Supervisor {
         }
         node.is_leaving = self.schedule.rng.random_bool(churn.graceful_fraction);
         if node.is_leaving {
-            node.send_signal(Signal::TERM);
+            node.send_signal(Signal::Terminate);
         } else {
             node.kill_process();
         }

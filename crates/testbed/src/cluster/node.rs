@@ -1,12 +1,11 @@
 //! One node of a local cluster, across its processes.
 
-use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Child;
 use std::time::Instant;
 
-use rustix::process::Signal;
 use shapeshift_node::{NodeDirectory, NodeStatus};
+use shapeshift_platform::Signal;
 use shapeshift_protocol::PublicKey;
 
 use super::Cluster;
@@ -97,7 +96,7 @@ impl ClusterNode {
 
     /// Sends SIGKILL, and returns once a child has released its files.
     pub fn kill_process(&mut self) {
-        self.send_signal(Signal::KILL);
+        self.send_signal(Signal::Kill);
         if let Some(Process::Child(child)) = &mut self.process {
             let _ = child.wait();
         }
@@ -115,8 +114,7 @@ impl ClusterNode {
         let exit_status = child.try_wait().ok()??;
         self.forget_process();
         self.is_removed = exit_status.code() == Some(REMOVED_EXIT_CODE);
-        let external_signals = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(|it| Some(it.as_raw()));
-        if exit_status.success() || external_signals.contains(&exit_status.signal()) {
+        if exit_status.success() || shapeshift_platform::process::was_killed(exit_status) {
             return None;
         }
         let errors = std::fs::read_to_string(self.get_error_path()).unwrap_or_default();

@@ -1,13 +1,13 @@
 //! Starts and signals node processes, and ties their lifetime to that of `local`.
 
-use std::fs::{File, OpenOptions};
-use std::os::unix::fs::OpenOptionsExt;
-use std::os::unix::process::CommandExt;
+use std::fs::File;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::Context;
-use rustix::process::{Pid, Signal};
+use shapeshift_platform::Signal;
+use shapeshift_platform::files::create_private_options;
+use shapeshift_platform::process::{detach_from_terminal, exit_with_parent};
 
 use super::Cluster;
 
@@ -18,10 +18,12 @@ const SUPERVISOR_VARIABLE: &str = "SHAPESHIFT_SUPERVISOR_PID";
 ///
 /// Call this on the main thread only: Linux sends the parent-death signal when the spawning *thread* exits.
 pub fn spawn_node(command: &[String], error_path: &Path, cluster: &Cluster) -> anyhow::Result<Child> {
-    let errors = OpenOptions::new().create(true).append(true).mode(0o600).open(error_path);
+    let errors = create_private_options().create(true).append(true).open(error_path);
     let errors = errors.with_context(|| format!("cannot open {}", error_path.display()))?;
     let mut process = Command::new(&command[0]);
     cluster.host.configure_process(&mut process, &cluster.genesis.config);
+    // Otherwise Ctrl-C would make every node announce a departure.
+    detach_from_terminal(&mut process);
     process
         .args(&command[1..])
         .env(SUPERVISOR_VARIABLE, std::process::id().to_string())
@@ -29,17 +31,13 @@ pub fn spawn_node(command: &[String], error_path: &Path, cluster: &Cluster) -> a
         .stdin(Stdio::null())
         .stdout(Stdio::null())
         .stderr(errors)
-        // Outside the terminal's process group, Ctrl-C does not make every node announce a departure.
-        .process_group(0)
         .spawn()
         .with_context(|| format!("cannot start `{}`", command.join(" ")))
 }
 
 /// Sends `signal` to a process. A process that has already exited is not an error.
 pub fn send_signal(process_id: u32, signal: Signal) {
-    if let Some(pid) = i32::try_from(process_id).ok().and_then(Pid::from_raw) {
-        let _ = rustix::process::kill_process(pid, signal);
-    }
+    let _ = shapeshift_platform::process::send_signal(process_id, signal);
 }
 
 /// Makes the calling node exit when the `local` process that holds the lock on `lock_path` does.
@@ -48,10 +46,7 @@ pub fn send_signal(process_id: u32, signal: Signal) {
 /// hand waits for the lock instead, and runs by itself if no `local` held the lock when it started.
 pub fn exit_with_supervisor(lock_path: &Path) -> anyhow::Result<()> {
     let supervisor_id = std::env::var(SUPERVISOR_VARIABLE).ok().and_then(|value| value.parse::<u32>().ok());
-    #[cfg(target_os = "linux")]
-    if let Some(supervisor_id) = supervisor_id {
-        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        anyhow::ensure!(std::os::unix::process::parent_id() == supervisor_id, "supervisor {supervisor_id} has exited");
+    if supervisor_id.map(exit_with_parent).transpose()? == Some(true) {
         return Ok(());
     }
     let Ok(lock_file) = File::open(lock_path) else { return Ok(()) };

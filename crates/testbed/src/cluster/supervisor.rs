@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rustix::process::Signal;
 use serde_json::json;
 use shapeshift_node::control::{Connection, ControlClient, ControlRequest, Listener};
 use shapeshift_node::{NodeError, NodeStatus, get_unix_seconds};
+use shapeshift_platform::Signal;
 use shapeshift_protocol::Status;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
@@ -405,7 +405,7 @@ enum SupervisorEvent {
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        self.nodes.iter().for_each(|node| node.send_signal(Signal::KILL));
+        self.nodes.iter().for_each(|node| node.send_signal(Signal::Kill));
         self.nodes.iter_mut().for_each(ClusterNode::kill_process);
     }
 }

@@ -73,6 +73,8 @@ impl Scenario {
     /// Checks the scenario against the cluster that it will run on.
     pub fn validate(&self, stage_count: usize, node_count: usize) -> anyhow::Result<()> {
         self.validate_classes()?;
+        let needs_signals = self.churn.is_some() || !self.faults.is_empty();
+        ensure!(shapeshift_platform::process::HAS_SIGNALS || !needs_signals, "churn and faults need Unix signals");
         self.churn.iter().try_for_each(Churn::validate)?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(index, stage_count, node_count).with_context(|| format!("faults[{index}]"))?;
