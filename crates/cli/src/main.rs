@@ -51,6 +51,7 @@ fn main() -> ExitCode {
         Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
         Err(error) => {
             progress::print_error_line(&format!("error: {error:#}"));
+            shapeshift_node::flush_background_writers();
             exit_code::get_exit_code(&error).into()
         }
     }

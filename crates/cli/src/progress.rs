@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io::{IsTerminal, Write};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use shapeshift_node::{BackgroundWriter, QueuedItem};
 use shapeshift_testbed::cluster::ProgressObserver;
 use shapeshift_testbed::report::StepRecord;
 
@@ -15,6 +17,12 @@ const WAIT_LINE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a node waits for one write to its terminal.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The threads of standard output and standard error, after [`start_output_threads`].
+static OUTPUT_WRITER: OnceLock<OutputWriter> = OnceLock::new();
+static ERROR_WRITER: OnceLock<OutputWriter> = OnceLock::new();
+
+type OutputWriter = BackgroundWriter<Box<dyn FnOnce() + Send>>;
+
 pub struct ProgressDisplay {
     bar: Option<ProgressBar>,
     total_steps: u64,
@@ -23,14 +31,58 @@ pub struct ProgressDisplay {
     last_wait_line: Option<(String, Instant)>,
 }
 
-/// Prints a line. A closed pipe must not end a run, so errors are ignored.
-pub fn print_line(line: &str) {
-    let _ = writeln!(std::io::stdout(), "{line}");
+/// Moves all later output of this module to threads of its own, so that a blocked stream cannot delay a signal.
+pub fn start_output_threads() -> std::io::Result<()> {
+    for (writer, thread_name) in [(&OUTPUT_WRITER, "stdout"), (&ERROR_WRITER, "stderr")] {
+        let write_batch = move |batch: Vec<QueuedItem<Box<dyn FnOnce() + Send>>>| {
+            for QueuedItem { dropped_count, item: write_output } in batch {
+                if dropped_count > 0 {
+                    let _ = writeln!(
+                        std::io::stderr(),
+                        "warning: dropped {dropped_count} writes to a blocked {thread_name}"
+                    );
+                }
+                write_output();
+            }
+        };
+        let _ = writer.set(BackgroundWriter::start_thread(thread_name, write_batch)?);
+    }
+    Ok(())
 }
 
-/// Writes `line` to standard error. Unlike `eprintln!`, it does not panic if the write fails.
+/// Waits until the queued standard output is written, which a slow reader can delay without limit.
+pub async fn wait_for_queued_output() {
+    let _ = tokio::task::spawn_blocking(|| OUTPUT_WRITER.get().map(|it| it.wait_for_queued_items(Duration::MAX))).await;
+}
+
+fn submit_write(writer: &OnceLock<OutputWriter>, write_output: impl FnOnce() + Send + 'static) {
+    match writer.get() {
+        Some(writer) => writer.queue_item(Box::new(write_output)),
+        None => write_output(),
+    }
+}
+
+/// A closed pipe must not end a run, so errors are ignored.
+fn write_line(mut stream: impl Write, line: &str) {
+    let _ = writeln!(stream, "{line}");
+}
+
+/// Writes `line` to standard output. Unlike `println!`, it does not panic if the write fails.
+pub fn print_line(line: &str) {
+    let line = line.to_owned();
+    submit_write(&OUTPUT_WRITER, move || write_line(std::io::stdout(), &line));
+}
+
+/// Like [`print_line`], for standard error.
 pub fn print_error_line(line: &str) {
-    let _ = writeln!(std::io::stderr(), "{line}");
+    let line = line.to_owned();
+    submit_write(&ERROR_WRITER, move || write_line(std::io::stderr(), &line));
+}
+
+/// Every change of a bar can draw it.
+fn update_bar(bar: &ProgressBar, update: impl FnOnce(ProgressBar) + Send + 'static) {
+    let bar = bar.clone();
+    submit_write(&OUTPUT_WRITER, move || update(bar));
 }
 
 /// Runs `write_output` on another thread and waits for at most `OUTPUT_TIMEOUT`, so that a blocked terminal stops
@@ -52,7 +104,7 @@ impl ProgressDisplay {
         let mut display =
             Self { bar, total_steps, batch_tokens, recent_intervals: VecDeque::new(), last_wait_line: None };
         display.set_total_steps(total_steps);
-        display.bar.iter().for_each(|bar| bar.set_position(saved_step));
+        display.bar.iter().for_each(|bar| update_bar(bar, move |bar| bar.set_position(saved_step)));
         display
     }
 }
@@ -60,7 +112,7 @@ impl ProgressDisplay {
 impl ProgressObserver for ProgressDisplay {
     fn set_total_steps(&mut self, total_steps: u64) {
         self.total_steps = total_steps;
-        self.bar.iter().for_each(|bar| bar.set_length(total_steps));
+        self.bar.iter().for_each(|bar| update_bar(bar, move |bar| bar.set_length(total_steps)));
     }
 
     fn set_batch_tokens(&mut self, batch_tokens: usize) {
@@ -79,8 +131,11 @@ impl ProgressObserver for ProgressDisplay {
         self.last_wait_line = None;
         match &self.bar {
             Some(bar) => {
-                bar.set_position(record.step);
-                bar.set_message(details);
+                let step = record.step;
+                update_bar(bar, move |bar| {
+                    bar.set_position(step);
+                    bar.set_message(details);
+                });
             }
             // The total is polled, so it can lag behind the first steps of an extension.
             None if record.step > self.total_steps => print_line(&format!("saved step {}/?  {details}", record.step)),
@@ -90,7 +145,8 @@ impl ProgressObserver for ProgressDisplay {
 
     fn show_wait(&mut self, reason: &str) {
         if let Some(bar) = &self.bar {
-            return bar.set_message(reason.to_owned());
+            let reason = reason.to_owned();
+            return update_bar(bar, move |bar| bar.set_message(reason));
         }
         if self.last_wait_line.as_ref().is_none_or(|(line, time)| line != reason && time.elapsed() > WAIT_LINE_INTERVAL)
         {
@@ -101,15 +157,17 @@ impl ProgressObserver for ProgressDisplay {
 
     fn show_message(&self, line: &str) {
         match &self.bar {
-            Some(bar) => bar.suspend(|| print_line(line)),
+            Some(bar) => {
+                let line = line.to_owned();
+                update_bar(bar, move |bar| bar.suspend(|| write_line(std::io::stdout(), &line)));
+            }
             None => print_line(line),
         }
     }
 
     fn finish_bar(&mut self) {
         if let Some(bar) = self.bar.take() {
-            bar.abandon();
-            drop(bar);
+            submit_write(&OUTPUT_WRITER, move || bar.abandon());
             print_line("");
         }
     }

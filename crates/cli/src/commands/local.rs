@@ -20,6 +20,7 @@ use crate::founder::{
     Execution, Founders, apply_founder_changes, fetch_ledger, get_unix_time, request_ledger, submit_action,
 };
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
+use crate::progress::{start_output_threads, wait_for_queued_output};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_process_limits};
 
@@ -52,11 +53,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.report.check_path(Some(&std::path::absolute(&arguments.cluster.data_dir)?))?;
     arguments.cluster.http.map(check_http_address).transpose()?;
     let cluster = open_cluster(&arguments.cluster)?;
+    start_output_threads()?;
     block_on(async {
         let mut signals = StopSignals::register()?;
         let mut supervisor = Supervisor::start(cluster)?;
         let result = supervise_run(&mut supervisor, &arguments, &mut signals).await;
         supervisor.stop_gateways().await;
+        drop(supervisor);
+        signals.run_until_signal(wait_for_queued_output()).await;
         result
     })
 }

@@ -15,7 +15,7 @@ use shapeshift_testbed::report::{Report, StepRecord};
 use crate::corpus::{CorpusOptions, get_validation_sequence_count};
 use crate::device::DeviceOption;
 use crate::import::{ImportOptions, check_dataset_tokenizer, import_model, read_stages};
-use crate::progress::{ProgressDisplay, print_line};
+use crate::progress::{ProgressDisplay, print_line, start_output_threads, wait_for_queued_output};
 use crate::report::ReportOptions;
 use crate::run_config::RunOptions;
 use crate::runtime::{StopSignals, block_on};
@@ -119,6 +119,7 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
         ));
         trainer = trainer.with_emulation(emulation)?;
     }
+    start_output_threads()?;
     let mut display = ProgressDisplay::new(0, total_steps, config.training.batch_tokens);
     let sequence_count = config.get_sequences_per_step() as u64;
     let mut signals = StopSignals::register()?;
@@ -152,6 +153,7 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
         ..Report::from_steps(&steps, total_steps, total_steps * config.training.batch_tokens as u64)
     };
     print_line(&report.format_summary());
+    signals.run_until_signal(wait_for_queued_output()).await;
     arguments.report.write_report(&report)?;
     validation_loss.map(drop).context("all steps are done, but the validation has failed")
 }

@@ -8,6 +8,10 @@ use rustix::process::Signal;
 
 use crate::harness::{Workspace, allocate_address, send_signal, wait_until};
 
+/// Runs a command whose standard output and error are a full pipe that nothing reads. `dd` fails once it is full.
+const BLOCKED_OUTPUT_WRAPPER: [&str; 4] =
+    ["sh", "-c", "mkfifo pipe; exec 1<>pipe; dd if=/dev/zero of=pipe oflag=nonblock; exec \"$@\" 2>&1", "sh"];
+
 #[test]
 fn joins_within_its_limits_leaves_on_sigint_and_returns_to_its_stage() {
     let workspace = Workspace::new();
@@ -49,14 +53,24 @@ fn trains_and_leaves_while_its_standard_output_blocks() {
     let mut local = workspace.spawn_local("--steps 1000000 --rotation-interval 1s --link 100mbit,40ms");
     local.wait_for_step(1);
     let token = workspace.run_successfully("invite --data-dir cluster --count 1");
-    // `dd` fails once the pipe is full, and nothing reads from it.
-    let script = "mkfifo pipe; exec 1<>pipe; dd if=/dev/zero of=pipe oflag=nonblock; exec \"$@\"";
     let arguments = format!("node --data-dir volunteer --invite {token}");
-    let mut node = workspace.spawn_wrapped_process(&["sh", "-c", script, "sh"], &arguments);
+    let mut node = workspace.spawn_wrapped_process(&BLOCKED_OUTPUT_WRAPPER, &arguments);
     workspace.wait_for_available_replica("volunteer");
     workspace.wait_for_progress("volunteer");
     send_signal(node.get_id(), Signal::TERM);
     node.wait_for_success();
+}
+
+#[test]
+fn local_stops_while_its_output_blocks() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_wrapped_process(
+        &BLOCKED_OUTPUT_WRAPPER,
+        "local --data-dir cluster --config config.toml --steps 1000000 --rotation-interval 1s",
+    );
+    workspace.wait_for_progress("cluster");
+    send_signal(local.get_id(), Signal::TERM);
+    assert_eq!(local.wait_for_exit().code(), Some(1));
 }
 
 #[test]
@@ -75,8 +89,7 @@ fn keeps_its_exit_code_when_standard_error_is_unwritable() {
 #[test]
 fn relay_stops_while_its_standard_output_blocks() {
     let (workspace, address) = (Workspace::new(), allocate_address());
-    let script = "mkfifo pipe; exec 1<>pipe; dd if=/dev/zero of=pipe oflag=nonblock; exec \"$@\"";
-    let relay = workspace.spawn_wrapped_process(&["sh", "-c", script, "sh"], &format!("relay --listen {address}"));
+    let relay = workspace.spawn_wrapped_process(&BLOCKED_OUTPUT_WRAPPER, &format!("relay --listen {address}"));
     wait_until("the relay's listener", || TcpStream::connect(address).is_ok());
     send_signal(relay.get_id(), Signal::TERM);
     let deadline = Instant::now() + Duration::from_secs(15);
