@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use shapeshift_data::{StreamDecoder, Tokenizer};
 
 use crate::backend::{GeneratedToken, GenerationEvent, Outcome, TokenSource};
+use crate::deadline::Deadline;
 use crate::delivery::Delivery;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -36,7 +37,7 @@ pub(crate) struct Answer {
     choice_index: usize,
     metrics: Arc<Metrics>,
     source: TokenSource,
-    token_timeout: Duration,
+    deadline: Deadline,
     tokenizer: Arc<Tokenizer>,
     stop_tokens: Vec<u32>,
     decoder: StreamDecoder,
@@ -61,7 +62,7 @@ impl Answer {
         metrics: Arc<Metrics>,
         (request, choice_index): (&CompletionRequest, usize),
         tokenizer: Arc<Tokenizer>,
-        token_timeout: Duration,
+        deadline: Deadline,
     ) -> Self {
         let prompt = &request.choices[choice_index].prompt.tokens;
         let context = if request.endpoint == Endpoint::Completion { &prompt[..] } else { &[] };
@@ -70,7 +71,7 @@ impl Answer {
             source,
             choice_index,
             metrics,
-            token_timeout,
+            deadline,
             stop_tokens: tokenizer.get_stop_tokens(),
             decoder: StreamDecoder::new(Arc::clone(&tokenizer), context),
             tokenizer,
@@ -109,17 +110,17 @@ impl Answer {
     }
 
     async fn receive_token(&mut self) -> Result<Arc<GeneratedToken>, ApiError> {
-        let (token_timeout, token_count) = (self.token_timeout, self.token_count);
+        let token_count = self.token_count;
+        // The time since the previous token was spent waiting for the client.
+        if token_count > 0 {
+            self.deadline.restart_timeout();
+        }
         let start_time = Instant::now();
         let token = loop {
-            let event = tokio::time::timeout(token_timeout, self.source.events.next())
-                .await
-                .map_err(|_| {
-                    ApiError::from_unavailable(format!("no token arrived within token_timeout {token_timeout:?}"))
-                })?
-                .ok_or_else(|| {
-                    ApiError::from_unavailable(format!("generation was interrupted after {token_count} tokens"))
-                })??;
+            let event = self.deadline.run_until_expiry(self.source.events.next()).await?.ok_or_else(|| {
+                ApiError::from_unavailable(format!("generation was interrupted after {token_count} tokens"))
+            })??;
+            self.deadline.restart_timeout();
             if let GenerationEvent::Token(token) = event {
                 break token;
             }

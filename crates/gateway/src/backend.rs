@@ -1,6 +1,7 @@
 //! The interface between the HTTP layer and the cluster that generates tokens.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
@@ -23,6 +24,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the model that a request's `model` selects.
     fn find_model<'a>(&'a self, name: Option<&'a str>) -> ModelLookup<'a>;
+
+    /// How long a request may wait for the backend, in total, without a [`GenerationEvent`].
+    fn get_progress_timeout(&self) -> Duration;
 
     /// Checks that `api_key` exists. It is called before the request body is read.
     fn authenticate(&self, api_key: &str) -> Authentication<'_>;
@@ -58,7 +62,7 @@ pub struct TokenSource {
 #[derive(Clone)]
 pub enum GenerationEvent {
     Token(Arc<GeneratedToken>),
-    /// The next token is delayed by prompts that are advancing. It restarts `token_timeout`.
+    /// The next token is delayed by prompts that are advancing. It restarts [`Backend::get_progress_timeout`].
     Progress,
 }
 

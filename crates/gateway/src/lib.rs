@@ -9,6 +9,7 @@ mod body;
 mod cors;
 mod curves;
 mod dashboard;
+mod deadline;
 mod delivery;
 mod echo;
 mod error;

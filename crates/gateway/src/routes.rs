@@ -18,6 +18,7 @@ use crate::answer::Answer;
 use crate::backend::{AccountStatus, Backend, GenerationRequest, ReadConsistency, Refusal, ServedModel};
 use crate::body::BodyReader;
 use crate::cors::allow_api_origins;
+use crate::deadline::{Deadline, enforce_deadline};
 use crate::delivery::{Delivery, UnflushedFrames};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -32,7 +33,6 @@ const MAX_CONCURRENT_TOKENIZATIONS: usize = 2;
 struct ApiState {
     backend: Arc<dyn Backend>,
     metrics: Arc<Metrics>,
-    config: GatewayConfig,
     body_reader: BodyReader,
     start_time: u64,
     next_generation_id: AtomicU64,
@@ -50,9 +50,8 @@ pub(crate) fn create_router(
     is_server_aborting: Arc<AtomicBool>,
 ) -> Router {
     let state = ApiState {
-        backend,
+        backend: Arc::clone(&backend),
         metrics: Arc::clone(&metrics),
-        config,
         body_reader: BodyReader::new(config),
         start_time: get_unix_time(),
         next_generation_id: AtomicU64::new(0),
@@ -60,8 +59,8 @@ pub(crate) fn create_router(
         is_server_aborting,
     };
     let route_completions = |endpoint| {
-        post(move |state, api_key, frames, headers, body| {
-            create_completion(endpoint, state, api_key, frames, headers, body)
+        post(move |state, api_key, frames, deadline, headers, body| {
+            create_completion(endpoint, state, api_key, frames, deadline, headers, body)
         })
     };
     Router::new()
@@ -70,6 +69,7 @@ pub(crate) fn create_router(
         .route("/v1/balance", get(get_balance))
         .route("/v1/models", get(list_models))
         .route("/v1/models/{*name}", get(get_model))
+        .route_layer(middleware::from_fn_with_state(backend, enforce_deadline))
         .route_layer(middleware::map_response_with_state(metrics, count_response))
         .with_state(Arc::new(state))
         .merge(dashboard_router)
@@ -160,10 +160,11 @@ async fn create_completion(
     State(state): SharedState,
     ApiKey(api_key): ApiKey,
     Extension(unflushed_frames): Extension<UnflushedFrames>,
+    Extension(deadline): Extension<Deadline>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let body = state.body_reader.read_body(body, &api_key).await?;
+    let body = deadline.suspend_during(state.body_reader.read_body(body, &api_key)).await?;
     let model_name = read_model_name(body.get_bytes());
     let model = state.backend.find_model(model_name.as_deref()).await?;
     let permit = Arc::clone(&state.tokenization_permits).acquire_owned().await.map_err(ApiError::from_internal)?;
@@ -202,7 +203,7 @@ async fn create_completion(
     let deliveries: Vec<_> = generations.iter().map(create_delivery).collect();
     let create_answer = |(choice_index, (delivery, source))| {
         let (metrics, tokenizer) = (Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
-        Answer::new(delivery, source, metrics, (&request, choice_index), tokenizer, state.config.token_timeout)
+        Answer::new(delivery, source, metrics, (&request, choice_index), tokenizer, deadline.clone())
     };
     let sources = state.backend.start_generations(generations);
     let answers = deliveries.into_iter().zip(sources).enumerate().map(create_answer).collect();

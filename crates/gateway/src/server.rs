@@ -48,18 +48,11 @@ pub struct GatewayConfig {
     pub max_connection_count: usize,
     /// How long a client may take to send its headers or its body, and how long it may leave a response unread.
     pub client_timeout: Duration,
-    /// How long the backend may take for each token.
-    pub token_timeout: Duration,
 }
 
 impl Default for GatewayConfig {
     fn default() -> Self {
-        Self {
-            max_request_bytes: 512 << 10,
-            max_connection_count: 4096,
-            client_timeout: Duration::from_secs(30),
-            token_timeout: Duration::from_secs(120),
-        }
+        Self { max_request_bytes: 512 << 10, max_connection_count: 4096, client_timeout: Duration::from_secs(30) }
     }
 }
 

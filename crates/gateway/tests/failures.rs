@@ -47,6 +47,20 @@ async fn refusal_is_an_http_error_even_for_a_stream() {
     }
 }
 
+async fn start_with_short_timeout(backend: ScriptedBackend) -> Server {
+    let backend = ScriptedBackend { progress_timeout: Some(SHORT_TIMEOUT), ..backend };
+    Server::start_gateway(backend, GatewayConfig::default()).await
+}
+
+#[tokio::test]
+async fn progress_timeout_covers_the_waits_before_a_generation() {
+    let server = start_with_short_timeout(ScriptedBackend::from_text("a")).await;
+    for route in ["POST /v1/completions", "GET /v1/balance"] {
+        let response = read_response(server.send_request(route, "Authorization: Bearer stalled\r\n", "").await).await;
+        assert!(response.status == 503 && response.body.contains("no progress for"), "{}", response.body);
+    }
+}
+
 #[tokio::test]
 async fn interrupted_answer_is_never_reported_as_complete() {
     let append_result = |result| {
@@ -58,7 +72,7 @@ async fn interrupted_answer_is_never_reported_as_complete() {
     let failed = Outcome::Failed { token_count: 2 };
     for (backend, expected_message, expected_outcome) in [
         (ScriptedBackend::from_text("ab"), "interrupted after 2 tokens", failed),
-        (create_stalled_backend("ab"), "token_timeout", failed),
+        (create_stalled_backend("ab"), "no progress for", failed),
         (append_result(Err(refusal)), "stage 5 is missing", failed),
         (
             append_result(Ok(GeneratedToken {
@@ -72,8 +86,7 @@ async fn interrupted_answer_is_never_reported_as_complete() {
             failed,
         ),
     ] {
-        let server =
-            Server::start_gateway(backend, GatewayConfig { token_timeout: SHORT_TIMEOUT, ..Default::default() }).await;
+        let server = start_with_short_timeout(backend).await;
         let response = server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 3})).await;
         assert!(response.status >= 500 && response.body.contains(expected_message), "{}", response.body);
         let response =
@@ -195,9 +208,8 @@ async fn choice_that_matches_a_stop_string_is_stopped_while_others_continue() {
 }
 
 #[tokio::test]
-async fn progress_restarts_the_token_timeout() {
+async fn progress_restarts_the_timeout() {
     let backend = ScriptedBackend { progress_delays: vec![SHORT_TIMEOUT / 8; 16], ..ScriptedBackend::from_text("a") };
-    let server =
-        Server::start_gateway(backend, GatewayConfig { token_timeout: SHORT_TIMEOUT, ..Default::default() }).await;
+    let server = start_with_short_timeout(backend).await;
     assert_eq!(server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 1})).await.status, 200);
 }

@@ -1,4 +1,4 @@
-//! Writes diagnostics on threads of their own, so that a slow disk or a blocked pipe delays no other thread.
+//! Writes on threads of their own, so that a slow disk or a blocked pipe delays no other thread.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -74,6 +74,20 @@ impl<T: Send + 'static> BackgroundWriter<T> {
             Err(_) => counts.dropped += 1,
         }
     }
+
+    /// Waits for at most `timeout` until the items queued so far are written. Returns whether they are.
+    pub fn wait_for_queued_items(&self, timeout: Duration) -> bool {
+        self.progress.wait_for_queued_items(timeout)
+    }
+}
+
+impl Progress {
+    fn wait_for_queued_items(&self, timeout: Duration) -> bool {
+        let mut counts = self.counts.lock();
+        let queued_count = counts.queued;
+        self.batch_written.wait_while_for(&mut counts, |counts| counts.written < queued_count, timeout);
+        counts.written >= queued_count
+    }
 }
 
 /// Waits until all writers of this process have written the items queued so far, for at most `FLUSH_TIMEOUT`.
@@ -81,9 +95,7 @@ pub fn flush_background_writers() {
     let deadline = Instant::now() + FLUSH_TIMEOUT;
     let writers = Vec::from_iter(WRITERS.lock().iter().filter_map(Weak::upgrade));
     for progress in writers {
-        let mut counts = progress.counts.lock();
-        let queued_count = counts.queued;
-        progress.batch_written.wait_while_until(&mut counts, |counts| counts.written < queued_count, deadline);
+        progress.wait_for_queued_items(deadline.saturating_duration_since(Instant::now()));
     }
 }
 

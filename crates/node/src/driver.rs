@@ -178,6 +178,7 @@ impl Driver {
         }
         if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {
             *self.inference.keys.lock() = ledger.metering.get_keys();
+            *self.inference.progress_timeout.lock() = ledger.get_config().serving.progress_timeout;
         }
     }
 

@@ -18,7 +18,8 @@ use tokio::sync::{Notify, mpsc, watch};
 
 pub type TokenResult = Result<GeneratedToken, Refusal>;
 
-/// Answers every request with the same tokens. Every API key that starts with `key` is valid.
+/// Answers every request with the same tokens. Every API key that starts with `key` is valid, and the check of
+/// `stalled` never ends.
 #[derive(Default)]
 pub struct ScriptedBackend {
     pub script: Vec<TokenResult>,
@@ -28,6 +29,7 @@ pub struct ScriptedBackend {
     pub requests: Mutex<Vec<GenerationRequest>>,
     /// The delay before each `Progress` event that precedes the script.
     pub progress_delays: Vec<Duration>,
+    pub progress_timeout: Option<Duration>,
     /// Byte tokens by default.
     pub tokenizer: Option<Arc<Tokenizer>>,
     pub stopped_generations: watch::Sender<Vec<u64>>,
@@ -55,7 +57,14 @@ impl Backend for ScriptedBackend {
         Box::pin(async { Ok(self.list_models()?.remove(0)) })
     }
 
+    fn get_progress_timeout(&self) -> Duration {
+        self.progress_timeout.unwrap_or(Duration::from_secs(120))
+    }
+
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {
+        if api_key == "stalled" {
+            return Box::pin(std::future::pending());
+        }
         Box::pin(std::future::ready(api_key.starts_with("key").then_some(()).ok_or(Refusal::InvalidApiKey)))
     }
 

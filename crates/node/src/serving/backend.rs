@@ -19,6 +19,7 @@ use shapeshift_protocol::inference::{
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::ledger::Lineage;
 use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
+use shapeshift_protocol::serving::PROGRESS_RESPONSE_INTERVAL;
 use shapeshift_protocol::version::Position;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
@@ -186,6 +187,11 @@ impl Backend for ClusterBackend {
             }
             describe_model().map_err(convert_error)
         })
+    }
+
+    /// The margin covers unreported progress, and lets the state machine's error, which names the cause, arrive first.
+    fn get_progress_timeout(&self) -> Duration {
+        self.inference.progress_timeout.lock().saturating_add(2 * PROGRESS_RESPONSE_INTERVAL)
     }
 
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {

@@ -202,18 +202,15 @@ impl Generation {
         )
     }
 
-    /// The state machine gets the charge first, because a slow disk blocks this thread and with it the generation's task.
+    /// The state machine gets the charge first, so that its replication does not wait for the append.
     fn record_charge(&self, inference: &Inference, delivery @ Delivery { delivered_tokens, is_complete }: Delivery) {
         if let Some(finisher) = &self.output.borrow().finisher {
             finisher.send_last_request(inference, delivery.into());
         }
         let template = self.output.borrow().charge_template.clone().filter(|_| delivered_tokens > 0);
         let has_stopped = is_complete && self.idempotency.is_some() && delivered_tokens < self.max_token_count;
-        if let Some((template, log)) = template.zip(inference.delivery_log.lock().as_mut())
-            && let Err(error) = log.append_record(&template.encode_record(delivered_tokens as u64, has_stopped))
-        {
-            // The state machine reports a failure of its own write of this charge.
-            tracing::debug!(%error, delivered_tokens, "cannot append to the delivery log");
+        if let Some((template, writer)) = template.zip(inference.delivery_writer.get()) {
+            writer.append_record(template.encode_record(delivered_tokens as u64, has_stopped).to_vec());
         }
     }
 

@@ -22,10 +22,11 @@ use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::inference::{NgramModel, Scores, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::ledger::checkpoints::{DEFAULT_MODEL_NAME, Publications};
+use shapeshift_protocol::ledger::serving::ServingConfig;
 use shapeshift_protocol::metering::KeyHash;
 use tokio::sync::{RwLock, SetOnce, mpsc};
 
-use self::delivery_log::DeliveryLog;
+use self::delivery_log::DeliveryWriter;
 pub(crate) use self::final_charges::ChargeSubmission;
 use self::read_barrier::ReadBarrier;
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
@@ -43,7 +44,7 @@ const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Inference {
     handle: NodeHandle,
     next_request_id: AtomicU64,
-    /// A channel holds at most one response per requested token.
+    /// A channel holds at most one response per requested token, and two a second that report progress.
     subscribers: Mutex<HashMap<u64, mpsc::UnboundedSender<ServingResponse>>>,
     run: OnceLock<Run>,
     /// Each uncommitted charge holds a read guard.
@@ -53,8 +54,8 @@ pub(crate) struct Inference {
     confirmation_lock: tokio::sync::Mutex<()>,
     /// When the last successful confirmation for a final refusal or a replay began.
     confirmation_time: tokio::sync::Mutex<Option<std::time::Instant>>,
-    /// `None` in a node that has never served HTTP, or that cannot open the log.
-    delivery_log: Mutex<Option<DeliveryLog>>,
+    /// Empty in a node that has never served HTTP, or that cannot open the log.
+    delivery_writer: OnceLock<DeliveryWriter>,
     has_started_http: AtomicBool,
     http_shutdown: SetOnce<()>,
     http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
@@ -64,6 +65,8 @@ pub(crate) struct Inference {
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
     /// The ledger's published models, which the event loop updates likewise.
     pub publications: Mutex<Publications>,
+    /// The ledger's `serving.progress_timeout`, which the event loop also updates.
+    pub progress_timeout: Mutex<Duration>,
 }
 
 /// What a node of stage 0 knows once it has the dataset.
@@ -112,13 +115,14 @@ impl Inference {
             read_barrier: ReadBarrier::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
             confirmation_time: tokio::sync::Mutex::default(),
-            delivery_log: Mutex::default(),
+            delivery_writer: OnceLock::new(),
             has_started_http: AtomicBool::new(false),
             http_shutdown: SetOnce::new(),
             http_thread: Mutex::default(),
             http_join_lock: tokio::sync::Mutex::default(),
             keys: Mutex::default(),
             publications: Mutex::default(),
+            progress_timeout: ServingConfig::default().progress_timeout.into(),
         })
     }
 

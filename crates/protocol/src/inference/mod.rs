@@ -57,7 +57,7 @@ pub enum ServingResponse {
         is_final: bool,
         details: TokenDetails,
     },
-    /// An answer has had no token for a long time, but its prompt, or those that are queued before it, are advancing.
+    /// An answer has had no token for half a second, but its prompt, or those that are queued before it, are advancing.
     Progress,
     /// The ledger has committed the charge or the barrier, if there is one.
     Settled,

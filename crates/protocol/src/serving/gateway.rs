@@ -36,8 +36,8 @@ use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
 use crate::metering::{ReservationRequest, TokenCounts};
 use crate::version::Position;
 
-/// The least time between an answer's previous response and a `Progress` response.
-const PROGRESS_RESPONSE_INTERVAL: Duration = Duration::from_secs(30);
+/// The most by which an answer's last response lags its progress, apart from the wait for a tick.
+pub const PROGRESS_RESPONSE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Gateway {
@@ -351,11 +351,6 @@ impl Gateway {
             let error = match (request.phase, request.last_failure) {
                 _ if context.now - request.progress_time <= timeout => return None,
                 (Phase::AwaitingFinish | Phase::Settling(_), _) => return None,
-                (_, Some(Failure::Disagreement { .. } | Failure::SingleOperator { .. }))
-                    if self.detection_time.is_some_and(|time| context.now - time <= timeout) =>
-                {
-                    return None;
-                }
                 (Phase::Running(_), _) if !self.authority.permits_request(request) => {
                     ServingError::UnconfirmedLedger { timeout }
                 }
@@ -387,12 +382,19 @@ impl Gateway {
 
     /// Suspends the timeout of queued prompts while the pipeline advances, and reports progress that yields no token.
     fn extend_timeouts(&mut self, context: &mut Context) {
-        let [Some(latest_time), previous_time] = self.progress_times else { return };
-        self.progress_times[1] = Some(latest_time);
-        let elapsed = latest_time - previous_time.unwrap_or(latest_time);
+        let [latest_time, previous_time] = self.progress_times;
+        self.progress_times[1] = latest_time;
         for (&request_id, request) in &mut self.requests {
-            if request.progress_time < latest_time && request.awaits_prompt_window(context.now) {
+            if let Some(latest_time) = latest_time.filter(|time| request.progress_time < *time)
+                && request.awaits_prompt_window(context.now)
+            {
+                let elapsed = latest_time - previous_time.unwrap_or(latest_time);
                 request.progress_time = latest_time.min(request.progress_time + elapsed);
+            }
+            if let Some(detection_time) = self.detection_time
+                && matches!(request.last_failure, Some(Failure::Disagreement { .. } | Failure::SingleOperator { .. }))
+            {
+                request.progress_time = request.progress_time.max(detection_time);
             }
             if request.task.is_answer() && request.progress_time > request.response_time + PROGRESS_RESPONSE_INTERVAL {
                 request.response_time = context.now;

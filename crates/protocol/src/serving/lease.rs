@@ -168,13 +168,7 @@ impl LeaseHolder {
                 request.billing.iter_mut().for_each(|billing| billing.is_reserved = true);
                 let granted_position = lease.granted_pins.get(&request.task.get_purpose()).copied();
                 match reservation.and_then(|reservation| reservation.position).or(granted_position) {
-                    Some(position) => {
-                        request.phase = Phase::Running(position);
-                        // The wait for funds does not count toward the first traversal's timeout.
-                        if request.last_failure.is_none() {
-                            request.progress_time = context.now;
-                        }
-                    }
+                    Some(position) => request.phase = Phase::Running(position),
                     None => self.acquisition_retry_time = Some(context.now + ACQUISITION_RETRY_INTERVAL),
                 }
             }

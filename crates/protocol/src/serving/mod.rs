@@ -41,6 +41,7 @@ pub(crate) use self::charge_replication::read_peer_charges;
 use self::compute::BatchOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
+pub use self::gateway::PROGRESS_RESPONSE_INTERVAL;
 pub(crate) use self::gateway::handle_final_charges;
 use self::probe::RemoteProbes;
 pub(crate) use self::stored_charges::read_stored_charges;

@@ -114,8 +114,10 @@ pub struct TestCluster {
     /// Without one, false evidence fails the test.
     pub proposal_filter: Option<ProposalFilter>,
     pub entry_filter: EntryFilter,
-    /// The responses to each inference request, whose ID must be unique in the cluster.
+    /// The responses to each inference request, whose ID must be unique in the cluster, except `Progress`.
     pub responses: BTreeMap<u64, Vec<ServingResponse>>,
+    /// The number of `Progress` responses to each request that has any.
+    pub progress_counts: BTreeMap<u64, usize>,
     /// Everything written to any disk and every event, if a test asks for it.
     pub written_bytes: Option<Vec<Bytes>>,
 }
@@ -140,6 +142,7 @@ impl TestCluster {
             proposal_filter: None,
             entry_filter: Box::new(|_, bytes| bytes),
             responses: BTreeMap::new(),
+            progress_counts: BTreeMap::new(),
             nodes: Vec::new(),
             ledger: Ledger::new(run.genesis.clone()),
             leader: None,
@@ -307,6 +310,9 @@ impl TestCluster {
             Output::Send { peer, message } => {
                 self.in_flight
                     .extend(self.world.machine_indices.get(&peer).map(|recipient| (index, *recipient, message)));
+            }
+            Output::Serving { request_id, response: ServingResponse::Progress } => {
+                *self.progress_counts.entry(request_id).or_default() += 1
             }
             Output::Serving { request_id, response } => self.responses.entry(request_id).or_default().push(response),
             Output::Consensus(ConsensusRequest::Propose(bytes)) if self.leader == Some(index) => {

@@ -68,9 +68,7 @@ impl Cluster {
     }
 
     fn wait_for_last_response(&mut self, request_id: u64) -> ServingResponse {
-        let is_last = |response: &ServingResponse| {
-            !matches!(response, ServingResponse::Tokens { is_final: false, .. } | ServingResponse::Progress)
-        };
+        let is_last = |response: &ServingResponse| !matches!(response, ServingResponse::Tokens { is_final: false, .. });
         self.run_until(|cluster| cluster.responses[&request_id].last().is_some_and(is_last));
         self.responses[&request_id].last().unwrap().clone()
     }
@@ -80,7 +78,6 @@ impl Cluster {
         let ServingResponse::Tokens { position: expected_position, .. } = response else { panic!("{response:?}") };
         let tokens = self.responses[&request_id].iter().flat_map(|response| match response {
             ServingResponse::Tokens { position, tokens, .. } if *position == expected_position => tokens.clone(),
-            ServingResponse::Progress => Vec::new(),
             other => panic!("{other:?}"),
         });
         (expected_position, tokens.collect())

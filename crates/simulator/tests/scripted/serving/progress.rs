@@ -21,22 +21,29 @@ fn create_cluster() -> Cluster {
 fn suspend_timeout_of_queued_prompts() {
     let mut cluster = create_cluster();
     let (start_time, request_ids) = (cluster.elapsed, cluster.submit_choices(0, vec![create_long_prompt(1); 512]));
+    let last_id = request_ids[request_ids.len() - 1];
     request_ids.into_iter().for_each(|request_id| drop(cluster.wait_for_answer(request_id)));
     assert!(cluster.elapsed - start_time > PROGRESS_TIMEOUT * 5 / 4, "the prompts did not wait");
+    assert!(cluster.progress_counts.contains_key(&last_id), "the HTTP deadline would have ended the last prompt");
 }
 
 #[test]
-fn report_progress_after_long_wait_for_first_token() {
-    let mut cluster = Cluster::new(ServingConfig { progress_timeout: Duration::from_secs(100), ..Default::default() });
-    let request_id = cluster.start_answer(0);
+fn count_wait_for_pin_toward_progress_timeout() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let (request_id, timeout) = (cluster.start_answer(0), ServingConfig::default().progress_timeout);
     cluster.finish_request(0, request_id, 0);
     cluster.is_consensus_stopped = true;
-    let request_ids = cluster.submit_choices(0, vec![create_long_prompt(1); 2]);
-    cluster.run_for(Duration::from_secs(31));
-    assert_eq!(cluster.responses[&request_ids[0]], []);
+    let request_id = cluster.submit_request(0, ServingRequest::Generate(create_long_prompt(1)));
+    cluster.run_for(timeout * 2 / 3);
+    assert_eq!(cluster.responses[&request_id], []);
     cluster.is_consensus_stopped = false;
-    cluster.wait_for_answer(request_ids[0]);
-    assert_eq!(cluster.responses[&request_ids[0]][0], ServingResponse::Progress);
+    cluster.stopped_nodes.extend(REPLICA_COUNT..2 * REPLICA_COUNT);
+    cluster.run_for(timeout / 3 + Duration::from_secs(1));
+    assert!(matches!(
+        cluster.responses[&request_id][..],
+        [ServingResponse::Failed(ServingError::ProgressTimeout { .. })]
+    ));
+    assert!(!cluster.progress_counts.contains_key(&request_id));
 }
 
 #[test]
