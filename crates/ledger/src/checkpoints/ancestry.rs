@@ -69,6 +69,7 @@ impl CheckpointState {
             DataCursor { skipped_step_count: self.skipped_step_count, data_position: self.data_position.clone() };
         for checkpoint in &mut self.retained {
             if !checkpoint.is_abandoned && checkpoint.saved.position.step == saved_step {
+                checkpoint.unattributed_skip_count = 0;
                 checkpoint.set_data_cursor(cursor.clone());
             }
         }
@@ -76,7 +77,13 @@ impl CheckpointState {
 
     /// Makes the batches that the last rollback has skipped part of its target, as [`Self::record_skipped_batches`] does for
     /// later rollbacks. A `data_position` cannot be converted, because the schedule of the skipped steps is not recorded.
+    /// Every other skip becomes an `unattributed_skip_count`.
     pub(crate) fn convert_last_skip(&mut self, periodic_count: usize) {
+        let mut later_skip_count = self.skipped_step_count;
+        for checkpoint in self.retained.iter_mut().rev().filter(|checkpoint| !checkpoint.is_abandoned) {
+            checkpoint.unattributed_skip_count = later_skip_count.saturating_sub(checkpoint.skipped_step_count);
+            later_skip_count = checkpoint.skipped_step_count;
+        }
         let is_earlier = |checkpoint: &&Checkpoint| checkpoint.saved.position.epoch < self.timeline_epoch;
         let later_count = self.list_ancestors().filter(|checkpoint| !is_earlier(checkpoint)).count();
         // The target may have expired, which leaves no older periodic checkpoint either.
@@ -88,6 +95,7 @@ impl CheckpointState {
         for checkpoint in self.retained.iter_mut().filter(|checkpoint| !checkpoint.is_abandoned) {
             checkpoint.ancestors.entry(position).and_modify(|recorded| *recorded = cursor.clone());
             if checkpoint.saved.position == position {
+                checkpoint.unattributed_skip_count = 0;
                 checkpoint.set_data_cursor(cursor.clone());
             }
         }

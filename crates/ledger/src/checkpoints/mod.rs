@@ -81,6 +81,9 @@ pub struct Checkpoint {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     checked_loss: Option<f32>,
     pub(crate) skipped_step_count: u64,
+    /// The steps whose batches 0.3.0 skipped between this checkpoint and the next, possibly in a rollback to this one.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    unattributed_skip_count: u64,
     loss_trend: Option<LossTrend>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) data_position: Option<DataPosition>,
@@ -257,6 +260,11 @@ pub enum CheckpointRefusal {
     UnpreparedRollback(u64),
     #[error(transparent)]
     Publication(#[from] PublicationRefusal),
+    #[error(
+        "release 0.3.0 skipped the batches of {skip_count} steps at or after step {step}, without recording where; pass \
+         --skip-steps {skip_count} to continue after them, or another positive count"
+    )]
+    UnattributedSkip { step: u64, skip_count: u64 },
 }
 
 impl Ledger {
@@ -391,6 +399,7 @@ impl Ledger {
             is_abandoned: false,
             is_unchecked: self.get_served_position() != self.get_saved_position(),
             checked_loss: None,
+            unattributed_skip_count: 0,
             skipped_step_count,
             loss_trend,
             data_position: self.checkpoints.data_position.clone(),

@@ -143,6 +143,9 @@ impl Ledger {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
         }
         self.checkpoints.check_rollback_basis(checkpoint)?;
+        if checkpoint.unattributed_skip_count > 0 && newly_skipped_count == 0 && !self.awaits_adoption() {
+            return Err(CheckpointRefusal::UnattributedSkip { step, skip_count: checkpoint.unattributed_skip_count });
+        }
         let (position, skipped_step_count) =
             (checkpoint.saved.position, checkpoint.skipped_step_count.saturating_add(skipped_step_count));
         if skipped_step_count > MAX_SKIPPED_STEP_COUNT {

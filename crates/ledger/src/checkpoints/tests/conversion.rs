@@ -94,28 +94,30 @@ fn conversion_keeps_the_skip_of_the_last_rollback() {
     }
 }
 
-/// Asserts that a rollback to `step` after the conversion continues behind the 5 batches that were skipped there.
-fn assert_skip_survives_conversion(mut run: TestRun, step: u64) {
+/// Asserts that a rollback to `step` after the conversion is refused until it names the 5 batches that were skipped there.
+fn assert_skip_is_required(mut run: TestRun, step: u64) {
     run.convert_released_checkpoints();
-    run.roll_back(step, 0);
-    assert_eq!(run.get_batch_index(), step + 5, "known issue: 0.3.0 has not recorded the skip");
+    let refusal = run.execute_action(FounderAction::RollBack { step, skipped_step_count: 0 }).unwrap_err().to_string();
+    assert!(refusal.contains("pass --skip-steps 5 "), "{refusal}");
+    for skipped_step_count in [5, 0] {
+        run.roll_back(step, skipped_step_count);
+        assert_eq!(run.get_batch_index(), step + 5);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
-fn known_issue_conversion_keeps_the_skip_of_an_earlier_rollback() {
+fn rollback_must_name_the_skip_of_an_earlier_rollback() {
     let mut run = TestRun::new(8);
     run.train_until(6);
     run.roll_back_with_released_rules(4, 5);
     run.train_until(10);
     run.roll_back_with_released_rules(8, 3);
     run.train_until(14);
-    assert_skip_survives_conversion(run, 4);
+    assert_skip_is_required(run, 4);
 }
 
 #[test]
-#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
-fn known_issue_conversion_keeps_a_skip_after_a_scheduled_change() {
+fn rollback_must_name_a_skip_after_a_scheduled_change() {
     let mut run = TestRun::new(8);
     let mixture = Some(Mixture(vec![(create_digest(1), 1)]));
     let change = ScheduledChange { first_step: Some(100), mixture, ..Default::default() };
@@ -124,12 +126,11 @@ fn known_issue_conversion_keeps_a_skip_after_a_scheduled_change() {
     run.roll_back_with_released_rules(4, 5);
     assert_eq!(run.get_batch_index(), 4 + 5);
     run.train_until(10);
-    assert_skip_survives_conversion(run, 4);
+    assert_skip_is_required(run, 4);
 }
 
 #[test]
-#[should_panic(expected = "known issue: 0.3.0 has not recorded the skip")]
-fn known_issue_conversion_keeps_the_skip_at_an_old_pinned_checkpoint() {
+fn rollback_must_name_the_skip_at_an_old_pinned_checkpoint() {
     let mut run = TestRun::new(3);
     run.train_until(5);
     run.execute_action(FounderAction::PinCheckpoint).unwrap();
@@ -138,5 +139,5 @@ fn known_issue_conversion_keeps_the_skip_at_an_old_pinned_checkpoint() {
     run.roll_back_with_released_rules(5, 5);
     run.train_until(30);
     assert_eq!(run.list_steps(|_| true), [5, 20, 24, 28]);
-    assert_skip_survives_conversion(run, 5);
+    assert_skip_is_required(run, 5);
 }
