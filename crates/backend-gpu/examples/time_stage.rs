@@ -12,7 +12,7 @@ use shapeshift_backend_gpu::{
     GpuDevice, compute_relative_error, create_benchmark_stage, find_adapter, generate_values,
 };
 use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig};
-use shapeshift_model::{FoldKind, InferenceRequest, Seed, StageInput, StageState};
+use shapeshift_model::{InferenceRequest, Seed, StageInput, StageState};
 
 /// The allocator of a node.
 #[global_allocator]
@@ -77,7 +77,7 @@ fn run_steps(
             time_job(seconds, "update", || device.finish_update(device.start_update(config, &state, 0.1)?, gradient))?;
     }
     let seed = Seed::derive_stage_seed(1, 1);
-    state = time_job(seconds, "fold", || device.fold_state(&state, &seed, Some(&seed), FoldKind::Boundary))?;
+    state = time_job(seconds, "fold", || device.fold_state(&state, &seed, Some(&seed)))?;
     results.digest = state.get_digest();
     let (cache, prompt_length) = (&mut device.create_cache(&state), config.model.sequence_length / 4);
     for (name, row_count) in [("prefill", prompt_length), ("prefill", prompt_length), ("decode", 1), ("decode", 1)] {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
-    Buffer, FoldKind, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed,
-    StageInput, StageState, Tape, WeightTape,
+    Buffer, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed, StageInput,
+    StageState, Tape, WeightTape,
 };
 
 use crate::gradient_sum::DeviceSum;
@@ -50,9 +50,8 @@ impl Device for GpuDevice {
         parent: &Self::State,
         incoming: &Seed,
         outgoing: Option<&Seed>,
-        kind: FoldKind,
     ) -> Result<Self::State, JobError> {
-        CpuDevice.fold_state(parent, incoming, outgoing, kind)
+        CpuDevice.fold_state(parent, incoming, outgoing)
     }
 
     fn start_update(

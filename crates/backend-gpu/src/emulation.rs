@@ -11,8 +11,8 @@ use rand::Rng;
 use rayon::prelude::*;
 use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
-    Buffer, FoldKind, GradientSum, InferenceRequest, KeyValueCache, MatrixLayout, MatrixUpdate, PartialUpdate, Seed,
-    StageInput, StageSizes, StageState, compute_squared_norm,
+    Buffer, GradientSum, InferenceRequest, KeyValueCache, MatrixLayout, MatrixUpdate, PartialUpdate, Seed, StageInput,
+    StageSizes, StageState, compute_squared_norm,
 };
 
 use crate::busy_time::record_busy_duration;
@@ -149,9 +149,8 @@ impl Device for EmulatedGpu {
         parent: &Self::State,
         incoming: &Seed,
         outgoing: Option<&Seed>,
-        kind: FoldKind,
     ) -> Result<Self::State, JobError> {
-        CpuDevice.fold_state(parent, incoming, outgoing, kind)
+        CpuDevice.fold_state(parent, incoming, outgoing)
     }
 
     fn start_update(

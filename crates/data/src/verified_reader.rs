@@ -107,12 +107,6 @@ impl VerifiedReader {
         stores.find_map(|store| Some(self.load_hashes(&*store, file, None).ok()?.encode()))
     }
 
-    /// Whether a remote store has the block hashes of `file`.
-    pub fn can_fetch_hashes(&self, file: &DatasetFile) -> bool {
-        BlockHashes::count_encoded_bytes(file) == 0
-            || (self.list_remote_stores)().iter().any(|store| read_hashes(&**store, file).is_some())
-    }
-
     /// Returns and clears the recorded failures.
     pub fn take_failures(&self) -> ReadFailures {
         std::mem::take(&mut self.failures.lock())

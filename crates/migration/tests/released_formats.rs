@@ -200,14 +200,7 @@ fn replay_that_would_drop_a_save_is_refused_with_the_remedy() {
 #[test]
 fn update_record_of_format_version_1_keeps_its_meaning() {
     let record = [&[1, 7, 2][..], &[b'p'; 32], &[8, 2], &[b'v'; 32], &0.5_f32.to_le_bytes(), b"\x03abc"].concat();
-    let expected_record = [
-        &b"\x02\x84\xa6parent\x82\xa8position\x82\xa4step\x07\xa5epoch\x02\xa6digest\xc4\x20"[..],
-        &[b'p'; 32],
-        b"\xa7version\x82\xa8position\x82\xa4step\x08\xa5epoch\x02\xa6digest\xc4\x20",
-        &[b'v'; 32],
-        b"\xb3learning_rate_scale\xca\x3f\0\0\0\xa8gradient\xc4\x03abc",
-    ]
-    .concat();
+    let expected_record = &include_bytes!("../../../tests/fixtures/update-record.bin")[..];
     let logs = [("stage-7-2.log".to_owned(), vec![record.into()])].into();
     let contents = migrate_contents(StoredContents { logs, ..StoredContents::default() }).unwrap();
     assert_eq!(contents.logs["stage-7-2.log"], [expected_record]);

@@ -16,21 +16,10 @@ use crate::{Basis, BoundaryBases, MatrixLayout, MatrixRole, ModelConfig, Seed, S
 pub enum FoldKind {
     /// Only the [`BoundaryBases`]. A state without them first moves its interior to a private basis.
     Boundary,
-    /// Every matrix and the optimizer state, as in runs whose protocol version has no boundary folds.
+    /// Every matrix and the optimizer state, as up to protocol version 11. Only tests use it, to create such states.
     Full,
     /// Like [`Self::Full`] while training is stopped: the result also holds its weights in f64.
     FullWithMasterCopy,
-}
-
-impl FoldKind {
-    /// `is_frozen` says that no update lies between the fold and the saved version.
-    pub fn new(is_boundary_only: bool, is_frozen: bool) -> Self {
-        match (is_boundary_only, is_frozen) {
-            (true, _) => Self::Boundary,
-            (false, false) => Self::Full,
-            (false, true) => Self::FullWithMasterCopy,
-        }
-    }
 }
 
 impl StageState {

@@ -49,11 +49,10 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
     };
     let (record, state, offer, chunk) = match (transition, forgery) {
         (Transition::Fold(_), Forgery::Seeds) => {
-            let (commitments, kind) =
-                (ledger.get_seed_commitments(position.epoch, stage_index)?, shapeshift_model::FoldKind::Boundary);
+            let commitments = ledger.get_seed_commitments(position.epoch, stage_index)?;
             let seeds = Vec::from_iter(commitments.iter().map(|commitment| Seed::from_bytes(commitment.0)));
-            let state = state.fold(&seeds[0], seeds.get(1), kind);
-            (create_record(&state, commitments, None), state, OperationOffer::from_fold(seeds, kind), None)
+            let state = state.fold(&seeds[0], seeds.get(1), shapeshift_model::FoldKind::Boundary);
+            (create_record(&state, commitments, None), state, OperationOffer::Fold { seeds }, None)
         }
         (Transition::Update(_), Forgery::Gradient | Forgery::LearningRate) => {
             let factor = if forgery == Forgery::LearningRate { 0.5 } else { 1.0 };

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
-use shapeshift_model::{Buffer, FoldKind, GradientSum, InferenceRequest, Seed, StageInput, StageState};
+use shapeshift_model::{Buffer, GradientSum, InferenceRequest, Seed, StageInput, StageState};
 
 #[derive(Default)]
 pub struct FaultyDevice {
@@ -83,7 +83,7 @@ impl Device for FaultyDevice {
     }
 
     delegate_fallible_methods! {
-        fold_state(parent: &Self::State, incoming: &Seed, outgoing: Option<&Seed>, kind: FoldKind) -> Self::State;
+        fold_state(parent: &Self::State, incoming: &Seed, outgoing: Option<&Seed>) -> Self::State;
         start_update(config: StageConfig, parent: &Self::State, learning_rate_scale: f32) -> Self::Update;
         apply_prefix(update: &mut Self::Update, encoded_prefix: &[u8]) -> ();
         finish_update(update: Self::Update, encoded_gradient: &[u8]) -> Self::State;

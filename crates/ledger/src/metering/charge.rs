@@ -97,10 +97,6 @@ pub struct AvailableVersions {
     pub newest: Position,
     /// The versions of the answers in progress.
     pub pinned: BTreeSet<Position>,
-    /// Whether a charge also counts for the answers of other versions.
-    pub shares_charges: bool,
-    /// Whether an attempt shares only a hold that covers its limit.
-    pub checks_shared_hold: bool,
 }
 
 /// What the concurrent attempts under one idempotency key hold together.
@@ -263,8 +259,8 @@ impl Metering {
             return Err(MeteringError::IdempotencyKeyReused);
         }
         let rollback_count = hold.map_or(account.rollback_count, |hold| hold.rollback_count);
-        let shares_charges = idempotency.is_some() && versions.is_some_and(|versions| versions.shares_charges);
-        let paid_tokens = shares_charges.then(|| receipt.map(|receipt| receipt.charged_tokens).unwrap_or_default());
+        let is_retryable = idempotency.is_some() && versions.is_some();
+        let paid_tokens = is_retryable.then(|| receipt.map(|receipt| receipt.charged_tokens).unwrap_or_default());
         let is_prepaid_at = |position: Option<Position>| {
             let step = position.map(|position| position.step);
             receipt.is_some_and(|receipt| receipt.has_stopped && receipt.has_step(step, rollback_count))
@@ -274,7 +270,7 @@ impl Metering {
                 let position = Some(hold.select_position(versions, account.rollback_count)?);
                 // The default limit of a chat grows with the context length.
                 let unfunded_tokens = limit.get_excess(paid_tokens.unwrap_or_default()).get_excess(hold.held_tokens);
-                if versions.checks_shared_hold && unfunded_tokens.get_total() > 0 && !is_prepaid_at(position) {
+                if unfunded_tokens.get_total() > 0 && !is_prepaid_at(position) {
                     return Err(MeteringError::AttemptInProgress { step: hold.position.step });
                 }
                 (hold.prices, hold.held_tokens, position)

@@ -30,27 +30,10 @@ fn create_request(member: &str, prompt: u64, completion: u64, idempotency_key: O
 }
 
 impl Metering {
-    fn reserve_at_step(&mut self, step: u64, request: &ReservationRequest) -> Result<Reservation, MeteringError> {
-        self.reserve_by_rules(step, request, false)
-    }
-
     /// Reserves while `step` is the newest version and step 0 is pinned.
-    fn reserve_by_rules(
-        &mut self,
-        step: u64,
-        request: &ReservationRequest,
-        shares_charges: bool,
-    ) -> Result<Reservation, MeteringError> {
+    fn reserve_at_step(&mut self, step: u64, request: &ReservationRequest) -> Result<Reservation, MeteringError> {
         let [pinned, newest] = [0, step].map(|step| Position { step, epoch: 0 });
-        self.reserve_tokens(
-            request,
-            Some(&AvailableVersions {
-                newest,
-                pinned: [pinned].into(),
-                shares_charges,
-                checks_shared_hold: shares_charges,
-            }),
-        )
+        self.reserve_tokens(request, Some(&AvailableVersions { newest, pinned: [pinned].into() }))
     }
 }
 
@@ -104,14 +87,15 @@ fn replay_concurrent_requests_under_one_key_by_version_1_rules() {
 }
 
 #[test]
-fn charge_retry_that_another_step_answers() {
+fn retry_that_another_step_answers_needs_funds_but_is_not_charged_again() {
     let mut metering = create_metering(60, None);
     let request = create_request("alice", 10, 5, Some("a"));
     let charges = [1, 1, 2, 2].map(|step| {
         let reservation = metering.reserve_at_step(step, &request).unwrap();
         metering.settle_reservation(reservation, Some(5))
     });
-    assert_eq!(charges, [15, 0, 15, 0]);
+    assert_eq!(charges, [15, 0, 0, 0]);
+    charge_request(&mut metering, &create_request("alice", 10, 5, None), Some(5));
     let expected = MeteringError::InsufficientBalance { required_amount: 30, available_amount: 0 };
     assert_eq!(metering.reserve_at_step(3, &request), Err(expected));
 }
@@ -183,7 +167,7 @@ fn charge_later_choices_once_when_an_earlier_step_answers() {
         let reservation = metering.reserve_at_step(step, &create_choice("a", 10, 1)).unwrap();
         metering.settle_reservation(reservation, Some(5))
     });
-    assert_eq!(charges, [15, 15, 0]);
+    assert_eq!(charges, [15, 0, 0]);
 }
 
 #[test]
@@ -193,7 +177,7 @@ fn keep_the_receipt_of_a_choice_when_another_settles_at_an_earlier_step() {
         let reservation = metering.reserve_at_step(step, &create_choice("a", 10, index)).unwrap();
         metering.settle_reservation(reservation, Some(5))
     });
-    assert_eq!(charges, [15, 15, 15, 0]);
+    assert_eq!(charges, [15, 0, 15, 0]);
 }
 
 #[test]
@@ -208,7 +192,7 @@ fn bind_later_choice_to_its_request_and_step() {
         }
         charge
     });
-    assert_eq!(charges, [15, 0, 15, 15, 15, 15, 0]);
+    assert_eq!(charges, [15, 0, 15, 15, 0, 0, 0]);
 }
 
 #[test]
@@ -223,7 +207,7 @@ fn accept_receipt_that_later_choice_got_before_safety_rules() {
 }
 
 #[test]
-fn charge_step_again_after_rollback() {
+fn keep_receipts_across_a_rollback() {
     let mut metering = create_metering(u64::MAX, None);
     let requests = [create_choice("a", 10, 0), create_choice("a", 10, 1), create_choice("b", 10, 0)];
     requests[..2].iter().for_each(|request| assert_eq!(charge_request(&mut metering, request, Some(5)), 15));
@@ -231,7 +215,7 @@ fn charge_step_again_after_rollback() {
     metering.record_rollback();
     assert_eq!(metering.settle_reservation(unsettled, Some(5)), 15);
     for request in &requests {
-        assert_eq!([5, 5].map(|count| charge_request(&mut metering, request, Some(count))), [15, 0]);
+        assert_eq!([5, 6].map(|count| charge_request(&mut metering, request, Some(count))), [0, 1]);
     }
 }
 
@@ -244,14 +228,14 @@ fn charge_once_for_bounded_number_of_steps_and_rollbacks() {
             if completion_tokens == 6 {
                 metering.record_rollback();
             }
-            let reservation = metering.reserve_by_rules(step, &request, true).unwrap();
+            let reservation = metering.reserve_at_step(step, &request).unwrap();
             let expected = reservation.count_chargeable_tokens(completion_tokens);
             assert_eq!(metering.settle_reservation(reservation, Some(completion_tokens)), expected);
             expected
         });
         assert_eq!(charges, [13, 2, 0, 0, 0, 0, 0, 0, 1]);
-        assert_eq!(metering.reserve_by_rules(7, &request, true), Err(MeteringError::RetryLimitExceeded));
-        let reservation = metering.reserve_by_rules(6, &request, true).unwrap();
+        assert_eq!(metering.reserve_at_step(7, &request), Err(MeteringError::RetryLimitExceeded));
+        let reservation = metering.reserve_at_step(6, &request).unwrap();
         assert_eq!(metering.settle_reservation(reservation, Some(6)), 0);
     }
     let account = &metering.accounts["alice"];
@@ -288,12 +272,11 @@ proptest! {
     fn never_exceed_quota_or_balance(
         operations in prop::collection::vec((1..4u64, 1..20u64, prop::option::of("[ab]"), prop::option::of(0..30u64), 0..8usize, 0..3u64), 0..60),
         deposit in 0..600u64,
-        shares_charges: bool,
     ) {
         let mut metering = create_metering(deposit, Some(120));
         let mut reservations = Vec::new();
         for (prompt, limit, key, completion, settled_index, step) in operations {
-            reservations.extend(metering.reserve_by_rules(step, &create_request("alice", prompt, limit, key.as_deref()), shares_charges));
+            reservations.extend(metering.reserve_at_step(step, &create_request("alice", prompt, limit, key.as_deref())));
             if settled_index < reservations.len() {
                 metering.settle_reservation(reservations.swap_remove(settled_index), completion);
             }
@@ -311,15 +294,15 @@ fn charge_free_funds_for_a_retry_that_exceeds_its_stopped_answer() {
     for later_choice in [None, Some(LaterChoice { first_choice, index: 1 })] {
         let mut metering = create_metering(1000, Some(60));
         let request = ReservationRequest { later_choice, ..create_request("alice", 10, 50, Some("key")) };
-        let reservation = metering.reserve_by_rules(0, &request, true).unwrap();
+        let reservation = metering.reserve_at_step(0, &request).unwrap();
         metering.settle_reservation(reservation.clone(), Some(5));
         metering.record_stop(&reservation, 5);
         charge_request(&mut metering, &create_request("alice", 10, 32, None), Some(32));
         for (completion_tokens, expected_count) in [(5, 0), (20, 3)] {
-            let retry = metering.reserve_by_rules(0, &request, true).unwrap();
+            let retry = metering.reserve_at_step(0, &request).unwrap();
             assert_eq!(metering.settle_reservation(retry, Some(completion_tokens)), expected_count);
         }
         let expected = MeteringError::QuotaExceeded { required_tokens: 42, available_tokens: 0 };
-        assert_eq!(metering.reserve_by_rules(0, &request, true), Err(expected));
+        assert_eq!(metering.reserve_at_step(0, &request), Err(expected));
     }
 }

@@ -224,7 +224,7 @@ impl ServingLedger {
         let mut pinned = self.get_positions(purpose, other_pins);
         let newest = select_position(run, purpose, &pinned).unwrap_or(saved_position);
         pinned.retain(|position| is_selectable(run, purpose, *position));
-        Some(AvailableVersions { newest, pinned, shares_charges: true, checks_shared_hold: true })
+        Some(AvailableVersions { newest, pinned })
     }
 
     pub(crate) fn apply_command(

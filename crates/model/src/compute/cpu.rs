@@ -37,9 +37,8 @@ impl Device for CpuDevice {
         parent: &Self::State,
         incoming: &Seed,
         outgoing: Option<&Seed>,
-        kind: FoldKind,
     ) -> Result<Self::State, JobError> {
-        Ok(Arc::new(parent.fold(incoming, outgoing, kind)))
+        Ok(Arc::new(parent.fold(incoming, outgoing, FoldKind::Boundary)))
     }
 
     fn start_update(

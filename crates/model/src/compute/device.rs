@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{JobError, StageConfig, WarmUpJob};
-use crate::{Buffer, FoldKind, GradientSum, InferenceRequest, Seed, StageInput, StageState};
+use crate::{Buffer, GradientSum, InferenceRequest, Seed, StageInput, StageState};
 
 /// The associated types may live in device memory. Only boundary tensors, logits and gradient sums are returned.
 ///
@@ -31,7 +31,6 @@ pub trait Device: Send + Sync {
         parent: &Self::State,
         incoming: &Seed,
         outgoing: Option<&Seed>,
-        kind: FoldKind,
     ) -> Result<Self::State, JobError>;
 
     /// See [`crate::PartialUpdate::new`].

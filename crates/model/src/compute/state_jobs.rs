@@ -8,7 +8,7 @@ use super::handle::UpdateKind;
 use super::{Backend, Job, JobError, StageConfig, StateId, UpdateId, WeakHandle};
 use crate::digest::combine_digests;
 use crate::{
-    BoundaryBases, CodecConfig, EncodedBases, FoldKind, ModelError, OptimizerConfig, Residual, Seed, StageState,
+    BoundaryBases, CodecConfig, EncodedBases, ModelError, OptimizerConfig, Residual, Seed, StageState,
     read_basis_digest,
 };
 
@@ -34,7 +34,6 @@ pub enum DeriveJob {
         parent: StateId,
         incoming: Seed,
         outgoing: Option<Seed>,
-        kind: FoldKind,
     },
     /// Derives weights for passes. `extrapolation` has the arguments of [`StageState::extrapolate_weights`].
     StaleWeights {
@@ -48,7 +47,6 @@ pub struct StaleVersion {
     pub state: StateId,
     /// Each fold's incoming seed, then its outgoing one.
     pub folds: Vec<Vec<Seed>>,
-    pub fold_kind: FoldKind,
 }
 
 /// The output of a [`DeriveJob`].

@@ -1,9 +1,7 @@
 //! A replica's residual belongs to one state: encoding does not change it, and a fold rotates it.
 
 use shapeshift_model::compute::*;
-use shapeshift_model::{
-    CodecConfig, FoldKind, ModelConfig, Residual, RowCodec, Seed, TrainingPrecision, compute_squared_norm,
-};
+use shapeshift_model::{CodecConfig, ModelConfig, Residual, RowCodec, Seed, TrainingPrecision, compute_squared_norm};
 
 /// The only replica of a last stage.
 struct Replica<'a> {
@@ -41,7 +39,7 @@ impl Replica<'_> {
 
     fn fold_state(&self, parent: StateId) -> StateId {
         let incoming = Seed::from_bytes([2; 32]);
-        self.run_job(DeriveJob::Fold { parent, incoming, outgoing: None, kind: FoldKind::Boundary }).state
+        self.run_job(DeriveJob::Fold { parent, incoming, outgoing: None }).state
     }
 
     /// Returns the squared distance between two states' momenta.

@@ -190,7 +190,9 @@ impl DatasetLoader {
         }
         let dataset = Arc::new(dataset);
         start_serving(dataset.clone());
-        replication.copy_required_files(is_small).await;
+        if is_small {
+            replication.copy_pending_files().await;
+        }
         self.status.send_replace(DatasetStatus::default());
         Ok((dataset, replication))
     }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use shapeshift_data::is_hash_file_name;
 use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::identity::PublicKey;
 use tokio::sync::{oneshot, watch};
@@ -58,14 +57,8 @@ impl PeerClient {
         let mut requests = self.requests.lock();
         requests.retain(PendingRequest::may_be_answered);
         let FileMessage::Chunk { name, offset, bytes, file_byte_count } = reply else {
-            // The refusal names no file. A peer of 0.2.0 refuses only the requests for block hashes.
-            return match requests
-                .iter()
-                .position(|request| request.peer == peer && request.is_awaited() && is_hash_file_name(&request.name))
-            {
-                Some(index) => drop(requests.remove(index)),
-                None => requests.retain(|request| request.peer != peer),
-            };
+            // The refusal names no file.
+            return requests.retain(|request| request.peer != peer);
         };
         let count_bytes =
             |request: &PendingRequest| request.range.end.min(file_byte_count).saturating_sub(offset) as usize;

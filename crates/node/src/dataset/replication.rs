@@ -387,21 +387,11 @@ impl Replication {
         }
     }
 
-    /// Whether a read of one sequence would fetch its whole shard, because no source has that shard's block hashes.
-    /// Peers of 0.2.0 serve none.
-    async fn lacks_block_hashes(&self) -> bool {
-        let largest_file = self.pending_files.iter().max_by_key(|file| file.byte_count).cloned();
-        let reader = self.reader.clone();
-        self.keeps_whole_copy
-            && run_blocking(move || largest_file.is_some_and(|it| !reader.can_fetch_hashes(&it))).await
-    }
-
-    /// Copies the pending files that training has to wait for: all of a small dataset, or else all until a source serves
-    /// block hashes.
-    pub(super) async fn copy_required_files(&mut self, is_small: bool) {
+    /// Copies all pending files. Training waits for that only if the dataset is small.
+    pub(super) async fn copy_pending_files(&mut self) {
         let total_bytes: u64 = self.pending_files.iter().map(|file| file.byte_count).sum();
         let (start_time, mut received_bytes, mut retry_delay) = (Instant::now(), 0, RETRY_DELAY);
-        while !self.pending_files.is_empty() && (is_small || self.lacks_block_hashes().await) {
+        while !self.pending_files.is_empty() {
             let remaining_ratio =
                 (received_bytes > 0).then(|| (total_bytes - received_bytes) as f64 / received_bytes as f64);
             let remaining_seconds = remaining_ratio.map(|ratio| start_time.elapsed().as_secs_f64() * ratio);

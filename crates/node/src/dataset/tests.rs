@@ -131,49 +131,6 @@ async fn server_refuses_other_stages_unlisted_files_and_corrupt_ranges() {
     }
 }
 
-/// Answers like a peer of 0.2.0, which serves shards but refuses their block hashes.
-#[tokio::test]
-async fn large_dataset_is_copied_before_training_if_no_peer_serves_block_hashes() {
-    let root = tempfile::tempdir().unwrap();
-    let (peer_directory, own_directory) = (root.path().join("peer"), root.path().join("own"));
-    let mut manifest = prepare_dataset(&PrepareOptions::default(), &peer_directory).unwrap();
-    let shard_count = 2 * MAX_EAGER_BYTES / manifest.get_shard_file(&manifest.training[0]).byte_count;
-    manifest.training.resize(shard_count as usize, manifest.training[0].clone());
-    manifest.write(&peer_directory).unwrap();
-    let (reply_sender, replies) = mpsc::channel(1024);
-    let answer_request = move |peer, message| {
-        let FileMessage::Request { name, offset, byte_count } = message else { return };
-        let reply = if shapeshift_data::is_hash_file_name(&name) {
-            FileMessage::Unavailable
-        } else {
-            let contents = bytes::Bytes::from(std::fs::read(peer_directory.join(&name)).unwrap());
-            let bytes = contents.slice(offset as usize..contents.len().min((offset + byte_count.unwrap()) as usize));
-            FileMessage::Chunk { name, offset, bytes, file_byte_count: contents.len() as u64 }
-        };
-        reply_sender.try_send((peer, reply)).unwrap();
-    };
-    let client = PeerClient::new(watch::channel([(KEYS[0], true)].into()).1, Box::new(answer_request));
-    let locations = DatasetLocations {
-        digest: manifest.get_digest(),
-        name_prefix: String::new(),
-        own_directory: own_directory.clone(),
-        given_directory: None,
-        object_store: None,
-        copy_budget: CopyBudget::new(root.path(), None),
-    };
-    let loader = DatasetLoader::new(locations, DatasetExchange::start(client, replies));
-    let file = manifest.get_shard_file(&manifest.training[0]);
-    let (client, hash_name) = (loader.exchange.client.clone(), shapeshift_data::get_hash_file_name(&file.hash));
-    let (hashes, tokens) =
-        tokio::join!(client.read_range(KEYS[0], &hash_name, 0..32), client.read_range(KEYS[0], &file.name, 0..32));
-    assert!(hashes.is_err() && tokens.is_ok());
-
-    let mut was_copied_before_serving = None;
-    loader.open_dataset(|_| was_copied_before_serving = Some(file.verify(&own_directory).is_ok())).await.unwrap();
-    assert_eq!(was_copied_before_serving, Some(false));
-    assert_eq!(manifest.find_missing_files(&own_directory), []);
-}
-
 const SLOW_FILE_BYTES: u64 = 16 * CHUNK_SIZE as u64;
 /// Three times the transfer time of that file.
 const SLOW_TRANSFER_TIMEOUT: Duration = Duration::from_secs(3 * 16 * 25);
@@ -478,7 +435,7 @@ async fn cancelled_copy_of_a_small_dataset_does_not_raise_the_disk_limit() {
     let served_files = Arc::new(ServedFiles::new(manifest.clone(), reader.clone(), Box::new(Vec::new)));
     let mut replication = Replication::plan(locations.clone(), manifest, reader, sources, status, served_files).await;
     replication.locations.copy_budget = locations.copy_budget.clone().with_min_free_bytes(u64::MAX);
-    replication.copy_required_files(true).await;
+    replication.copy_pending_files().await;
     assert!(!replication.is_complete());
     assert_eq!(replication::list_files_to_copy(&locations, &enlarge_dataset(&root.path().join("server"))), None);
 }

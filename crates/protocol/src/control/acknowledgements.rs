@@ -38,16 +38,7 @@ mod tests {
         let get_version = |step| Version { position: Position { step, epoch: 0 }, digest: Digest([0; 32]) };
         let votes = steps.map(|step| {
             let (version, parent) = (get_version(step), Some(get_version(step - 1)));
-            let record = VersionRecord {
-                version,
-                parent,
-                attempt,
-                seed_commitments: Vec::new(),
-                training_loss: None,
-                checksum: None,
-                ignored_target_count: None,
-                plan_revision: None,
-            };
+            let record = VersionRecord { parent, ..VersionRecord::from_saved_version(version, attempt) };
             record.acknowledge(&SecretKey::from_bytes([1; 32]), 0)
         });
         MemberReport { acknowledgements: votes.collect(), ..MemberReport::default() }

@@ -196,9 +196,7 @@ pub enum ServingError {
     Overloaded { request_count: usize },
     #[error("stage {stage_index} has no available replica")]
     MissingStage { stage_index: usize },
-    #[error(
-        "stage {stage_index} has one available operator, but a verified answer needs two"
-    )]
+    #[error("stage {stage_index} has one available operator, but a verified answer needs two")]
     UnverifiableStage { stage_index: usize },
     #[error("no replica of stage 0 answered the probe within {timeout:?}")]
     ProbeTimeout { timeout: Duration },

@@ -256,7 +256,7 @@ mod tests {
             ignored_target_count: None,
             plan_revision: None,
         };
-        let fold = OperationOffer::Fold { seeds: Vec::new(), is_frozen: false, is_boundary_only: true };
+        let fold = OperationOffer::Fold { seeds: Vec::new() };
         for message in [
             Message::Control(ControlMessage::Proposals(vec![Command::Abort { attempt: u64::MAX }.into(); 200_000])),
             Message::Transfer(TransferMessage::Successors { operations: vec![(record, fold)], is_pushed: false }),

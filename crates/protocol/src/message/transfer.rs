@@ -1,7 +1,7 @@
 //! The messages of state transfer. A chunk has at most 256 KiB and its Merkle proof, whatever the stage's size.
 
 use serde::{Deserialize, Serialize};
-use shapeshift_model::{FoldKind, Seed};
+use shapeshift_model::Seed;
 
 use crate::blob::{BlobId, ProvenChunk};
 use crate::ledger::amendments::SettingChanges;
@@ -64,20 +64,7 @@ pub enum OperationOffer {
     },
     Fold {
         seeds: Vec<Seed>,
-        is_frozen: bool,
-        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-        is_boundary_only: bool,
     },
-}
-
-impl OperationOffer {
-    pub fn from_fold(seeds: Vec<Seed>, kind: FoldKind) -> Self {
-        Self::Fold {
-            seeds,
-            is_frozen: kind == FoldKind::FullWithMasterCopy,
-            is_boundary_only: kind == FoldKind::Boundary,
-        }
-    }
 }
 
 /// Copies a checkpoint between two vetted members of a stage.

@@ -23,7 +23,7 @@ impl Ancestors {
     pub fn record_operation(&mut self, parent: (Version, StateId), position: Position, operation: Option<&Operation>) {
         match operation {
             Some(Operation::Update { .. }) => self.parents.push_back(parent),
-            Some(Operation::Fold { seeds, .. }) => drop(self.saved_folds.insert(position, seeds.clone())),
+            Some(Operation::Fold { seeds }) => drop(self.saved_folds.insert(position, seeds.clone())),
             // Initial weights do not descend from those of an aborted attempt, which a slow job may have delivered.
             None => {}
         }

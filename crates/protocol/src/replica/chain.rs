@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use shapeshift_model::compute::{DeriveJob, DerivedState, Job, ReplayJob, SnapshotJob, StateId, StoredState};
-use shapeshift_model::{EncodedBases, FoldKind, Seed};
+use shapeshift_model::{EncodedBases, Seed};
 
 use super::ReplicaJobResult;
 use super::ancestors::Ancestors;
@@ -26,7 +26,6 @@ pub(crate) enum Operation {
     /// The incoming boundary's seed, then the outgoing one's. Seeds are never written to disk.
     Fold {
         seeds: Vec<Seed>,
-        kind: FoldKind,
     },
 }
 
@@ -220,10 +219,10 @@ impl Chain {
     }
 
     /// Starts to fold `seeds`, which must not be empty, into the tip.
-    pub fn apply_fold(&mut self, context: &mut Context, derivation: Derivation, seeds: &[Seed], kind: FoldKind) {
+    pub fn apply_fold(&mut self, context: &mut Context, derivation: Derivation, seeds: &[Seed]) {
         let Some(parent) = self.get_tip_state() else { return };
         let (incoming, outgoing) = (seeds[0].clone(), seeds.get(1).cloned());
-        let job = DeriveJob::Fold { parent, incoming, outgoing, kind };
+        let job = DeriveJob::Fold { parent, incoming, outgoing };
         self.derive_version(context, derivation, job);
     }
 
@@ -243,9 +242,9 @@ impl Chain {
         let parent = self.get_tip_version();
         let (learning_rate_scale, fold) = match &job {
             DeriveJob::Update { inputs, .. } => (Some(inputs.learning_rate_scale), None),
-            DeriveJob::Fold { incoming, outgoing, kind, .. } => {
+            DeriveJob::Fold { incoming, outgoing, .. } => {
                 let seeds = std::iter::once(incoming).chain(outgoing).cloned().collect();
-                (None, Some(Operation::Fold { seeds, kind: *kind }))
+                (None, Some(Operation::Fold { seeds }))
             }
             _ => (None, None),
         };

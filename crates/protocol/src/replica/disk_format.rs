@@ -182,14 +182,7 @@ mod tests {
 
     #[test]
     fn update_record_keeps_its_meaning() {
-        let tagged_record = [
-            &b"\x02\x84\xa6parent\x82\xa8position\x82\xa4step\x07\xa5epoch\x02\xa6digest\xc4\x20"[..],
-            &[b'p'; 32],
-            b"\xa7version\x82\xa8position\x82\xa4step\x08\xa5epoch\x02\xa6digest\xc4\x20",
-            &[b'v'; 32],
-            b"\xb3learning_rate_scale\xca\x3f\0\0\0\xa8gradient\xc4\x03abc",
-        ]
-        .concat();
-        assert_eq!(encode_versioned(&decode_update(&tagged_record).unwrap()), tagged_record);
+        let tagged_record = &include_bytes!("../../../../tests/fixtures/update-record.bin")[..];
+        assert_eq!(encode_versioned(&decode_update(tagged_record).unwrap()), tagged_record);
     }
 }

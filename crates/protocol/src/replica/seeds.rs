@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use shapeshift_model::Seed;
 use shapeshift_model::compute::DeriveJob;
-use shapeshift_model::{FoldKind, Seed};
 
 use super::chain::{Chain, Derivation};
 use crate::context::Context;
@@ -32,7 +32,6 @@ struct PendingFold {
     position: Position,
     attempt: u64,
     is_initial: bool,
-    kind: FoldKind,
     commitments: Option<Vec<Digest>>,
     start_time: Instant,
     resend_time: Option<Instant>,
@@ -58,7 +57,6 @@ impl SeedExchange {
                     position,
                     attempt: ledger.attempt,
                     is_initial: ledger.saved.is_none(),
-                    kind: FoldKind::Boundary,
                     commitments: None,
                     start_time: context.now,
                     resend_time: None,
@@ -214,7 +212,7 @@ impl SeedExchange {
         };
         let next_fold = ready_folds.into_iter().find(|(fold, _)| has_parent(fold));
         let Some((fold, mut seeds)) = next_fold.filter(|_| !chain.is_deriving()) else { return };
-        let PendingFold { position, attempt, is_initial, kind, .. } = *fold;
+        let PendingFold { position, attempt, is_initial, .. } = *fold;
         let seed_commitments = fold.commitments.clone().unwrap_or_default();
         if is_initial && !ledger.get_config().imported_digests.is_empty() && self.initial_weights.is_none() {
             return;
@@ -236,7 +234,7 @@ impl SeedExchange {
             expected_digest: None,
         };
         if !is_initial {
-            return chain.apply_fold(context, derivation, &seeds, kind);
+            return chain.apply_fold(context, derivation, &seeds);
         }
         // The tip can only be the initial weights of an aborted attempt, which must not become an ancestor.
         chain.clear(context);

@@ -180,7 +180,7 @@ fn warmup_starts_after_a_checkpoint_that_predates_it() {
 }
 
 #[test]
-fn rollback_ends_the_discount_for_retries() {
+fn retry_after_a_rollback_is_not_charged_again() {
     let (mut run, key_hash) = (TestRun::new(3), KeyHash::from_api_key("alice"));
     let update = AccountUpdate { member: "alice".into(), new_key: Some(key_hash), deposit: 1000, ..Default::default() };
     run.ledger.metering.update_account(&update).unwrap();
@@ -188,14 +188,13 @@ fn rollback_ends_the_discount_for_retries() {
     let request = ReservationRequest { key_hash, limit, idempotency, later_choice: None, checkpoint: None };
     let charge_request = |ledger: &mut Ledger| {
         let newest = ledger.get_saved_position().unwrap();
-        let versions =
-            AvailableVersions { newest, pinned: Default::default(), shares_charges: false, checks_shared_hold: false };
+        let versions = AvailableVersions { newest, pinned: Default::default() };
         let reservation = ledger.metering.reserve_tokens(&request, Some(&versions)).unwrap();
         ledger.metering.settle_reservation(reservation, Some(5))
     };
-    for _ in 0..2 {
+    for expected_charges in [[15, 0], [0, 0]] {
         run.train_until(41);
-        assert_eq!([(); 2].map(|()| charge_request(&mut run.ledger)), [15, 0]);
+        assert_eq!([(); 2].map(|()| charge_request(&mut run.ledger)), expected_charges);
         run.roll_back(36, 0);
     }
 }

@@ -61,8 +61,8 @@ impl<D: Device> Executor<D> {
                 *D::get_host_state(&state).residual.lock() = inputs.residual;
                 state
             }
-            DeriveJob::Fold { parent, incoming, outgoing, kind } => {
-                self.fold_state(&self.get_state(&parent)?, &incoming, outgoing.as_ref(), kind)?
+            DeriveJob::Fold { parent, incoming, outgoing } => {
+                self.fold_state(&self.get_state(&parent)?, &incoming, outgoing.as_ref())?
             }
             DeriveJob::StaleWeights { source, extrapolation: None } => self.fold_stale_version(&source)?,
             DeriveJob::StaleWeights { source, extrapolation: Some((previous, factor)) } => {
@@ -80,19 +80,13 @@ impl<D: Device> Executor<D> {
         Ok(DerivedState { state, weights, digest, bases, gradient, gradient_norm })
     }
 
-    fn fold_state(
-        &self,
-        parent: &D::State,
-        incoming: &Seed,
-        outgoing: Option<&Seed>,
-        kind: FoldKind,
-    ) -> Result<D::State, JobError> {
-        let result = self.device.fold_state(parent, incoming, outgoing, kind);
-        self.retry_on_host(result, parent, |parent| Ok(parent.fold(incoming, outgoing, kind)))
+    fn fold_state(&self, parent: &D::State, incoming: &Seed, outgoing: Option<&Seed>) -> Result<D::State, JobError> {
+        let result = self.device.fold_state(parent, incoming, outgoing);
+        self.retry_on_host(result, parent, |parent| Ok(parent.fold(incoming, outgoing, FoldKind::Boundary)))
     }
 
     fn fold_stale_version(&self, version: &StaleVersion) -> Result<D::State, JobError> {
-        let apply_fold = |state, seeds: &Vec<Seed>| self.fold_state(&state, &seeds[0], seeds.get(1), version.fold_kind);
+        let apply_fold = |state, seeds: &Vec<Seed>| self.fold_state(&state, &seeds[0], seeds.get(1));
         version.folds.iter().try_fold(self.get_state(&version.state)?, apply_fold)
     }
 

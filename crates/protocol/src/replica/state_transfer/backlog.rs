@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use shapeshift_model::Layout;
 use shapeshift_model::compute::{DeriveJob, UpdateId, UpdateInputs};
-use shapeshift_model::{FoldKind, Layout};
 
 use super::offer_checks::{OfferError, Readiness, check_operation, may_offer_saved_state};
 use crate::blob::BlobId;
@@ -196,9 +196,7 @@ impl Backlog {
                 let job = DeriveJob::Update { inputs, progress: UpdateId::default() };
                 chain.replay_operation(context, derivation, job, setting_changes);
             }
-            OperationOffer::Fold { seeds, is_frozen, is_boundary_only } => {
-                chain.apply_fold(context, derivation, &seeds, FoldKind::new(is_boundary_only, is_frozen))
-            }
+            OperationOffer::Fold { seeds } => chain.apply_fold(context, derivation, &seeds),
         }
     }
 }

@@ -4,8 +4,6 @@
 //! digest. An unsaved one gets this replica's vote, so everything but its gradient must be what the ledger prescribes,
 //! and the gradient must come from a vetted replica, which need not hold its operator's vote.
 
-use shapeshift_model::FoldKind;
-
 use crate::context::Context;
 use crate::ledger::{MemberId, Transition};
 use crate::message::OperationOffer;
@@ -90,7 +88,7 @@ fn check_record(context: &Context, record: &VersionRecord, offer: &OperationOffe
             let expected_finiteness = (stage_index + 1 == ledger.get_stage_count()).then_some(true);
             record.seed_commitments.is_empty() && record.training_loss.map(f32::is_finite) == expected_finiteness
         }
-        OperationOffer::Fold { seeds, .. } => {
+        OperationOffer::Fold { seeds } => {
             let commitments = Vec::from_iter(seeds.iter().map(|seed| Digest(seed.get_commitment())));
             if seeds.len() != ledger.get_seed_boundaries(stage_index).len() || commitments != record.seed_commitments {
                 return Err(OfferError::Fold(position));
@@ -119,16 +117,13 @@ fn check_unsaved_operation(
             let max_step = *ledger.get_open_steps().end();
             Ok(if position.step <= max_step { Readiness::Ready } else { Readiness::AwaitsLedger })
         }
-        OperationOffer::Fold { is_frozen, is_boundary_only, .. } => {
-            let kind = FoldKind::new(is_boundary_only, is_frozen);
+        OperationOffer::Fold { .. } => {
             match ledger
                 .find_rotation(position.epoch)
                 .zip(ledger.get_seed_commitments(position.epoch, context.stage_index))
             {
                 None => Ok(Readiness::AwaitsLedger),
-                Some((_, agreed)) if agreed == record.seed_commitments && FoldKind::Boundary == kind => {
-                    Ok(Readiness::Ready)
-                }
+                Some((_, agreed)) if agreed == record.seed_commitments => Ok(Readiness::Ready),
                 Some(_) => Err(OfferError::Fold(position)),
             }
         }

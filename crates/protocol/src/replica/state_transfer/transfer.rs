@@ -251,7 +251,7 @@ fn create_offer((record, operation): (&VersionRecord, &Operation)) -> (VersionRe
             byte_count: gradient.byte_count,
             setting_changes,
         },
-        Operation::Fold { seeds, kind } => OperationOffer::from_fold(seeds, kind),
+        Operation::Fold { seeds } => OperationOffer::Fold { seeds },
     };
     (record.clone(), offer)
 }

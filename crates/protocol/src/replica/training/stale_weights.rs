@@ -48,7 +48,7 @@ impl StaleWeights {
         let find_input = |step: u64| {
             let (version, state) = chain.find_update_parent(context, step + 1)?;
             let folds = chain.ancestors.list_folds(version.position, scope.tag.position.epoch)?;
-            Some((version, StaleVersion { state, folds, fold_kind: shapeshift_model::FoldKind::Boundary }))
+            Some((version, StaleVersion { state, folds }))
         };
         let (version, source) = find_input(self.source.step)?;
         let (previous_version, extrapolation) = match self.source.extrapolation_factor {
