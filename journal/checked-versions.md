@@ -45,3 +45,16 @@ answers in progress first; new answers then depend on other replicas or on a gat
 **Found by independent testing.** A change of datasets removed the loss trend of every checkpoint, so a rollback to an unchecked
 one passed with any loss. The best checkpoint now answers and gives the baseline. A `resume` that cancelled a pending rollback
 also accepted the diverged version; it now only cancels.
+
+**The reference of "healthy".** The reproduction of the slow divergence requires the last checkpoint within 25% of step 300's batch
+loss, and failed in 3 of 6 runs. That loss varied from 0.54 to 0.60 on a plateau, and the ledger has no reason to single out the step.
+
+| Step 300 | Best checkpoint | Required | Retained instead |
+| --- | --- | --- | --- |
+| 0.542 | 0.575 | Step 480, 0.658 | Step 540, 0.687 |
+| 0.588 | 0.546 | Step 480, 0.690 | Step 450, 0.642 |
+| 0.601 | 0.537 | Step 510, 0.680 | Step 480, 0.570 |
+
+Only keeping every checkpoint that no later one beats meets every such threshold. In these runs that is 7 to 11 instead of 3,
+beyond the disk space that `periodic_count` promises, for checkpoints that are worse than the recommended one. The rule is unchanged.
+The adapted script takes its threshold from the recommended checkpoint, and also requires that one to be within 25% of step 300's loss.

@@ -32,3 +32,13 @@ refusal of such a recovery protects against it.
 
 **Found by independent testing.** With writes of 3 s, 11 of 15 answers were free after the loss of their gateway. The charge reached
 the state machine through a task on the HTTP thread, behind the blocking appends of all ready answers. It is now sent before the append.
+
+**Slow disks.** The append ran on the HTTP thread, so a write of 3 s stopped the whole API for 3 s. It now has a thread. Never waiting
+for it would let further answers complete before the record exists, even on a healthy disk. The HTTP thread therefore waits while
+appends take under 2 ms, and at most 100 ms for the first slow one. On a slow disk, the peers' copies protect a charge.
+
+**One deadline.** A superseded gateway gave no reply within 50 s, with a `progress_timeout` of 30 s. The timeout restarted when the
+version was pinned, which an election delays, and barriers and confirmations each added 10 s. Shortening each wait would leave
+their sum unbounded, so a middleware cancels any API request without progress. The state machine reports progress every 500 ms
+instead of every 30 s. The deadline is 1 s later than its timeout, so that its error, which names the cause, usually arrives first.
+A request that waits long for funds now has less time for its first traversal.
