@@ -32,6 +32,9 @@ impl CacheLine {
 struct Pool {
     free_lists: Vec<Vec<Box<[CacheLine]>>>,
     byte_count: usize,
+    /// By size class, the allocations that this thread has made and not dropped. It keeps no more than that, because it
+    /// would never reuse those that it only drops for other threads.
+    lent_counts: Vec<usize>,
     /// This pool's part of `RESERVED_BYTE_COUNT`: the most that it has held.
     reserved_byte_count: usize,
 }
@@ -94,6 +97,20 @@ impl Pool {
         Some(lines)
     }
 
+    fn lend_allocation(&mut self, class_index: usize) -> Option<Box<[CacheLine]>> {
+        self.lent_counts.resize(self.lent_counts.len().max(class_index + 1), 0);
+        self.lent_counts[class_index] += 1;
+        self.take_allocation(class_index)
+    }
+
+    fn return_allocation(&mut self, lines: Box<[CacheLine]>) {
+        let (class_index, _) = get_size_class(lines.len());
+        if let Some(lent_count @ 1..) = self.lent_counts.get_mut(class_index) {
+            *lent_count -= 1;
+            self.store_allocation(lines);
+        }
+    }
+
     /// Returns whether the pool may hold `byte_count`.
     fn reserve_bytes(&mut self, byte_count: usize) -> bool {
         if (self.reserved_byte_count + 1..=MAX_POOLED_BYTE_COUNT).contains(&byte_count) {
@@ -153,7 +170,7 @@ impl<T: Scalar> Buffer<T> {
             return Self { lines: Lines::Pooled(allocate_lines(line_count)), length, element_type: PhantomData };
         }
         let (class_index, line_count) = get_size_class(line_count);
-        let pooled = POOL.try_with(|pool| pool.borrow_mut().take_allocation(class_index)).ok().flatten();
+        let pooled = POOL.try_with(|pool| pool.borrow_mut().lend_allocation(class_index)).ok().flatten();
         let lines = Lines::Pooled(pooled.unwrap_or_else(|| allocate_lines(line_count)));
         Self { lines, length, element_type: PhantomData }
     }
@@ -247,7 +264,7 @@ impl<T: Scalar> Drop for Buffer<T> {
     fn drop(&mut self) {
         match std::mem::replace(&mut self.lines, Lines::Retained(&mut [])) {
             // During thread exit the pool is gone, and the allocation is freed instead.
-            Lines::Pooled(lines) => _ = POOL.try_with(|pool| pool.borrow_mut().store_allocation(lines)),
+            Lines::Pooled(lines) => _ = POOL.try_with(|pool| pool.borrow_mut().return_allocation(lines)),
             Lines::Retained(lines) => arena::return_lines(lines),
         }
     }
@@ -280,6 +297,16 @@ mod tests {
         let addresses = list_addresses(&buffers);
         std::thread::spawn(move || drop(buffers)).join().unwrap();
         assert_eq!(list_addresses(&allocate_buffers()), addresses);
+    }
+
+    #[test]
+    fn thread_that_only_drops_buffers_pools_none() {
+        let buffers = Vec::from_iter((0..10).map(|_| Buffer::<f32>::allocate(1000)));
+        let drop_buffers = move || {
+            drop(buffers);
+            POOL.with_borrow(|pool| pool.byte_count)
+        };
+        assert_eq!(std::thread::spawn(drop_buffers).join().unwrap(), 0);
     }
 
     #[test]
