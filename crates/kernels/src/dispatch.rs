@@ -17,10 +17,28 @@ pub enum InstructionSet {
     Avx512,
     /// AVX-512 with bf16 and int8 dot products.
     Avx512Bf16,
+    /// Intel's matrix unit, which the fused bf16 passes use. Only Linux is asked for its registers.
+    Amx,
 }
 
 thread_local! {
     static CURRENT_INSTRUCTION_SET: Cell<InstructionSet> = Cell::new(InstructionSet::detect_best());
+}
+
+/// Returns whether the CPU has AMX for bf16, and the kernel lets this process use it.
+#[cfg(target_arch = "x86_64")]
+fn request_amx() -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        const BF16_AND_TILE_BITS: u32 = 1 << 22 | 1 << 24;
+        const ARCH_REQ_XCOMP_PERM: libc::c_long = 0x1023;
+        const XFEATURE_XTILEDATA: libc::c_long = 18;
+        std::arch::x86_64::__cpuid_count(7, 0).edx & BF16_AND_TILE_BITS == BF16_AND_TILE_BITS
+            // SAFETY: the request takes no pointer, and may be repeated.
+            && unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, XFEATURE_XTILEDATA) } == 0
+    }
+    #[cfg(not(target_os = "linux"))]
+    false
 }
 
 impl InstructionSet {
@@ -34,6 +52,7 @@ impl InstructionSet {
                     && has_feature!("avx512dq")
                     && has_feature!("avx512vl");
                 return match (has_avx512, has_feature!("avx512bf16") && has_feature!("avx512vnni")) {
+                    (true, true) if request_amx() => Self::Amx,
                     (true, true) => Self::Avx512Bf16,
                     (true, false) => Self::Avx512,
                     (false, _) => Self::Avx2,
@@ -51,7 +70,7 @@ impl InstructionSet {
 
     /// Lists the instruction sets that this CPU supports, slowest first.
     pub fn list_supported() -> Vec<Self> {
-        let all = [Self::Portable, Self::Avx2, Self::Avx512, Self::Avx512Bf16];
+        let all = [Self::Portable, Self::Avx2, Self::Avx512, Self::Avx512Bf16, Self::Amx];
         all.into_iter().filter(|&instruction_set| instruction_set <= Self::detect_best()).collect()
     }
 }
@@ -77,8 +96,10 @@ pub fn run_on_instruction_set<R: Send>(
 pub fn run_vectorized<R>(operation: impl FnOnce() -> R) -> R {
     #[cfg(target_arch = "x86_64")]
     match InstructionSet::get_current() {
-        // SAFETY: the CPU supports the current instruction set.
-        InstructionSet::Avx512 | InstructionSet::Avx512Bf16 => return unsafe { run_with_avx512(operation) },
+        InstructionSet::Avx512 | InstructionSet::Avx512Bf16 | InstructionSet::Amx => {
+            // SAFETY: the CPU supports the current instruction set.
+            return unsafe { run_with_avx512(operation) };
+        }
         // SAFETY: as above.
         InstructionSet::Avx2 => return unsafe { run_with_avx2(operation) },
         InstructionSet::Portable => {}

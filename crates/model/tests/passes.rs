@@ -356,7 +356,11 @@ fn bf16_gradients_of_tiled_shapes_are_close_to_f32() {
         let key_value_head_count = Some(key_value_head_count);
         let config =
             ModelConfig { width, ffn_width: 160, head_count, key_value_head_count, sequence_length, ..create_config() };
-        compare_gradients_with_f32(config, TrainingPrecision::Bf16, sequence_count, 2e-2);
+        // A CPU without them uses its best instruction set.
+        for instruction_set in [InstructionSet::Avx512Bf16, InstructionSet::Amx] {
+            let compare = || compare_gradients_with_f32(config.clone(), TrainingPrecision::Bf16, sequence_count, 2e-2);
+            run_on_instruction_set(instruction_set, 1, compare);
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::f32::consts::LOG2_E;
 
-use super::product::{Multiplier, get_write_mode, select_rows, select_transpose};
+use super::product::{Multiplier, get_write_mode, select_rows};
 use super::tile::{
     Sums, approximate_exp2, interleave_tiles, load_row, round_row, round_sums, split_tiles, store_row, transpose_tile,
     widen_row,
@@ -112,7 +112,7 @@ pub(super) fn compute_attention(
     let ([value_pairs, transposed_queries, probabilities], scores) = split_tiles(&mut scratch, tile_counts);
     let scores: &mut [Sums] = scores.as_chunks_mut().0;
     let scale = V::splat(shape.attention.get_score_scale() * LOG2_E);
-    let sequence_count = shape.row_count / shape.sequence_length;
+    let (sequence_count, mut transpose_scratch) = (shape.row_count / shape.sequence_length, None);
     for (index, log_normalizers) in log_normalizers.chunks_exact_mut(shape.sequence_length).enumerate() {
         let (head_index, sequence_index) = (index / sequence_count, index % sequence_count);
         let head = Head::new(shape, head_index, sequence_index);
@@ -152,9 +152,9 @@ pub(super) fn compute_attention(
             );
             let mut factors = [0.0; TILE_SIZE];
             store_row(&mut factors, 0, [V::splat(1.0) / totals[0], V::splat(1.0) / totals[1]]);
+            let probabilities = multiplier.select_transpose(probabilities, &mut transpose_scratch);
             for (panel, values) in value_pairs.chunks_exact(band_count).enumerate() {
                 let (sums, tile) = (&mut scores[0], &mut output[head.get_tile_index(panel, band)]);
-                let probabilities = select_transpose(probabilities);
                 multiplier.multiply_tiles((sums, TILE_SIZE), probabilities, &values[..=band], Overwrite);
                 for (query, &factor) in factors.iter().enumerate() {
                     let [low, high] = load_row(sums, query);
@@ -203,7 +203,7 @@ pub(super) fn backpropagate_attention(
     // Both are `[band][panel]`.
     let (key_sums, value_sums) = sums.split_at_mut(head_length);
     let (score_scale, group_size) = (V::splat(shape.attention.get_score_scale()), shape.attention.get_group_size());
-    let exponent_scale = score_scale * V::splat(LOG2_E);
+    let (exponent_scale, mut transpose_scratch) = (score_scale * V::splat(LOG2_E), None);
     for sequence_index in 0..shape.row_count / shape.sequence_length {
         for head_index in 0..shape.attention.head_count {
             let head = Head::new(shape, head_index, sequence_index);
@@ -255,8 +255,8 @@ pub(super) fn backpropagate_attention(
                     }
                 }
                 interleave_tiles(&mut score_gradients[..=band]);
+                let left = multiplier.select_transpose(&score_gradients[..=band], &mut transpose_scratch);
                 for (sums, keys) in query_sums.iter_mut().zip(key_pairs.chunks_exact(band_count)) {
-                    let left = select_transpose(score_gradients);
                     multiplier.multiply_tiles((sums, TILE_SIZE), left, &keys[..=band], Overwrite);
                 }
                 head.store_band(queries, band, query_sums, Some((rope, -1.0)));

@@ -1,7 +1,7 @@
 //! The forward pass, the backward pass and the weight gradients of a block. A band is 32 rows.
 
 use super::attention::{Head, backpropagate_attention, compute_attention};
-use super::product::{Multiplier, PrefetchPlan, get_write_mode, select_rows, select_transpose};
+use super::product::{Multiplier, PrefetchPlan, get_write_mode, select_rows};
 use super::tile::{
     Sums, approximate_sigmoid, interleave_tiles, load_row, round_row, round_sums, split_tiles, store_row, widen_row,
 };
@@ -286,12 +286,13 @@ pub(super) fn accumulate_gradient(tape: &mut FusedWeightTape, mut sums: &mut [f3
         plan.add_arrays(row_count / TILE_SIZE, [if is_input_new { input.as_flattened() } else { &[] }, sums]);
         (input, gradient, sums, column_count)
     });
-    let mut multiplier = plan.start_prefetching();
+    let (mut multiplier, mut scratch) = (plan.start_prefetching(), None);
     for (input, gradient, sums, column_count) in products {
         for (left, sums) in input.chunks_exact(panel_length).zip(sums.chunks_exact_mut(TILE_SIZE * column_count)) {
+            let left = multiplier.select_transpose(left, &mut scratch);
             for (panel, right) in gradient.chunks_exact(panel_length).enumerate() {
                 let output = (&mut sums[panel * TILE_SIZE..], column_count);
-                multiplier.multiply_tiles(output, select_transpose(left), right, WriteMode::Add);
+                multiplier.multiply_tiles(output, left, right, WriteMode::Add);
             }
         }
     }

@@ -4,9 +4,11 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 use std::ops::Range;
 
-use super::{TILE_SIZE, Tile};
-use crate::WriteMode;
+use super::amx::TileRegisters;
+use super::tile::transpose_pair_tile;
+use super::{TILE_LENGTH, TILE_SIZE, Tile};
 use crate::vector::LANE_COUNT;
+use crate::{Buffer, InstructionSet, WriteMode};
 
 /// The rows whose sums are held in registers.
 const REGISTER_ROW_COUNT: usize = 8;
@@ -15,6 +17,8 @@ const STEP_COUNT: usize = TILE_SIZE / 2;
 const CACHE_LINE_SIZE: usize = 64;
 /// The bytes that are prefetched in [`STEP_COUNT`] steps, which take 128 cycles: about a core's memory bandwidth.
 const PREFETCH_BYTE_COUNT: usize = 8 * CACHE_LINE_SIZE;
+/// The bytes that are prefetched for each pair of tiles that AMX multiplies.
+const AMX_PREFETCH_BYTE_COUNT: usize = 2 * PREFETCH_BYTE_COUNT;
 /// The distance by which prefetches lead at the start of a pass.
 const INITIAL_PREFETCH_BYTE_COUNT: usize = 16 << 10;
 
@@ -22,6 +26,8 @@ const INITIAL_PREFETCH_BYTE_COUNT: usize = 16 << 10;
 pub(super) struct Multiplier {
     addresses: Range<*const u8>,
     later_addresses: std::vec::IntoIter<Range<*const u8>>,
+    /// Present on a CPU with AMX.
+    registers: Option<TileRegisters>,
 }
 
 /// The memory that a pass will use, in that order.
@@ -45,32 +51,27 @@ impl PrefetchPlan {
 
     #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
     pub fn start_prefetching(self) -> Multiplier {
-        let mut multiplier =
-            Multiplier { addresses: std::ptr::null()..std::ptr::null(), later_addresses: self.0.into_iter() };
-        for _ in 0..INITIAL_PREFETCH_BYTE_COUNT / PREFETCH_BYTE_COUNT {
-            let Some(address) = multiplier.take_prefetch_address() else { break };
-            for offset in (0..PREFETCH_BYTE_COUNT).step_by(CACHE_LINE_SIZE) {
-                _mm_prefetch::<_MM_HINT_T1>(address.wrapping_add(offset).cast());
-            }
-        }
+        // SAFETY: the instruction set is `Amx`, and a pass has one multiplier.
+        let registers =
+            (InstructionSet::get_current() == InstructionSet::Amx).then(|| unsafe { TileRegisters::configure() });
+        let addresses = std::ptr::null()..std::ptr::null();
+        let mut multiplier = Multiplier { addresses, later_addresses: self.0.into_iter(), registers };
+        multiplier.prefetch_bytes(INITIAL_PREFETCH_BYTE_COUNT);
         multiplier
     }
 }
 
 /// A left operand of 32 rows: every `stride`-th tile of `tiles`. They are row tiles, or the pair tiles of the
-/// operand's transpose if `IS_TRANSPOSED`.
+/// operand's transpose if `is_transposed`.
 #[derive(Clone, Copy)]
-pub(super) struct LeftTiles<'a, const IS_TRANSPOSED: bool> {
+pub(super) struct LeftTiles<'a> {
     tiles: &'a [Tile],
     stride: usize,
+    is_transposed: bool,
 }
 
-pub(super) fn select_rows(tiles: &[Tile], stride: usize) -> LeftTiles<'_, false> {
-    LeftTiles { tiles, stride }
-}
-
-pub(super) fn select_transpose(tiles: &[Tile]) -> LeftTiles<'_, true> {
-    LeftTiles { tiles, stride: 1 }
+pub(super) fn select_rows(tiles: &[Tile], stride: usize) -> LeftTiles<'_> {
+    LeftTiles { tiles, stride, is_transposed: false }
 }
 
 /// Returns [`WriteMode::Overwrite`] for the first term of a sum.
@@ -89,13 +90,51 @@ impl Multiplier {
         Some(address)
     }
 
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
+    fn prefetch_bytes(&mut self, byte_count: usize) {
+        for _ in 0..byte_count / PREFETCH_BYTE_COUNT {
+            let Some(address) = self.take_prefetch_address() else { break };
+            for offset in (0..PREFETCH_BYTE_COUNT).step_by(CACHE_LINE_SIZE) {
+                _mm_prefetch::<_MM_HINT_T1>(address.wrapping_add(offset).cast());
+            }
+        }
+    }
+
+    /// Returns the transpose of the pair tiles `tiles`. AMX reads only row tiles, which it gets in `scratch`.
+    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
+    pub fn select_transpose<'a>(&self, tiles: &'a [Tile], scratch: &'a mut Option<Buffer>) -> LeftTiles<'a> {
+        if self.registers.is_none() {
+            return LeftTiles { tiles, stride: 1, is_transposed: true };
+        }
+        let length = tiles.len() * TILE_LENGTH;
+        scratch.take_if(|buffer| buffer.len() < length);
+        let row_tiles = scratch.get_or_insert_with(|| Buffer::allocate(length))[..length].as_chunks_mut().0;
+        row_tiles.iter_mut().zip(tiles).for_each(|(destination, source)| transpose_pair_tile(destination, source));
+        select_rows(row_tiles, 1)
+    }
+
     /// Writes or adds the product of `left` and the pair tiles `right` to the 32 x 32 matrix at the start of `output`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
+    pub fn multiply_tiles(&mut self, output: (&mut [f32], usize), left: LeftTiles, right: &[Tile], mode: WriteMode) {
+        match &mut self.registers {
+            _ if left.is_transposed => self.multiply_vectors::<true>(output, left, right, mode),
+            None => self.multiply_vectors::<false>(output, left, right, mode),
+            Some(registers) => {
+                let operands = right.iter().enumerate().map(|(index, right)| (&left.tiles[index * left.stride], right));
+                registers.multiply_tiles(output, operands, mode);
+                self.prefetch_bytes(right.len() * AMX_PREFETCH_BYTE_COUNT);
+            }
+        }
+    }
+
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
-    pub fn multiply_tiles<const IS_TRANSPOSED: bool>(
+    fn multiply_vectors<const IS_TRANSPOSED: bool>(
         &mut self,
         (output, row_stride): (&mut [f32], usize),
-        left: LeftTiles<IS_TRANSPOSED>,
+        left: LeftTiles,
         right: &[Tile],
         mode: WriteMode,
     ) {

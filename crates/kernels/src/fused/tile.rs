@@ -91,9 +91,10 @@ pub(super) fn interleave_tiles(tiles: &mut [Tile]) {
     }
 }
 
-/// Writes the pair tile of the transpose of the row tile `source`.
+/// Transposes the 16 x 16 words at the start of `source` to the start of `destination`. Each has its row stride.
+#[inline]
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
-pub(super) fn transpose_tile(destination: &mut Tile, source: &Tile) {
+fn transpose_words((destination, destination_stride): (&mut [f32], usize), (source, stride): (&[f32], usize)) {
     let indices = const { list_zip_indices::<LANE_COUNT>() };
     let zip_halves = |rows: [__m512; LANE_COUNT]| {
         let mut zipped = rows;
@@ -102,13 +103,31 @@ pub(super) fn transpose_tile(destination: &mut Tile, source: &Tile) {
         }
         zipped
     };
-    for (half, rows) in source.as_chunks::<{ LANE_COUNT * LANE_COUNT }>().0.iter().enumerate() {
-        // SAFETY: both types are 1,024 bytes without invalid bit patterns.
-        let rows = unsafe { transmute::<[f32; LANE_COUNT * LANE_COUNT], [__m512; LANE_COUNT]>(*rows) };
-        // Four perfect shuffles transpose a 16 x 16 matrix.
-        for (pair, column) in zip_halves(zip_halves(zip_halves(zip_halves(rows)))).into_iter().enumerate() {
-            V(column).store(&mut destination[pair * TILE_SIZE + half * LANE_COUNT..][..LANE_COUNT]);
-        }
+    let mut rows = [_mm512_setzero_ps(); LANE_COUNT];
+    for (index, row) in rows.iter_mut().enumerate() {
+        *row = V::load(&source[index * stride..][..LANE_COUNT]).0;
+    }
+    // Four perfect shuffles transpose a 16 x 16 matrix.
+    for (index, column) in zip_halves(zip_halves(zip_halves(zip_halves(rows)))).into_iter().enumerate() {
+        V(column).store(&mut destination[index * destination_stride..][..LANE_COUNT]);
+    }
+}
+
+/// Writes the pair tile of the transpose of the row tile `source`.
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
+pub(super) fn transpose_tile(destination: &mut Tile, source: &Tile) {
+    for half in 0..2 {
+        let source = (&source[half * TILE_LENGTH / 2..], LANE_COUNT);
+        transpose_words((&mut destination[half * LANE_COUNT..], TILE_SIZE), source);
+    }
+}
+
+/// Writes the row tile of the transpose of the pair tile `source`.
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
+pub(super) fn transpose_pair_tile(destination: &mut Tile, source: &Tile) {
+    for half in 0..2 {
+        let source = (&source[half * LANE_COUNT..], TILE_SIZE);
+        transpose_words((&mut destination[half * TILE_LENGTH / 2..], LANE_COUNT), source);
     }
 }
 

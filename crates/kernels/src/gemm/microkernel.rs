@@ -198,7 +198,7 @@ pub(super) fn get_f32_microkernels(is_bf16: bool) -> &'static MicrokernelSet<f32
         #[cfg(target_arch = "x86_64")]
         (_, true) => x86::F32_SETS[2],
         #[cfg(target_arch = "x86_64")]
-        (InstructionSet::Avx512 | InstructionSet::Avx512Bf16, _) => x86::F32_SETS[1],
+        (InstructionSet::Avx512 | InstructionSet::Avx512Bf16 | InstructionSet::Amx, _) => x86::F32_SETS[1],
         #[cfg(target_arch = "x86_64")]
         (InstructionSet::Avx2, _) => x86::F32_SETS[0],
         _ => &portable_f32::MICROKERNELS,
@@ -209,7 +209,7 @@ pub(super) fn get_f32_microkernels(is_bf16: bool) -> &'static MicrokernelSet<f32
 pub(super) fn get_f64_microkernels() -> &'static MicrokernelSet<f64> {
     match InstructionSet::get_current() {
         #[cfg(target_arch = "x86_64")]
-        InstructionSet::Avx512 | InstructionSet::Avx512Bf16 => x86::F64_SETS[1],
+        InstructionSet::Avx512 | InstructionSet::Avx512Bf16 | InstructionSet::Amx => x86::F64_SETS[1],
         #[cfg(target_arch = "x86_64")]
         InstructionSet::Avx2 => x86::F64_SETS[0],
         _ => &portable_f64::MICROKERNELS,

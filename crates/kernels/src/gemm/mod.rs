@@ -38,7 +38,7 @@ impl Precision {
 
     /// Returns bf16 if the current instruction set has bf16 dot products, and [`Self::EXACT`] otherwise.
     pub fn select_bf16() -> Self {
-        Self { is_bf16: InstructionSet::get_current() == InstructionSet::Avx512Bf16 }
+        Self { is_bf16: InstructionSet::get_current() >= InstructionSet::Avx512Bf16 }
     }
 
     /// Returns whether operands are rounded to bf16.

@@ -25,7 +25,7 @@ type PanelRow = [f32; PANEL_WIDTH];
 
 /// Returns whether the current instruction set runs [`multiply_quantized`] faster than other products.
 pub fn has_quantized_products() -> bool {
-    matches!(InstructionSet::get_current(), InstructionSet::Avx2 | InstructionSet::Avx512Bf16)
+    matches!(InstructionSet::get_current(), InstructionSet::Avx2 | InstructionSet::Avx512Bf16 | InstructionSet::Amx)
 }
 
 /// Computes the sum of `left * right` over `terms`, with the same bits for every instruction set and thread count.

@@ -47,7 +47,7 @@ fn compute_task(
     blocks: &[BlockPair],
     mode: WriteMode,
 ) {
-    let has_vnni = InstructionSet::get_current() == InstructionSet::Avx512Bf16;
+    let has_vnni = InstructionSet::get_current() >= InstructionSet::Avx512Bf16;
     let multiply_panels: PanelKernel = if has_vnni { avx512::multiply_panels } else { avx2::multiply_panels };
     let (row_count, column_count) = (output.row_count, output.column_count);
     for (right_index, first_column) in (right_start..).zip((0..column_count).step_by(PANEL_WIDTH)) {

@@ -70,7 +70,7 @@ macro_rules! dispatch_vector {
     ($vector:ident => $body:expr) => {
         match $crate::InstructionSet::get_current() {
             #[cfg(target_arch = "x86_64")]
-            $crate::InstructionSet::Avx512 | $crate::InstructionSet::Avx512Bf16 => {
+            $crate::InstructionSet::Avx512 | $crate::InstructionSet::Avx512Bf16 | $crate::InstructionSet::Amx => {
                 type $vector = $crate::vector::Avx512Vector;
                 // SAFETY: the CPU supports the current instruction set.
                 unsafe {
