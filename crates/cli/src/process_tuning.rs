@@ -20,19 +20,19 @@ const PURGE_INTERVAL: Duration = Duration::from_millis(500);
 /// With more nodes a core, context switches cost more than the latency that they save.
 const MAX_PREEMPTING_NODES_PER_CORE: usize = 10;
 const MAX_SMALL_STAGE_PARAMETER_COUNT: usize = 1 << 20;
-const HUGE_PAGE_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
+const PURGE_DELAY_VARIABLE: &str = "MIMALLOC_PURGE_DELAY";
+/// Zeroing a huge page for each thread's heap costs more than it saves, and freed memory would be a quarter of the process.
+const SMALL_STAGE_VARIABLES: [(&str, &str); 2] = [("MIMALLOC_ALLOW_THP", "0"), (PURGE_DELAY_VARIABLE, "1000")];
 
-/// Limits a small stage's process in a local cluster to the huge pages that it requests, for its tapes. Zeroing a huge
-/// page for each thread's heap costs more than it saves. mimalloc reads the variable before `main`, so the parent sets it,
-/// unless the user has.
-pub fn restrict_huge_pages(command: &mut Command, model: &ModelConfig) {
-    let has_small_stage = Layout::new(model, 0).get_value_count() <= MAX_SMALL_STAGE_PARAMETER_COUNT;
-    if has_small_stage && std::env::var_os(HUGE_PAGE_VARIABLE).is_none() {
-        command.env(HUGE_PAGE_VARIABLE, "0");
+/// Limits a small stage's process in a local cluster to the huge pages that it requests, for its tapes, and to the
+/// memory that it has just used. mimalloc reads the variables before `main`, so the parent sets them, unless the user has.
+pub fn restrict_small_stage_heap(command: &mut Command, model: &ModelConfig) {
+    if Layout::new(model, 0).get_value_count() <= MAX_SMALL_STAGE_PARAMETER_COUNT {
+        command.envs(SMALL_STAGE_VARIABLES.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     }
 }
 
-/// The child's half of [`restrict_huge_pages`]. mimalloc has disabled requested huge pages too, so this restores them if
+/// The child's half of [`restrict_small_stage_heap`]. mimalloc has disabled requested huge pages too, so this restores them if
 /// the kernel grants no others (journal/small-stage-passes.md). A refusal costs only speed.
 fn allow_requested_huge_pages() {
     #[cfg(target_os = "linux")]
@@ -54,7 +54,7 @@ pub fn configure_node_memory() {
 /// Keeps freed memory between two steps, because a page fault on a virtual machine costs more than the work on the
 /// page (journal/cpu-cost.md). The memory budget and `MIMALLOC_PURGE_DELAY` take precedence.
 fn retain_freed_memory() {
-    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+    if std::env::var_os(PURGE_DELAY_VARIABLE).is_none() {
         // SAFETY: the option exists, and no other thread reads it yet.
         unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) };
     }

@@ -68,7 +68,7 @@ impl ClusterHost for CommandLineHost {
     }
 
     fn configure_process(&self, command: &mut Command, config: &RunConfig) {
-        process_tuning::restrict_huge_pages(command, &config.model);
+        process_tuning::restrict_small_stage_heap(command, &config.model);
     }
 
     fn create_display(&self, saved_step: u64, config: &RunConfig) -> Box<dyn ProgressObserver> {
