@@ -190,13 +190,13 @@ impl Device for GpuDevice {
         }
     }
 
-    fn retain_path(&self, cache: &mut Self::Cache, rows: &[u32]) -> Result<usize, JobError> {
+    fn retain_prefix(&self, cache: &mut Self::Cache, rows: &[u32], max_length: usize) -> Result<usize, JobError> {
         match cache {
-            Placed::Host(cache) => CpuDevice.retain_path(cache, rows),
+            Placed::Host(cache) => CpuDevice.retain_prefix(cache, rows, max_length),
             Placed::Device(cache) if cache.get_blocks().iter().any(|block| block.is_lost()) => {
                 Err(JobError::MissingResource("key-value cache"))
             }
-            Placed::Device(cache) => Ok(cache.retain_path(rows).map(|()| cache.get_position_count())?),
+            Placed::Device(cache) => Ok(cache.retain_prefix(rows, max_length)?),
         }
     }
 

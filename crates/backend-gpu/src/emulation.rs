@@ -253,8 +253,8 @@ impl Device for EmulatedGpu {
         CpuDevice.create_cache(state)
     }
 
-    fn retain_path(&self, cache: &mut KeyValueCache, rows: &[u32]) -> Result<usize, JobError> {
-        CpuDevice.retain_path(cache, rows)
+    fn retain_prefix(&self, cache: &mut KeyValueCache, rows: &[u32], max_length: usize) -> Result<usize, JobError> {
+        CpuDevice.retain_prefix(cache, rows, max_length)
     }
 
     fn run_inference(&self, state: &Self::State, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, JobError> {

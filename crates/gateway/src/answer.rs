@@ -141,7 +141,7 @@ impl Answer {
     fn decode_token(&mut self, token: Arc<GeneratedToken>) -> Result<Delta, ApiError> {
         self.token_count += 1;
         let is_stop_token = self.stop_tokens.contains(&token.token);
-        let is_last = is_stop_token || self.token_count >= self.source.max_token_count;
+        let is_last = is_stop_token || token.is_last || self.token_count >= self.source.max_token_count;
         let mut decoded = String::new();
         if !is_stop_token {
             decoded = self.decoder.push_token(token.token).map_err(ApiError::from_internal)?;

@@ -53,7 +53,7 @@ pub trait Backend: Send + Sync + 'static {
 pub struct TokenSource {
     /// The request's limit, or that of an earlier attempt whose answer this is.
     pub max_token_count: usize,
-    /// Carries tokens of one version until `max_token_count` tokens or a stop token were sent. An `Err`, or an earlier
+    /// Carries tokens of one version until `max_token_count` tokens, a stop token or one that `is_last` were sent. An `Err`, or an earlier
     /// end, fails the request.
     pub events: BoxStream<'static, Result<GenerationEvent, Refusal>>,
 }
@@ -98,6 +98,8 @@ pub struct AccountStatus {
     pub reserved_amount: u64,
     pub charged_amount: u64,
     pub used_tokens: u64,
+    /// The part of `used_tokens` that prefix caches have supplied.
+    pub cached_tokens: u64,
     pub token_quota: Option<u64>,
     pub max_top_logprobs: u8,
 }
@@ -159,6 +161,10 @@ pub struct GeneratedToken {
     pub step: u64,
     /// The epoch of that version.
     pub epoch: u64,
+    /// Whether the answer ends here. That is before `max_token_count` if the account's funds have run out.
+    pub is_last: bool,
+    /// The answer's prompt tokens that a prefix cache has supplied.
+    pub cached_token_count: usize,
     /// The most probable tokens at this index, with their log-probabilities.
     pub alternatives: Vec<(u32, f32)>,
     /// One for each prompt token after the first.

@@ -29,6 +29,20 @@ pub(crate) struct Responder {
     pub(crate) created: u64,
 }
 
+/// The generated and the cached tokens of all choices.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    token_count: usize,
+    cached_token_count: usize,
+}
+
+impl Usage {
+    fn add_delta(self, delta: &Delta) -> Self {
+        let cached_count = if delta.is_first { delta.token.cached_token_count } else { 0 };
+        Self { token_count: self.token_count + 1, cached_token_count: self.cached_token_count + cached_count }
+    }
+}
+
 /// JSON text, and the outcomes of the answer that it conveys.
 #[derive(Default)]
 struct JsonFrame {
@@ -81,7 +95,7 @@ impl Responder {
         // If the gateway cuts the body, none of its choices is usable.
         Delivery::group_deliveries(&mut deliveries);
         let mut envelope = self.format_envelope(&choices[0][0]);
-        envelope["usage"] = self.format_usage(choices.iter().map(Vec::len).sum());
+        envelope["usage"] = self.format_usage(choices.iter().flatten().fold(Usage::default(), Usage::add_delta));
         let format_frame = move |deltas: &[Delta]| {
             let (mut frame, choice_index) = (JsonFrame::default(), deltas[0].choice_index);
             if choice_index == 0 {
@@ -113,13 +127,13 @@ impl Responder {
 
     /// A complete stream ends with `[DONE]`. A failed one ends with an error event, and its unfinished choices are free.
     fn create_stream(self, deliveries: Vec<Delivery>, deltas: BoxStream<'static, Result<Delta, ApiError>>) -> Response {
-        let (mut deliveries, mut token_count) = (BTreeMap::from_iter(deliveries.into_iter().enumerate()), 0);
+        let (mut deliveries, mut usage) = (BTreeMap::from_iter(deliveries.into_iter().enumerate()), Usage::default());
         let batches = deltas.map(move |result| {
-            token_count += 1;
             let result = result.and_then(|delta| {
+                usage = usage.add_delta(&delta);
                 let is_last = delta.finish_reason.is_some() && deliveries.len() == 1;
                 let chunk = self.format_chunk(&delta).map_err(ApiError::from_internal)?;
-                let final_events = if is_last { self.format_final_events(&delta, token_count) } else { Vec::new() };
+                let final_events = if is_last { self.format_final_events(&delta, usage) } else { Vec::new() };
                 let delivery = deliveries[&delta.choice_index].clone();
                 if delta.finish_reason.is_some() {
                     deliveries.remove(&delta.choice_index);
@@ -159,10 +173,10 @@ impl Responder {
         Ok(frame)
     }
 
-    /// Returns the events that follow `last_delta` of a stream of `token_count` tokens.
-    fn format_final_events(&self, last_delta: &Delta, token_count: usize) -> Vec<String> {
+    /// Returns the events that follow `last_delta` of a stream with `usage`.
+    fn format_final_events(&self, last_delta: &Delta, usage: Usage) -> Vec<String> {
         let mut chunk = self.format_envelope(last_delta);
-        (chunk["choices"], chunk["usage"]) = (json!([]), self.format_usage(token_count));
+        (chunk["choices"], chunk["usage"]) = (json!([]), self.format_usage(usage));
         let usage_event = self.request.includes_stream_usage.then(|| chunk.to_string());
         usage_event.into_iter().chain(["[DONE]".to_owned()]).collect()
     }
@@ -217,8 +231,13 @@ impl Responder {
         Ok(())
     }
 
-    fn format_usage(&self, token_count: usize) -> Value {
+    fn format_usage(&self, Usage { token_count, cached_token_count }: Usage) -> Value {
         let prompt_length: usize = self.request.choices.iter().map(|choice| choice.prompt.tokens.len()).sum();
-        json!({"prompt_tokens": prompt_length, "completion_tokens": token_count, "total_tokens": prompt_length + token_count})
+        json!({
+            "prompt_tokens": prompt_length,
+            "completion_tokens": token_count,
+            "total_tokens": prompt_length + token_count,
+            "prompt_tokens_details": {"cached_tokens": cached_token_count},
+        })
     }
 }

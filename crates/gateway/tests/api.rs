@@ -19,7 +19,10 @@ async fn completion_reports_text_usage_log_probabilities_and_version() {
     });
     let body = server.post_json("/v1/completions", request).await.parse_json();
     assert_eq!((&body["object"], &body["step"], &body["epoch"]), (&json!("text_completion"), &json!(7), &json!(3)));
-    assert_eq!(body["usage"], json!({"prompt_tokens": 2, "completion_tokens": 4, "total_tokens": 6}));
+    assert_eq!(
+        body["usage"],
+        json!({"prompt_tokens": 2, "completion_tokens": 4, "total_tokens": 6, "prompt_tokens_details": {"cached_tokens": 0}})
+    );
     let log_probabilities = json!({
         "tokens": ["a", "bytes:\\xc3", "bytes:\\xa9", " "], "token_ids": [97, 195, 169, 32],
         "token_logprobs": [-0.5, -0.5, -0.5, -0.5], "text_offset": [0, 1, 1, 2], "top_logprobs": null,
@@ -209,7 +212,10 @@ async fn each_choice_has_its_own_index_seed_and_request_id() {
     let body = server.post_json("/v1/completions", request.clone()).await.parse_json();
     let expected_texts = ["atex", "atex", "bctex", "bctex"];
     assert_eq!(Vec::from_iter((0..4).map(|index| body["choices"][index]["text"].clone())), expected_texts);
-    assert_eq!(body["usage"], json!({"prompt_tokens": 6, "completion_tokens": 12, "total_tokens": 18}));
+    assert_eq!(
+        body["usage"],
+        json!({"prompt_tokens": 6, "completion_tokens": 12, "total_tokens": 18, "prompt_tokens_details": {"cached_tokens": 0}})
+    );
     let sent = server.backend.requests.lock().unwrap().clone();
     assert_eq!(Vec::from_iter(sent.iter().map(|request| request.seed)), [5, 6, 5, 6]);
     assert_eq!(std::collections::BTreeSet::from_iter(sent.iter().map(|request| request.request_id)).len(), 4);

@@ -240,6 +240,10 @@ impl RunConfig {
             let requirement = format!("at most the imported model's max_position_embeddings ({limit})");
             require(sequence_length <= limit, "model.sequence_length", sequence_length, &requirement)?;
         }
+        let ServingConfig { max_queued_requests, prefix_cache_duration: duration, .. } = self.serving;
+        require(max_queued_requests <= 1 << 16, "serving.max_queued_requests", max_queued_requests, "at most 65536")?;
+        let is_short = duration <= crate::serving::MAX_PREFIX_CACHE_DURATION;
+        require(is_short, "serving.prefix_cache_duration", format!("{duration:?}"), "at most 10m")?;
         let ServingConfig { cache_bytes, max_request_count, progress_timeout, validation_tokens, .. } = self.serving;
         require(
             (1 << 20..=1 << 44).contains(&cache_bytes),

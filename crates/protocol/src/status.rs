@@ -305,6 +305,9 @@ pub struct ServingStatus {
     pub has_unstored_charges: bool,
     /// How often this gateway has rebuilt a sequence's caches on a new route.
     pub failover_count: u64,
+    /// The prefix caches of this gateway.
+    #[serde(default)]
+    pub prefix_cache_count: usize,
     /// The replicas that answers avoid because two other operators have contradicted their results.
     #[serde(default)]
     pub wrong_replicas: Vec<PublicKey>,

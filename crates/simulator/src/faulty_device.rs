@@ -95,6 +95,6 @@ impl Device for FaultyDevice {
             -> (f64, Buffer, Self::WeightTape);
         create_sum(state: &Self::State, max_deferred_byte_count: usize) -> Self::GradientSum;
         add_microbatch(sum: &mut Self::GradientSum, tape: Self::WeightTape) -> ();
-        retain_path(cache: &mut Self::Cache, rows: &[u32]) -> usize;
+        retain_prefix(cache: &mut Self::Cache, rows: &[u32], max_length: usize) -> usize;
     }
 }

@@ -109,7 +109,7 @@ pub fn run_requests<D: Device<State = Arc<StageState>>>(device: &D, state: &D::S
         });
         bits.extend(device.run_inference(state, &mut Vec::from_iter(requests))?.concat().into_iter().map(f32::to_bits));
         for (cache, path) in caches.iter_mut().zip([&[0, 2, 3, 5][..], &[]]).filter(|_| parents.is_some()) {
-            device.retain_path(cache, path)?;
+            device.retain_prefix(cache, path, usize::MAX)?;
         }
     }
     Ok(bits)

@@ -125,7 +125,7 @@ fn refuse_resources_of_a_closed_device_and_add_those_of_the_cpu() {
     device.session.lock().opening_time = Instant::now();
     assert!(matches!(create_tape(), Placed::Device(_)));
     assert!(matches!(sum_tapes(vec![lost_tape]), Err(JobError::DeviceFailed(_))));
-    assert!(matches!(device.retain_path(&mut lost_cache, &[]), Err(JobError::MissingResource(_))));
+    assert!(matches!(device.retain_prefix(&mut lost_cache, &[], usize::MAX), Err(JobError::MissingResource(_))));
     let [actual, expected] = [host_tape, create_tape()].map(|tape| sum_tapes(vec![tape, create_tape()]).unwrap());
     assert!(compute_relative_error(&actual, &expected) < 5e-2);
     assert!(infer(vec![&mut device.create_cache(&state), &mut host_cache]) == [logits.clone(), logits]);

@@ -23,7 +23,7 @@ fn get_later_settings() -> Value {
             "checkpoints": {
                 "interval_steps": null, "periodic_count": 3, "divergence_loss_ratio": 1.5, "divergence_step_count": 5,
             },
-            "serving": { "verify_answers": true },
+            "serving": { "verify_answers": true, "max_queued_requests": 0, "prefix_cache_duration": "0s" },
             "containment": {},
         },
     })

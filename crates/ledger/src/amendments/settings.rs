@@ -45,7 +45,7 @@ const UPDATE_SETTINGS: [&str; 16] = [
     "optimizer.stale_gradient_weight",
     "optimizer.weight_decay",
 ];
-const OTHER_SETTINGS: [&str; 14] = [
+const OTHER_SETTINGS: [&str; 16] = [
     "codec.activation_bits",
     "codec.gradient_bits",
     "codec.row_coding",
@@ -53,7 +53,9 @@ const OTHER_SETTINGS: [&str; 14] = [
     "placement.max_open_members_per_stage",
     "serving.cache_bytes",
     "serving.chat_template",
+    "serving.max_queued_requests",
     "serving.max_request_count",
+    "serving.prefix_cache_duration",
     "serving.progress_timeout",
     "serving.validation_interval",
     "serving.validation_tokens",

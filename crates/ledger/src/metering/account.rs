@@ -100,6 +100,12 @@ impl Prices {
     pub fn compute_cost(self, tokens: TokenCounts) -> u64 {
         self.prompt.saturating_mul(tokens.prompt).saturating_add(self.completion.saturating_mul(tokens.completion))
     }
+
+    /// Returns the reduction for `cached_tokens` of the prompt, which together cost a tenth of their price, rounded up.
+    pub(super) fn compute_cache_discount(self, cached_tokens: u64) -> u64 {
+        let full_cost = self.prompt.saturating_mul(cached_tokens);
+        full_cost - full_cost.div_ceil(10)
+    }
 }
 
 /// One member's state.
@@ -113,6 +119,9 @@ pub struct Account {
     pub request_count: u64,
     /// The charged tokens.
     pub usage: TokenCounts,
+    /// The prompt tokens of `usage` that prefix caches have supplied.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub cached_tokens: u64,
     /// The sum of all charges.
     pub charged_amount: u64,
     /// Tokens held by requests in progress.

@@ -24,7 +24,7 @@ pub(super) const MAX_STEP_CHANGE_COUNT: u8 = 7;
 pub struct ReservationRequest {
     /// The member's API key.
     pub key_hash: KeyHash,
-    /// The prompt's length and the longest allowed completion.
+    /// The prompt's length and the longest completion that is allowed without an extension.
     pub limit: TokenCounts,
     /// Present if the client sent an `Idempotency-Key`.
     pub idempotency: Option<Idempotency>,
@@ -34,6 +34,9 @@ pub struct ReservationRequest {
     /// The published checkpoint that answers. `None` for the default model.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub checkpoint: Option<Position>,
+    /// The version of a prefix cache that the gateway has for the prompt.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub cached_position: Option<Position>,
 }
 
 /// Quota and balance held for one answer.
@@ -63,6 +66,9 @@ pub struct Reservation {
     /// that receipt.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     receipt_tokens: TokenCounts,
+    /// Set from the settlement, for its charge.
+    #[serde(skip)]
+    pub(crate) cached_tokens: u64,
 }
 
 /// The tokens of the receipts that one command has charged, by member, idempotency key and fingerprint.
@@ -119,6 +125,10 @@ impl Reservation {
     pub fn count_chargeable_tokens(&self, completion_tokens: u64) -> u64 {
         let unpaid_tokens = self.get_used_tokens(completion_tokens).get_excess(self.get_paid_tokens());
         if completion_tokens == 0 || self.is_prepaid { 0 } else { unpaid_tokens.get_total() }
+    }
+
+    pub fn get_completion_limit(&self) -> u64 {
+        self.limit.completion
     }
 
     fn get_used_tokens(&self, completion_tokens: u64) -> TokenCounts {
@@ -303,6 +313,7 @@ impl Metering {
                 paid_tokens,
                 is_prepaid: is_prepaid_at(position),
                 receipt_tokens: TokenCounts::default(),
+                cached_tokens: 0,
             },
             payer,
         ))
@@ -336,6 +347,32 @@ impl Metering {
         }
         account.hold_funds(held_tokens, prices);
         Ok(reservation)
+    }
+
+    /// Raises the completion limit of a held `reservation` toward `completion_limit`, as far as earlier attempts have
+    /// paid for it or free funds cover it.
+    pub(crate) fn extend_reservation(&mut self, reservation: &mut Reservation, completion_limit: u64) {
+        let Some(account) = self.accounts.get_mut(&reservation.member) else { return };
+        let key = reservation.position.and(reservation.idempotency).map(|idempotency| idempotency.key);
+        let hold = key.and_then(|key| account.shared_holds.get(&key));
+        let held_tokens = hold.map_or(reservation.held_tokens, |hold| hold.held_tokens);
+        let known_paid_tokens = reservation.get_paid_tokens().get_maximum(reservation.receipt_tokens);
+        let paid_tokens = reservation.find_receipt(account).map_or(known_paid_tokens, |receipt| receipt.charged_tokens);
+        let covered_count = paid_tokens.completion.saturating_add(held_tokens.completion);
+        let missing_count = if reservation.is_prepaid { 0 } else { completion_limit.saturating_sub(covered_count) };
+        let added_tokens =
+            account.limit_to_free_funds(TokenCounts { prompt: 0, completion: missing_count }, reservation.prices);
+        account.hold_funds(added_tokens, reservation.prices);
+        key.and_then(|key| account.shared_holds.get_mut(&key))
+            .into_iter()
+            .for_each(|it| it.held_tokens.add_counts(added_tokens));
+        reservation.held_tokens.add_counts(added_tokens);
+        let granted_limit = completion_limit - (missing_count - added_tokens.completion);
+        reservation.limit.completion = reservation.limit.completion.max(granted_limit);
+    }
+
+    pub(crate) fn get_cached_tokens(&self, member: &str) -> u64 {
+        self.accounts.get(member).map_or(0, |account| account.cached_tokens)
     }
 
     /// Releases a reservation, charges for the prompt and `completion_tokens` unless that is `None`, and returns the
@@ -435,7 +472,9 @@ impl Metering {
         };
         let unpaid_tokens = used_tokens.get_excess(paid_tokens);
         let charged_tokens = unpaid_tokens.get_excess(unpaid_tokens.get_excess(held_tokens));
-        let cost = prices.compute_cost(charged_tokens);
+        let cached_tokens = reservation.cached_tokens.min(charged_tokens.prompt);
+        let cost = prices.compute_cost(charged_tokens) - prices.compute_cache_discount(cached_tokens);
+        account.cached_tokens = account.cached_tokens.saturating_add(cached_tokens);
         account.request_count += u64::from(paid_tokens == TokenCounts::default());
         account.usage.add_counts(charged_tokens);
         account.balance -= cost;

@@ -22,6 +22,7 @@ fn create_metering(deposit: u64, token_quota: Option<u64>) -> Metering {
 fn create_request(member: &str, prompt: u64, completion: u64, idempotency_key: Option<&str>) -> ReservationRequest {
     ReservationRequest {
         checkpoint: None,
+        cached_position: None,
         key_hash: KeyHash::from_api_key(member),
         limit: TokenCounts { prompt, completion },
         idempotency: idempotency_key.map(|key| Idempotency::new(&KeyHash::from_api_key(key).0, &prompt.to_le_bytes())),

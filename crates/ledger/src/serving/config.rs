@@ -23,6 +23,9 @@ pub const MAX_SCORED_SEQUENCE_COUNT: usize = 1 << 14;
 /// A check of a version only has to detect a spike, and new answers wait for it.
 const MAX_CHECK_TOKEN_COUNT: usize = 2048;
 
+/// A prefix cache keeps the bases of its epoch in memory, although rotations have replaced them.
+pub const MAX_PREFIX_CACHE_DURATION: Duration = Duration::from_secs(600);
+
 /// Limits of inference.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -31,6 +34,11 @@ pub struct ServingConfig {
     pub cache_bytes: usize,
     /// The largest number of requests in progress at one gateway.
     pub max_request_count: usize,
+    /// The largest number of further requests that wait at one gateway.
+    pub max_queued_requests: usize,
+    /// How long an answer's key-value caches are kept for its account's next prompt. Zero keeps none.
+    #[serde(with = "humantime_serde")]
+    pub prefix_cache_duration: Duration,
     /// The largest draft tree. Zero turns speculative decoding off.
     pub max_draft_tokens: u8,
     /// A request that makes no progress for this long ends in an error.
@@ -53,6 +61,8 @@ impl Default for ServingConfig {
         Self {
             cache_bytes: 512 << 20,
             max_request_count: 2048,
+            max_queued_requests: 1024,
+            prefix_cache_duration: MAX_PREFIX_CACHE_DURATION,
             max_draft_tokens: 63,
             progress_timeout: Duration::from_secs(30),
             validation_interval: Duration::from_secs(60),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::cache_pins::reserve_cached_version;
 use super::final_charges::ReplacedProcess;
 use crate::amendments::MAX_DATASET_COUNT;
 use crate::metering::{AttemptPayments, AvailableVersions, Metering, Reservation, ReservationRequest};
@@ -23,6 +24,8 @@ pub enum Purpose {
     Scoring,
     /// Answers of the published checkpoint at this position. A pin has the checkpoint's step and the epoch of its bases.
     Published(Position),
+    /// Prefix caches of this published checkpoint or of the default model, and the answers that continue them.
+    PrefixCache(Option<Position>),
 }
 
 impl Purpose {
@@ -35,6 +38,7 @@ impl Purpose {
         match self {
             Self::Generation | Self::Scoring => None,
             Self::Published(checkpoint) => Some(checkpoint),
+            Self::PrefixCache(checkpoint) => checkpoint,
         }
     }
 }
@@ -137,9 +141,15 @@ pub struct LeaseUpdate {
     /// The lease stays with the gateway's previous process, whose charges `settlements` are.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub settles_previous_process: bool,
+    /// Pins for prefix caches, of versions that the lease had pinned before this update.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cache_pins: Vec<(Purpose, Position)>,
+    /// Request numbers, each with a higher limit on its completion, which is granted as far as free funds cover it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub extensions: Vec<(u64, u64)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Settlement {
     pub request_id: u64,
     /// `None` releases the reservation free of charge.
@@ -149,6 +159,9 @@ pub struct Settlement {
     /// Whether an answer with an idempotency key is complete below its limit.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub has_stopped: bool,
+    /// The prompt tokens that a prefix cache has supplied.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub cached_tokens: u64,
 }
 
 impl LeaseCommand {
@@ -196,7 +209,7 @@ impl ServingLedger {
 }
 
 /// Whether a new request may get the pinned version at `position`. An abandoned or diverged one only finishes its answers.
-fn is_selectable(run: RunView, purpose: Purpose, position: Position) -> bool {
+pub(super) fn is_selectable(run: RunView, purpose: Purpose, position: Position) -> bool {
     if let Some(checkpoint) = purpose.get_checkpoint() {
         return run.checkpoints.is_served_publication(checkpoint);
     }
@@ -297,8 +310,10 @@ impl ServingLedger {
 
     /// Pins the saved version if there is room. Otherwise generation takes the newer pinned version, and scoring waits.
     fn update_pins(&mut self, run: RunView, lease: &mut Lease, update: &LeaseUpdate) {
+        let previous_pins = lease.pins.clone();
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
-        for &purpose in &update.acquired_purposes {
+        self.add_cache_pins(lease, &previous_pins, &update.cache_pins);
+        for &purpose in update.acquired_purposes.iter().filter(|it| !matches!(it, Purpose::PrefixCache(_))) {
             let Some(position) = select_position(run, purpose, &self.get_positions(purpose, &lease.pins)) else {
                 continue;
             };
@@ -320,6 +335,11 @@ impl ServingLedger {
         }
         payments
             .update_reservations(self.leases.values_mut().chain([&mut *lease]).flat_map(Lease::iterate_reservations));
+        for (request_id, completion_limit) in &update.extensions {
+            if let Some(reservation) = lease.reservations.get_mut(request_id) {
+                metering.extend_reservation(reservation, *completion_limit);
+            }
+        }
         let mut versions_by_purpose = BTreeMap::new();
         for (request_id, request) in &update.reservations {
             let purpose = Purpose::for_answers(request.checkpoint);
@@ -327,12 +347,15 @@ impl ServingLedger {
                 let position = select_position(run, purpose, &self.get_positions(purpose, &lease.pins));
                 (position.is_some(), self.get_available_versions(run, purpose, &lease.pins))
             });
-            if run.saved.is_some() && !*has_version {
+            if lease.reservations.len() + lease.expired_reservations.len()
+                >= 2 * run.genesis.config.serving.max_request_count
+                || lease.find_reservation(*request_id).is_some()
+            {
                 continue;
             }
-            if lease.reservations.len() + lease.expired_reservations.len()
-                < 2 * run.genesis.config.serving.max_request_count
-                && lease.find_reservation(*request_id).is_none()
+            if let Some(reservation) = reserve_cached_version(run, metering, lease, request) {
+                lease.reservations.insert(*request_id, reservation);
+            } else if (run.saved.is_none() || *has_version)
                 && let Ok(reservation) = metering.reserve_tokens(request, versions.as_ref())
             {
                 // A retry shares the version of an attempt in progress, which another gateway may have pinned.
@@ -354,11 +377,18 @@ pub(super) fn apply_settlement(
     settlement: &Settlement,
     payments: &mut AttemptPayments,
 ) {
-    let Settlement { request_id, completion_tokens, route, has_stopped } = settlement;
+    let Settlement { request_id, completion_tokens, route, has_stopped, cached_tokens } = settlement;
+    held.get_mut(request_id)
+        .or(released.get_mut(request_id))
+        .into_iter()
+        .for_each(|it| it.cached_tokens = *cached_tokens);
     payments.update_reservations(held.get_mut(request_id).or(released.get_mut(request_id)));
     let answer = held.get(request_id).or(released.get(request_id)).cloned().zip(*completion_tokens);
     let previous_amount =
         answer.as_ref().map_or(0, |(reservation, _)| metering.get_charged_amount(&reservation.member));
+    let count_cached_tokens =
+        |metering: &Metering| answer.as_ref().map_or(0, |(it, _)| metering.get_cached_tokens(&it.member));
+    let previous_cached_count = count_cached_tokens(metering);
     let token_count = if let Some(reservation) = held.remove(request_id) {
         metering.settle_reservation(reservation, *completion_tokens)
     } else if let Some((reservation, count)) = released.remove(request_id).zip(*completion_tokens) {
@@ -366,6 +396,8 @@ pub(super) fn apply_settlement(
     } else {
         return;
     };
+    // The route has not computed the cached tokens.
+    let token_count = token_count - (count_cached_tokens(metering) - previous_cached_count);
     let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, MAX_ROUTE_COUNT).flatten();
     let route = Vec::from_iter(stage_indices.zip(route).filter_map(|(stage_index, member_id)| {
         let operator = run.get_operator(*member_id)?;

@@ -134,9 +134,8 @@ impl Device for CpuDevice {
         KeyValueCache::new(state.get_weights())
     }
 
-    fn retain_path(&self, cache: &mut KeyValueCache, rows: &[u32]) -> Result<usize, JobError> {
-        cache.retain_path(rows)?;
-        Ok(cache.get_position_count())
+    fn retain_prefix(&self, cache: &mut KeyValueCache, rows: &[u32], max_length: usize) -> Result<usize, JobError> {
+        Ok(cache.retain_prefix(rows, max_length)?)
     }
 
     fn run_inference(&self, state: &Self::State, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, JobError> {

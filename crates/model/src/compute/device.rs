@@ -100,8 +100,8 @@ pub trait Device: Send + Sync {
     /// Returns a cache without positions.
     fn create_cache(&self, state: &Self::State) -> Self::Cache;
 
-    /// See [`crate::KeyValueCache::retain_path`]. Returns the number of positions that remain.
-    fn retain_path(&self, cache: &mut Self::Cache, rows: &[u32]) -> Result<usize, JobError>;
+    /// See [`crate::KeyValueCache::retain_prefix`].
+    fn retain_prefix(&self, cache: &mut Self::Cache, rows: &[u32], max_length: usize) -> Result<usize, JobError>;
 
     /// See [`crate::StageWeights::infer`].
     fn run_inference(

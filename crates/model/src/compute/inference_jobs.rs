@@ -55,7 +55,7 @@ pub struct InferenceItem {
     pub cache: CacheId,
     /// The rows of the previous item that stay in the cache.
     pub retained_rows: Vec<u32>,
-    /// The index in the sequence of the first token.
+    /// The index in the sequence of the first token. The cache drops its positions from there on.
     pub start_index: usize,
     /// The positive number of consecutive tokens.
     pub token_count: u32,

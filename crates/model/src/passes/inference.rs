@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use shapeshift_kernels::{AttentionCache, Buffer, TreeMask};
 
-use super::shift::ShiftHistory;
+use super::shift::{REWIND_INTERVAL, ShiftHistory};
 use super::{BlockKernels, BoundaryRows};
 use crate::{ModelConfig, ModelError, StageInput, StageWeights};
 
@@ -42,6 +42,15 @@ impl ModelConfig {
     /// Returns the bytes that each position adds to a stage's [`KeyValueCache`].
     pub fn get_cache_bytes_per_position(&self, stage_index: usize) -> usize {
         self.get_stage_blocks(stage_index).len() * 2 * self.get_key_value_width() * size_of::<f32>()
+    }
+
+    /// Returns the greatest length up to `max_length` to which every stage's [`KeyValueCache`] can be rewound.
+    pub fn get_rewind_length(&self, max_length: usize) -> usize {
+        if self.key_shift || self.token_shift_count > 0 {
+            max_length - max_length % REWIND_INTERVAL
+        } else {
+            max_length
+        }
     }
 }
 
@@ -112,9 +121,26 @@ impl<Block: BlockCache> KeyValueCache<Block> {
             previous_row = Some(row);
         }
         self.blocks.iter_mut().for_each(|block| block.retain_positions(self.prefix_length, rows));
-        self.shift_histories.iter_mut().for_each(|history| history.retain_row(previous_row));
+        self.shift_histories
+            .iter_mut()
+            .for_each(|history| history.retain_rows(self.prefix_length, rows.iter().map(|row| *row as usize)));
         (self.prefix_length, self.latest_row_count, self.latest_tree) = (self.prefix_length + rows.len(), 0, None);
         Ok(())
+    }
+
+    /// Calls [`Self::retain_path`], and then keeps at most `max_length` positions, which must be a result of
+    /// [`ModelConfig::get_rewind_length`] if it drops any. Returns the number of positions that remain.
+    pub fn retain_prefix(&mut self, rows: &[u32], max_length: usize) -> Result<usize, ModelError> {
+        self.retain_path(rows)?;
+        if max_length < self.prefix_length {
+            if !self.shift_histories.iter_mut().all(|history| history.rewind_rows(max_length)) {
+                let reason = format!("max_length={max_length} is no multiple of {REWIND_INTERVAL}");
+                return Err(ModelError::InvalidInput { stage_index: self.stage_index, reason });
+            }
+            self.blocks.iter_mut().for_each(|block| block.retain_positions(max_length, &[]));
+            self.prefix_length = max_length;
+        }
+        Ok(self.prefix_length)
     }
 }
 
@@ -181,8 +207,10 @@ impl StageWeights {
         let mut positions = Vec::new();
         for (InferenceRequest { cache, .. }, (row_count, tree)) in requests.iter_mut().zip(shapes) {
             let depths = tree.as_ref().map_or_else(|| (0..row_count).collect(), TreeMask::compute_depths);
-            let last_row = cache.latest_row_count.checked_sub(1);
-            cache.shift_histories.iter_mut().for_each(|history| history.retain_row(last_row));
+            cache
+                .shift_histories
+                .iter_mut()
+                .for_each(|history| history.retain_rows(cache.prefix_length, 0..cache.latest_row_count));
             (cache.prefix_length, cache.latest_row_count, cache.latest_tree) =
                 (cache.get_position_count(), row_count, tree);
             positions.extend(depths.into_iter().map(|depth| cache.prefix_length + depth));

@@ -96,12 +96,17 @@ impl ModelConfig {
     }
 }
 
+/// A cache with shifts can be rewound to the multiples of this length.
+pub(super) const REWIND_INTERVAL: usize = 16;
+
 /// The rows that one shift of one request may still read.
 #[derive(Clone, Default)]
 pub(super) struct ShiftHistory {
     /// The row before those of the latest call. It is empty at the start of the sequence.
     preceding_row: Vec<f32>,
     latest_rows: Vec<Vec<f32>>,
+    /// The last row of every `REWIND_INTERVAL` retained ones.
+    interval_rows: Vec<Vec<f32>>,
 }
 
 impl ShiftHistory {
@@ -121,15 +126,30 @@ impl ShiftHistory {
         }
     }
 
-    /// Makes the next call follow `last_row` of the latest call, or undoes that call.
-    pub fn retain_row(&mut self, last_row: Option<usize>) {
-        let mut rows = std::mem::take(&mut self.latest_rows).into_iter();
-        if let Some(row) = last_row.and_then(|index| rows.nth(index)) {
-            self.preceding_row = row;
+    /// Makes the next call follow the `path` of rows of the latest call, which began at `prefix_length`.
+    pub fn retain_rows(&mut self, prefix_length: usize, path: impl Iterator<Item = usize>) {
+        let mut rows = std::mem::take(&mut self.latest_rows);
+        for (length, index) in (prefix_length + 1..).zip(path) {
+            let Some(row) = rows.get_mut(index) else { return };
+            self.preceding_row = std::mem::take(row);
+            self.interval_rows.extend(length.is_multiple_of(REWIND_INTERVAL).then(|| self.preceding_row.clone()));
         }
     }
 
+    /// Makes the next call follow the first `length` retained rows. Returns false if their last one was not kept.
+    pub fn rewind_rows(&mut self, length: usize) -> bool {
+        let is_unused = self.preceding_row.is_empty();
+        self.interval_rows.truncate(length / REWIND_INTERVAL);
+        self.preceding_row = self.interval_rows.last().cloned().unwrap_or_default();
+        is_unused || length.is_multiple_of(REWIND_INTERVAL)
+    }
+
     pub fn get_byte_count(&self) -> usize {
-        self.latest_rows.iter().chain([&self.preceding_row]).map(|row| size_of_val(&row[..])).sum()
+        self.latest_rows
+            .iter()
+            .chain(&self.interval_rows)
+            .chain([&self.preceding_row])
+            .map(|row| size_of_val(&row[..]))
+            .sum()
     }
 }

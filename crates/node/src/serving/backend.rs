@@ -218,6 +218,7 @@ impl Backend for ClusterBackend {
                 reserved_amount: account.reserved_amount,
                 charged_amount: account.charged_amount,
                 used_tokens: account.usage.get_total(),
+                cached_tokens: account.cached_tokens,
                 token_quota: account.token_quota,
                 max_top_logprobs: account.max_top_count,
             };
@@ -263,6 +264,7 @@ pub(super) fn convert_requests(
 ) -> Vec<inference::GenerationRequest> {
     let convert_request = |(request, payer): NewChoice| inference::GenerationRequest {
         payer: Some(payer),
+        uses_prefix_cache: true,
         model: request.model_name,
         prompt: request.prompt,
         max_token_count: request.max_token_count,
@@ -285,6 +287,7 @@ pub(super) fn convert_tokens(
     position: Position,
     samples: Vec<SampledToken>,
     mut details: TokenDetails,
+    is_final: bool,
 ) -> Vec<GeneratedToken> {
     let convert_alternatives =
         |samples: &[SampledToken]| samples.iter().map(|sample| (sample.token, sample.log_probability)).collect();
@@ -297,10 +300,14 @@ pub(super) fn convert_tokens(
         log_probability: sample.log_probability,
         step: position.step,
         epoch: position.epoch,
+        is_last: false,
+        cached_token_count: details.cached_token_count,
         alternatives: convert_alternatives(&alternatives),
         prompt_scores: details.prompt_scores.drain(..).map(convert_score).collect(),
     };
-    samples.into_iter().zip(details.alternatives).map(convert_sample).collect()
+    let mut tokens = Vec::from_iter(samples.into_iter().zip(details.alternatives).map(convert_sample));
+    tokens.last_mut().into_iter().for_each(|token| token.is_last = is_final);
+    tokens
 }
 
 /// Returns the payer of each choice of one HTTP request.
@@ -336,7 +343,9 @@ pub(super) fn convert_error(error: ServingError) -> Refusal {
         }
         ServingError::Metering(error) if error.is_transient() => Refusal::RateLimited(message),
         ServingError::Metering(_) => Refusal::InsufficientQuota(message),
-        ServingError::MemberLimit { .. } | ServingError::UnpaidWork { .. } => Refusal::RateLimited(message),
+        ServingError::MemberLimit { .. } | ServingError::MemberQueueLimit { .. } | ServingError::UnpaidWork { .. } => {
+            Refusal::RateLimited(message)
+        }
         _ => Refusal::Unavailable(message),
     }
 }

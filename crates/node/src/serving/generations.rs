@@ -295,10 +295,10 @@ impl Inference {
                     None => return,
                 },
                 response = receive_response, if !has_failed => match response {
-                    Ok(ServingResponse::Tokens { position, tokens, mut details, .. }) => output.send_modify(|output| {
+                    Ok(ServingResponse::Tokens { position, tokens, mut details, is_final }) => output.send_modify(|output| {
                         output.charge_template = details.charge_template.take();
                         output.finisher = Some(pending.finisher.clone());
-                        output.tokens.extend(convert_tokens(position, tokens, details).into_iter().map(Arc::new));
+                        output.tokens.extend(convert_tokens(position, tokens, details, is_final).into_iter().map(Arc::new));
                     }),
                     Ok(_) => output.send_modify(|_| {}),
                     Err(error) => {

@@ -109,6 +109,7 @@ impl Inference {
             max_draft_tokens: request.max_draft_tokens,
             ngrams: run.get_ngrams(),
             options: Default::default(),
+            uses_prefix_cache: false,
             payer: None,
         }));
         Ok(Answer { pending, decoder, stop_tokens, stop_matcher })

@@ -72,6 +72,8 @@ pub struct TokenDetails {
     pub prompt_scores: Vec<Vec<SampledToken>>,
     /// The most probable alternatives to each generated token.
     pub alternatives: Vec<Vec<SampledToken>>,
+    /// The prompt tokens that a prefix cache has supplied.
+    pub cached_token_count: usize,
     /// `None` if the answer is not metered.
     pub charge_template: Option<ChargeTemplate>,
 }
@@ -82,6 +84,9 @@ pub struct ChargeTemplate {
     pub(crate) incarnation: u64,
     pub(crate) request_id: u64,
     pub(crate) route: Vec<MemberId>,
+    pub(crate) cached_tokens: u64,
+    /// An answer of this length has not stopped by itself.
+    pub(crate) max_token_count: u64,
 }
 
 /// Asks for the probability of known continuations under the newest saved version.
@@ -157,6 +162,8 @@ pub struct GenerationRequest {
     /// Lowers the run's `serving.max_draft_tokens`. The tokens do not depend on it.
     pub max_draft_tokens: Option<u8>,
     pub ngrams: Arc<NgramModel>,
+    /// Whether a metered answer may continue a prefix cache of its account, at that cache's version, and leave one.
+    pub uses_prefix_cache: bool,
     /// `None` for a request of the node's own operator, which is not metered.
     pub payer: Option<Payer>,
 }
@@ -220,6 +227,10 @@ pub enum ServingError {
     UnknownModel(#[from] UnknownModel),
     #[error("the founders published another checkpoint under the requested name before the answer began")]
     ModelChanged,
+    #[error("the gateway is at capacity, and {queued_count} requests wait, which is serving.max_queued_requests")]
+    QueueFull { queued_count: usize },
+    #[error("the account has {queued_count} waiting requests, which is its share of serving.max_queued_requests")]
+    MemberQueueLimit { queued_count: usize },
 }
 
 /// Why a stream broke.

@@ -62,6 +62,8 @@ pub enum ServingMessage {
     TokenBatch(Batch),
     /// From a gateway to other operators, who propose these charges if the gateway does not.
     Charges(Box<FinalCharges>),
+    /// To the next stage: after the given number of chunks, each stream is a prefix cache, which may be evicted.
+    Suspend(Vec<(StreamId, u32)>),
 }
 
 /// Chunks of one version that take the same hop. An empty batch only asks for a receipt.
@@ -83,10 +85,13 @@ pub struct Chunk {
     /// See `ModelVersion::checkpoint`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub checkpoint: Option<Position>,
-    /// The most rows that the stream's cache will hold, drafts included.
+    /// The rows, drafts included, for which the stream's cache needs memory. A later chunk can raise it.
     pub capacity: u32,
     /// The nodes of the previous chunk's draft tree that stay in the cache, without the root.
     pub accepted_nodes: Vec<u16>,
+    /// In the first chunk of a further answer on this stream, the length of the prefix that stays in the cache.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub resumed_length: Option<u32>,
     /// The number of consecutive tokens.
     pub token_count: u32,
     /// See `DraftTree::parents`.

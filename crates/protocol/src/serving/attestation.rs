@@ -39,7 +39,7 @@ impl Transcript {
     /// Appends every field of `chunk` on which a stage's output depends.
     pub fn append_chunk(&mut self, position: Position, chunk: &Chunk) {
         let header = (
-            (position, chunk.checkpoint),
+            (position, chunk.checkpoint, chunk.resumed_length),
             &chunk.accepted_nodes,
             chunk.token_count,
             &chunk.draft_parents,

@@ -1,6 +1,7 @@
 //! The role of a stage-0 node that accepts requests: admission, scheduling of chunks, failover and responses.
 
 mod admission;
+mod caching;
 mod final_charges;
 mod results;
 
@@ -9,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 pub(super) use self::admission::Slot;
-use self::admission::{find_client_id, select_payer_identities};
+use self::admission::{QUEUE_TIMEOUT_FACTOR, find_client_id, select_payer_identities};
 use super::authority::Authority;
 use super::charge_replication::ChargeSender;
 use super::lanes::{
@@ -18,6 +19,7 @@ use super::lanes::{
 };
 use super::lease::{LeaseHolder, find_refusal};
 use super::pacing::Pacing;
+use super::prefix_caches::PrefixCaches;
 use super::prompt_window::PromptWindow;
 use super::request::{Billing, Phase, Request, list_charged_requests};
 use super::router::Router;
@@ -38,6 +40,7 @@ use crate::version::Position;
 
 /// The most by which an answer's last response lags its progress, apart from the wait for a tick.
 pub const PROGRESS_RESPONSE_INTERVAL: Duration = Duration::from_millis(500);
+const CACHE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Gateway {
@@ -49,6 +52,13 @@ pub(super) struct Gateway {
     open_streams: BTreeMap<u64, (u64, usize)>,
     /// Streams whose caches are to be freed.
     closed_streams: Vec<StreamId>,
+    /// Streams that have become prefix caches, each with its number of chunks.
+    suspended_streams: Vec<(StreamId, u32)>,
+    pub prefix_caches: PrefixCaches,
+    /// Whether a slot has become free, or a request has been queued, since the queue was last served.
+    has_queue_changed: bool,
+    /// When the prefix caches are next checked for their expiry.
+    cache_check_time: Option<Instant>,
     stream_count: u64,
     /// Results, with their senders, from versions whose save is not confirmed yet.
     deferred_results: Vec<(MemberId, Position, ChunkResult)>,
@@ -106,7 +116,7 @@ impl Gateway {
                     Err(error) => Err(error),
                 }
             }
-            ServingRequest::Stop => return self.stop_generation(request_id),
+            ServingRequest::Stop => return self.stop_generation(context, request_id),
             ServingRequest::Finish { delivered_tokens } => {
                 return self.finish_request(context, request_id, delivered_tokens);
             }
@@ -165,7 +175,12 @@ impl Gateway {
         let tasks: Result<_, _> =
             requests.into_iter().map(|request| Self::create_generation(context, request)).collect();
         match tasks.and_then(|tasks| self.admit_tasks(context, first_id, tasks)) {
-            Ok(requests) => self.requests.extend(request_ids.zip(requests)),
+            Ok(requests) => {
+                let is_queued = requests.iter().any(|request| request.phase == Phase::Queued);
+                self.requests.extend(request_ids.clone().zip(requests));
+                self.has_queue_changed |= is_queued;
+                request_ids.filter(|_| !is_queued).for_each(|request_id| self.find_prefix_hit(context, request_id));
+            }
             Err(error) => request_ids.for_each(|id| send_response(context, id, ServingResponse::Failed(error.clone()))),
         }
     }
@@ -174,14 +189,16 @@ impl Gateway {
         context: &Context,
         request: GenerationRequest,
     ) -> Result<(Task, Option<ReservationRequest>), ServingError> {
-        let limit = TokenCounts { prompt: request.prompt.len() as u64, completion: request.max_token_count as u64 };
-        let (payer, task) = (request.payer, Task::from_generation(request, context.ledger)?);
+        let (prompt_length, payer) = (request.prompt.len() as u64, request.payer);
+        let task = Task::from_generation(request, context.ledger)?;
+        let limit = TokenCounts { prompt: prompt_length, completion: task.funded_token_count as u64 };
         let reservation = payer.map(|payer| ReservationRequest {
             key_hash: payer.key_hash,
             limit,
             idempotency: payer.idempotency,
             later_choice: payer.later_choice,
             checkpoint: task.checkpoint,
+            cached_position: None,
         });
         Ok((task, reservation))
     }
@@ -221,11 +238,14 @@ impl Gateway {
             }
         }
         let slots =
-            Vec::from_iter(tasks.iter().map(|(task, _)| Slot::new(config, client_id, task.streams[0].capacity)));
-        self.check_capacity(config, &slots)?;
+            Vec::from_iter(tasks.iter().map(|(task, _)| Slot::new(config, client_id, task.get_required_capacity())));
+        let phase = match tasks.first() {
+            Some((_, Some(_))) => self.choose_first_phase(config, &slots)?,
+            _ => self.check_capacity(config, &slots).map(|()| Phase::AwaitingPin)?,
+        };
         let create_request = |((task, reservation), slot): ((_, Option<_>), _)| Request {
             task,
-            phase: Phase::AwaitingPin,
+            phase,
             billing: reservation.map(|request| Billing {
                 request,
                 is_reserved: false,
@@ -241,28 +261,31 @@ impl Gateway {
             origin: None,
             last_failure: None,
             route: Vec::new(),
+            prefix_hit: None,
+            cache_pin_time: None,
         };
         Ok(tasks.into_iter().zip(slots).map(create_request).collect())
     }
 
-    fn stop_generation(&mut self, request_id: u64) {
-        if let Some(Request { phase: phase @ Phase::Running(_), .. }) = self.requests.get_mut(&request_id) {
-            *phase = Phase::AwaitingFinish;
-            self.close_stream(request_id, 0);
+    fn stop_generation(&mut self, context: &Context, request_id: u64) {
+        if self.requests.get(&request_id).is_some_and(|request| matches!(request.phase, Phase::Running(_))) {
+            self.retire_stream(context, request_id);
+            self.requests.entry(request_id).and_modify(|request| request.phase = Phase::AwaitingFinish);
         }
     }
 
     fn complete_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
-        if let Some(billing) = self.requests.get_mut(&request_id).and_then(|request| request.billing.as_mut()) {
+        if let Some(Request { billing: Some(billing), task, .. }) = self.requests.get_mut(&request_id) {
             billing.has_stopped =
-                billing.request.idempotency.is_some() && (delivered_tokens as u64) < billing.request.limit.completion;
+                billing.request.idempotency.is_some() && delivered_tokens < task.get_max_token_count();
         }
         self.finish_request(context, request_id, delivered_tokens);
     }
 
     fn finish_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
         self.lease.barrier_requests.remove(&request_id);
-        self.replay_slots.remove(&request_id);
+        self.has_queue_changed |= self.replay_slots.remove(&request_id).is_some();
+        self.stop_generation(context, request_id);
         let Some(request) = self.requests.get_mut(&request_id) else {
             return send_response(context, request_id, ServingResponse::Settled);
         };
@@ -277,12 +300,13 @@ impl Gateway {
             return self.end_request(context, request_id, ServingResponse::Settled);
         }
         request.phase = Phase::Settling(token_count as u64);
-        self.close_stream(request_id, 0);
     }
 
     /// Removes a request with its last response. The next lease update releases whatever it held.
     fn end_request(&mut self, context: &mut Context, request_id: u64, response: ServingResponse) {
         let Some(request) = self.requests.get(&request_id) else { return };
+        self.closed_streams.extend(request.prefix_hit.iter().flat_map(|hit| hit.cache.attempt.list_lane_streams()));
+        self.has_queue_changed = true;
         (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
         let Some((recipient, request_id)) = self.requests.remove(&request_id).and_then(|request| request.origin) else {
             return send_response(context, request_id, response);
@@ -317,9 +341,10 @@ impl Gateway {
     }
 
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
-        for (request_id, response) in self.lease.resolve_update(context, &mut self.requests) {
+        for (request_id, response) in self.lease.resolve_update(context, &mut self.requests, &mut self.prefix_caches) {
             self.end_request(context, request_id, response);
         }
+        self.resume_prefix_hits();
     }
 
     /// Fails overdue streams and ends the requests that make no progress.
@@ -327,6 +352,12 @@ impl Gateway {
         self.lease.expire_leases(context);
         self.lease.stored_charges.propose_replaced_charges(context);
         self.suspects.handle_tick(context);
+        if context.now >= *self.cache_check_time.get_or_insert(context.now) {
+            self.cache_check_time = Some(context.now + CACHE_CHECK_INTERVAL);
+            self.prefix_caches.remove_unusable(context);
+            // A proposal may have raised the capacity.
+            self.has_queue_changed = true;
+        }
         self.unpaid_work.remove_expired(context.now);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));
         self.pacing.record_tick(context.now);
@@ -351,6 +382,7 @@ impl Gateway {
             let error = match (request.phase, request.last_failure) {
                 _ if context.now - request.progress_time <= timeout => return None,
                 (Phase::AwaitingFinish | Phase::Settling(_), _) => return None,
+                (Phase::Queued, _) => self.explain_queueing(context.ledger.get_config(), request),
                 (Phase::Running(_), _) if !self.authority.permits_request(request) => {
                     ServingError::UnconfirmedLedger { timeout }
                 }
@@ -384,9 +416,12 @@ impl Gateway {
     fn extend_timeouts(&mut self, context: &mut Context) {
         let [latest_time, previous_time] = self.progress_times;
         self.progress_times[1] = latest_time;
+        let queue_duration =
+            context.ledger.get_config().serving.progress_timeout.saturating_mul(QUEUE_TIMEOUT_FACTOR - 1);
         for (&request_id, request) in &mut self.requests {
+            let may_queue = request.phase == Phase::Queued && context.now - request.admission_time < queue_duration;
             if let Some(latest_time) = latest_time.filter(|time| request.progress_time < *time)
-                && request.awaits_prompt_window(context.now)
+                && (may_queue || request.awaits_other_requests(context.now))
             {
                 let elapsed = latest_time - previous_time.unwrap_or(latest_time);
                 request.progress_time = latest_time.min(request.progress_time + elapsed);
@@ -405,11 +440,16 @@ impl Gateway {
 
     /// Sends whatever has become possible. It follows every input.
     pub fn advance_requests(&mut self, context: &mut Context, worker: &mut Worker) {
+        self.admit_queued_requests(context);
+        self.grow_caches(context);
+        self.closed_streams.append(&mut self.prefix_caches.closed_streams);
+        self.token_router.iter().for_each(|router| router.suspend_streams(context, &self.suspended_streams));
+        worker.suspend_streams(context, context.member_id, std::mem::take(&mut self.suspended_streams));
         self.token_router.iter_mut().for_each(|router| router.close_streams(context, &self.closed_streams));
         worker.close_streams(context, &std::mem::take(&mut self.closed_streams));
         self.charge_sender.send_charges(context, &self.requests);
         self.lease.stored_charges.store_charges(context, &self.requests);
-        self.lease.propose_update(context, &mut self.requests);
+        self.lease.propose_update(context, &mut self.requests, &self.prefix_caches);
         // The confirmation overlaps a request's first traversal.
         let confirmation = &mut context.environment.confirmation;
         let confirmed = confirmation.saved_position;
@@ -436,6 +476,7 @@ impl Gateway {
                 client.pending_token_count += stream.count_pending_tokens();
                 match stream.count_unsent_tokens(context.now) {
                     0 => {}
+                    _ if !request.task.can_send_chunks() => {}
                     1 if stream.attempt.is_some() => decoding_streams.push((request_id, stream_index)),
                     _ => client.streams.push_back((request_id, stream_index)),
                 }

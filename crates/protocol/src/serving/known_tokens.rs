@@ -44,6 +44,9 @@ impl KnownTokens {
 
     /// Returns the targets and the earlier samples for `chunk`, the stream's next one, which begins at `start_index`.
     pub fn advance_to_chunk(&mut self, chunk: &Chunk, start_index: usize) -> (Vec<u32>, Vec<u32>) {
+        if chunk.resumed_length.is_some() {
+            *self = Self::default();
+        }
         let tree_samples = std::mem::take(&mut self.tree_samples);
         let accepted_path = [&0].into_iter().chain(&chunk.accepted_nodes);
         self.earlier_samples.extend(accepted_path.filter_map(|node| tree_samples.get(usize::from(*node))));

@@ -11,13 +11,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::prefix_caches::{PrefixCache, PrefixCaches};
 use super::request::{Phase, Request};
 use super::send_response;
 use super::stored_charges::StoredCharges;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::inference::{ServingError, ServingResponse};
-use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Purpose, Settlement, Validation};
+use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, ModelVersion, Purpose, Settlement, Validation};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::metering::MeteringError;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
@@ -123,6 +124,7 @@ impl LeaseHolder {
         &mut self,
         context: &mut Context,
         requests: &mut BTreeMap<u64, Request>,
+        caches: &mut PrefixCaches,
     ) -> Vec<(u64, ServingResponse)> {
         let mut endings = Vec::new();
         let Some(lease) = context.ledger.serving.leases.get(&context.member_id) else { return endings };
@@ -139,6 +141,16 @@ impl LeaseHolder {
             }
             if pending.has_omitted_settlements {
                 self.barrier_requests.iter().for_each(|id| send_response(context, *id, ServingResponse::Progress));
+            }
+            for pin in pending.update.cache_pins.iter().filter(|pin| !lease.pins.contains(pin)) {
+                caches.remove_caches(|cache| cache.version == pin.into());
+            }
+            for (request_id, limit) in &pending.update.extensions {
+                if let Some((request, reservation)) =
+                    requests.get_mut(request_id).zip(lease.reservations.get(request_id))
+                {
+                    request.task.record_extension(*limit as usize, reservation.get_completion_limit() as usize);
+                }
             }
             let mut granted_requests = Vec::new();
             for mut group in pending.acquiring_groups {
@@ -168,7 +180,14 @@ impl LeaseHolder {
                 request.billing.iter_mut().for_each(|billing| billing.is_reserved = true);
                 let granted_position = lease.granted_pins.get(&request.task.get_purpose()).copied();
                 match reservation.and_then(|reservation| reservation.position).or(granted_position) {
-                    Some(position) => request.phase = Phase::Running(position),
+                    Some(position) => {
+                        request.phase = Phase::Running(position);
+                        let cache = request.prefix_hit.as_ref().map(|hit| &hit.cache);
+                        let is_pinned = |it: &&PrefixCache| {
+                            it.version.position == position && lease.pins.contains(&it.version.get_cache_pin())
+                        };
+                        request.cache_pin_time = cache.filter(is_pinned).map(|cache| cache.pin_time);
+                    }
                     None => self.acquisition_retry_time = Some(context.now + ACQUISITION_RETRY_INTERVAL),
                 }
             }
@@ -180,9 +199,7 @@ impl LeaseHolder {
                 Phase::AwaitingFinish | Phase::Settling(_) => lease.find_reservation(**request_id).is_none(),
                 _ => !lease.reservations.contains_key(request_id),
             };
-            let purpose = request.task.get_purpose();
-            has_lost_reservation
-                || matches!(request.phase, Phase::Running(position) if !lease.pins.contains(&(purpose, position)))
+            has_lost_reservation || request.get_pin().is_some_and(|pin| !lease.pins.contains(&pin))
         });
         for (&request_id, request) in expired_requests {
             let mut response = ServingResponse::Failed(ServingError::LeaseExpired);
@@ -200,11 +217,16 @@ impl LeaseHolder {
     }
 
     /// Proposes an update if there is something to change or to renew, and repeats an unanswered proposal.
-    pub fn propose_update(&mut self, context: &mut Context, requests: &mut BTreeMap<u64, Request>) {
+    pub fn propose_update(
+        &mut self,
+        context: &mut Context,
+        requests: &mut BTreeMap<u64, Request>,
+        caches: &PrefixCaches,
+    ) {
         if self.pending.is_none() && context.is_registered() {
             let empty_lease = Lease::default();
             let lease = context.ledger.serving.leases.get(&context.member_id).unwrap_or(&empty_lease);
-            self.pending = self.create_update(context, lease, requests);
+            self.pending = self.create_update(context, lease, requests, caches);
         }
         let is_due = |pending: &&mut PendingUpdate| {
             pending.proposal_time.is_none_or(|time| context.now - time >= PROPOSAL_RETRY_INTERVAL)
@@ -221,6 +243,7 @@ impl LeaseHolder {
         context: &Context,
         lease: &Lease,
         requests: &mut BTreeMap<u64, Request>,
+        caches: &PrefixCaches,
     ) -> Option<PendingUpdate> {
         let idle_update = LeaseUpdate { incarnation: context.incarnation, ..LeaseUpdate::default() };
         let number = lease.next_number;
@@ -238,19 +261,28 @@ impl LeaseHolder {
         let can_acquire = !has_replaced_charges
             && context.ledger.saved.is_some()
             && self.acquisition_retry_time.is_none_or(|time| context.now >= time);
+        let mut cache_pins = BTreeSet::from_iter(caches.list_versions().map(ModelVersion::get_cache_pin));
         for (request_id, request) in requests.iter() {
+            let hit_pin = request.prefix_hit.as_ref().map(|hit| hit.cache.version.get_cache_pin());
+            // A hit asks for its pin only with its reservation, so that a denied pin causes no further updates.
+            used_pins.extend(hit_pin);
             match request.phase {
                 Phase::AwaitingPin if self.defers_answers && request.task.get_purpose() == Purpose::Generation => {}
                 Phase::AwaitingPin if can_acquire => {
                     waiting_groups.entry(request.group_id).or_default().push(*request_id)
                 }
-                Phase::Running(position) => drop(used_pins.insert((request.task.get_purpose(), position))),
+                Phase::Running(_) => {
+                    used_pins.extend(request.get_pin());
+                    let limit = request.task.find_extension().filter(|_| request.is_reserved());
+                    update.extensions.extend(limit.map(|limit| (*request_id, limit as u64)));
+                }
                 _ => {}
             }
         }
+        update.extensions.truncate(MAX_UPDATE_REQUEST_COUNT);
         let create_settlement =
             |&request_id: &u64| match requests.get(&request_id).filter(|request| request.is_reserved()) {
-                None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new(), has_stopped: false }),
+                None => Some(Settlement { request_id, ..Settlement::default() }),
                 Some(request) => request.create_charge(request_id),
             };
         let request_ids = lease.reservations.keys().chain(lease.expired_reservations.keys());
@@ -285,6 +317,7 @@ impl LeaseHolder {
                 None => {
                     for (request_id, request) in group.iter().map(|request_id| (*request_id, &requests[request_id])) {
                         update.acquired_purposes.insert(request.task.get_purpose());
+                        cache_pins.extend(request.prefix_hit.as_ref().map(|hit| hit.cache.version.get_cache_pin()));
                         update
                             .reservations
                             .extend(request.billing.iter().map(|billing| (request_id, billing.request.clone())));
@@ -294,6 +327,8 @@ impl LeaseHolder {
             acquiring_count += group.len();
             acquiring_groups.push(group);
         }
+        update.cache_pins = cache_pins.difference(&lease.pins).copied().collect();
+        used_pins.extend(cache_pins);
         update.released_pins = lease.pins.difference(&used_pins).copied().collect();
         let has_elapsed = |interval| self.update_time.is_none_or(|time| context.now - time >= interval);
         // Only commits age the other leases, and an idle ledger has none.

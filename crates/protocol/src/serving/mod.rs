@@ -15,6 +15,7 @@ mod known_tokens;
 mod lanes;
 mod lease;
 mod pacing;
+mod prefix_caches;
 mod probe;
 mod prompt_window;
 mod request;
@@ -95,6 +96,9 @@ impl Serving {
             ServingMessage::Batch(batch) if is_from_previous_stage => self.worker.handle_batch(context, sender, batch),
             ServingMessage::Close(streams) if is_from_previous_stage || is_within_first_stage => {
                 self.worker.handle_close(context, sender, streams)
+            }
+            ServingMessage::Suspend(streams) if is_from_previous_stage || is_within_first_stage => {
+                self.worker.suspend_streams(context, sender, streams)
             }
             ServingMessage::Receipt { batch_numbers, refusals, load_microseconds } => {
                 let load = Duration::from_micros(load_microseconds.into());
@@ -219,6 +223,7 @@ impl Serving {
             has_unstored_charges: self.gateway.has_unstored_charges(environment),
             failover_count: self.gateway.failover_count,
             wrong_replicas: self.gateway.suspects.list_wrong_replicas(ledger),
+            prefix_cache_count: self.gateway.prefix_caches.count_caches(),
             stream_count,
             cache_bytes,
         }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use super::gateway::Slot;
+use super::prefix_caches::PrefixHit;
 use super::task::Task;
 use crate::inference::Failure;
 use crate::ledger::MemberId;
-use crate::ledger::serving::Settlement;
+use crate::ledger::serving::{Purpose, Settlement};
 use crate::metering::ReservationRequest;
 use crate::version::Position;
 
@@ -31,10 +32,16 @@ pub(super) struct Request {
     pub last_failure: Option<Failure>,
     /// The routes of the most recent result, which earn the credit.
     pub route: Vec<MemberId>,
+    /// The cache that the answer continues if the ledger grants its version.
+    pub prefix_hit: Option<PrefixHit>,
+    /// If the answer runs under the pin of a prefix cache, that cache's `pin_time`.
+    pub cache_pin_time: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Phase {
+    /// It waits for a slot of the gateway.
+    Queued,
     /// The next lease update pins a version for it.
     AwaitingPin,
     Running(Position),
@@ -60,19 +67,38 @@ pub(super) fn list_charged_requests(requests: &BTreeMap<u64, Request>) -> impl I
 }
 
 impl Request {
-    /// Whether it has tokens to send and none in flight.
-    pub fn awaits_prompt_window(&self, now: Instant) -> bool {
+    /// Returns the pin under which the request runs.
+    pub fn get_pin(&self) -> Option<(Purpose, Position)> {
+        let Phase::Running(position) = self.phase else { return None };
+        let cache_purpose = self.cache_pin_time.map(|_| Purpose::PrefixCache(self.task.checkpoint));
+        Some((cache_purpose.unwrap_or(self.task.get_purpose()), position))
+    }
+
+    /// Whether it waits for other requests: it has tokens to send and none in flight, or a replica has no memory for
+    /// the growth of its answer.
+    pub fn awaits_other_requests(&self, now: Instant) -> bool {
         let streams = &self.task.streams;
-        matches!(self.phase, Phase::Running(_))
-            && streams.iter().all(|stream| stream.count_pending_tokens() == 0)
-            && streams.iter().any(|stream| stream.count_unsent_tokens(now) > 0)
+        let awaits_memory = matches!(self.last_failure, Some(Failure::Overloaded { .. }))
+            && streams[0].failure_count > 0
+            && self.task.count_generated_tokens() > 0;
+        let awaits_turn = || {
+            streams.iter().all(|stream| stream.count_pending_tokens() == 0)
+                && streams.iter().any(|stream| stream.count_unsent_tokens(now) > 0)
+        };
+        matches!(self.phase, Phase::Running(_)) && (awaits_memory || awaits_turn())
     }
 
     /// Returns the settlement of a delivered answer.
     pub fn create_charge(&self, request_id: u64) -> Option<Settlement> {
         let Phase::Settling(token_count) = self.phase else { return None };
         let has_stopped = self.billing.as_ref().is_some_and(|billing| billing.has_stopped);
-        Some(Settlement { request_id, completion_tokens: Some(token_count), route: self.route.clone(), has_stopped })
+        Some(Settlement {
+            request_id,
+            completion_tokens: Some(token_count),
+            route: self.route.clone(),
+            has_stopped,
+            cached_tokens: self.task.cached_token_count as u64,
+        })
     }
 
     pub fn is_reserved(&self) -> bool {

@@ -146,6 +146,17 @@ impl Router {
         }
     }
 
+    /// Tells the following stages that `streams` are prefix caches after their given number of chunks.
+    pub fn suspend_streams(&self, context: &mut Context, streams: &[(StreamId, u32)]) {
+        let mut streams_by_peer: BTreeMap<MemberId, Vec<_>> = BTreeMap::new();
+        for (hop, stream) in streams.iter().filter_map(|stream| Some((self.hops.get(&stream.0)?, stream))) {
+            streams_by_peer.entry(hop.peer).or_default().push(*stream);
+        }
+        for (peer, streams) in streams_by_peer {
+            send_message(context, peer, ServingMessage::Suspend(streams));
+        }
+    }
+
     pub fn handle_receipt(
         &mut self,
         context: &mut Context,

@@ -25,8 +25,10 @@ const COPY_DELAY: Duration = Duration::from_millis(250);
 impl ChargeTemplate {
     /// Returns a record for [`StoredContents::add_charge_records`]. `has_stopped` is that of [`Settlement`].
     pub fn encode_record(self, delivered_tokens: u64, has_stopped: bool) -> Vec<u8> {
-        let Self { incarnation, request_id, route } = self;
-        let settlement = Settlement { request_id, completion_tokens: Some(delivered_tokens), route, has_stopped };
+        let Self { incarnation, request_id, route, cached_tokens, max_token_count } = self;
+        let has_stopped = has_stopped && delivered_tokens < max_token_count;
+        let settlement =
+            Settlement { request_id, completion_tokens: Some(delivered_tokens), route, has_stopped, cached_tokens };
         encode_versioned(&ChargeRecord { incarnation, settlements: vec![settlement] })
     }
 }

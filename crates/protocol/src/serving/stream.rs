@@ -21,7 +21,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 4;
 pub(super) struct Stream {
     /// The sequence so far. A new attempt sends all of it again, which rebuilds the caches.
     pub tokens: Vec<u32>,
-    /// The most rows that a cache will hold.
+    /// The rows for which each cache has memory. That of an answer starts at zero, and grows with it.
     pub capacity: usize,
     /// Failures since the last result.
     pub failure_count: u32,
@@ -52,6 +52,10 @@ pub(super) struct Attempt {
     sent_token_count: usize,
     next_index: u32,
     accepted_nodes: Vec<u16>,
+    /// The tokens that a prefix cache has supplied.
+    pub cached_token_count: usize,
+    /// Whether the next chunk is the first after that prefix.
+    is_resuming: bool,
 }
 
 #[derive(Clone, Default)]
@@ -78,6 +82,30 @@ impl Attempt {
     pub fn list_lane_streams(&self) -> impl Iterator<Item = StreamId> + use<> {
         let id = self.id;
         (0..self.lanes.len() as u64).map(move |lane_index| StreamId { number: id.number + lane_index, ..id })
+    }
+
+    /// Whether every lane has returned a result, and all replicas on those routes may still serve.
+    pub fn has_serving_routes(&self, ledger: &Ledger) -> bool {
+        let is_serving = |id: &MemberId| ledger.is_available(*id) && !ledger.is_contradicted(*id);
+        self.lanes.len() <= REQUIRED_OPERATOR_COUNT
+            && self.lanes.iter().all(|lane| {
+                lane.route.len() + lane.last_replicas.len() == ledger.get_stage_count()
+                    && lane.route.iter().chain(&lane.last_replicas).all(is_serving)
+            })
+    }
+
+    /// Forgets the chunks in flight, whose results no answer needs. Returns the number of tokens in the caches, and
+    /// each lane with the index of the chunk that would resume it.
+    pub fn suspend_lanes(&mut self) -> (usize, Vec<(StreamId, u32)>) {
+        self.sent_chunks.clear();
+        self.lanes.iter_mut().for_each(|lane| lane.results.clear());
+        (self.sent_token_count, self.list_lane_streams().map(|stream| (stream, self.next_index)).collect())
+    }
+
+    /// Makes the next chunk continue after the first `length` tokens.
+    pub fn resume_lanes(&mut self, length: usize) {
+        (self.sent_token_count, self.cached_token_count, self.is_resuming) = (length, length, true);
+        self.activity_time = None;
     }
 
     /// Records where the lanes of `first_chunk` are expected to end.
@@ -162,6 +190,8 @@ impl Stream {
             sent_token_count: 0,
             next_index: 0,
             accepted_nodes: Vec::new(),
+            cached_token_count: 0,
+            is_resuming: false,
         });
         let token_range = attempt.sent_token_count..attempt.sent_token_count + token_count;
         let tokens = self.tokens[token_range.clone()].iter().chain(tree.iter().flat_map(|tree| &tree.tokens[1..]));
@@ -172,6 +202,7 @@ impl Stream {
             checkpoint,
             capacity: self.capacity as u32,
             accepted_nodes: std::mem::take(&mut attempt.accepted_nodes),
+            resumed_length: std::mem::take(&mut attempt.is_resuming).then_some(token_range.start as u32),
             token_count: token_count as u32,
             draft_parents: tree.as_ref().map(|tree| tree.parents.clone()).unwrap_or_default(),
             output,

@@ -16,11 +16,18 @@ use crate::ledger::serving::{
 use crate::message::{Chunk, OutputKind, StreamId};
 use crate::version::Position;
 
+/// An answer's cache memory and funds are reserved for this many tokens at a time.
+const GROWTH_TOKEN_COUNT: usize = 256;
+
 pub(super) struct Task {
     pub streams: Vec<Stream>,
     kind: TaskKind,
     /// The published checkpoint that answers.
     pub checkpoint: Option<Position>,
+    /// The completion tokens for which funds are reserved.
+    pub funded_token_count: usize,
+    /// The prompt tokens that a prefix cache has supplied. It is final with the first generated token.
+    pub cached_token_count: usize,
     /// The `TokenDetails::prompt_scores` that have arrived.
     prompt_scores: Vec<Vec<SampledToken>>,
 }
@@ -57,6 +64,8 @@ impl Task {
             streams,
             kind: TaskKind::Scoring { request, counted_indices, log_probabilities: vec![0.0; token_count] },
             checkpoint: None,
+            funded_token_count: usize::MAX,
+            cached_token_count: 0,
             prompt_scores: Vec::new(),
         })
     }
@@ -93,10 +102,18 @@ impl Task {
                 "{token_count} tokens need a key-value cache of {cache_bytes} bytes, above serving.cache_bytes={max_bytes}"
             )));
         }
-        let streams = vec![Stream::new(prompt.clone(), capacity)];
+        let streams = vec![Stream::new(prompt.clone(), 0)];
+        let funded_token_count = request.payer.map_or(usize::MAX, |_| GROWTH_TOKEN_COUNT).min(*max_token_count);
         request.max_draft_tokens = Some(draft_limit);
         let checkpoint = publication.map(|publication| publication.checkpoint);
-        Ok(Self { streams, kind: TaskKind::Generation(request), checkpoint, prompt_scores: Vec::new() })
+        Ok(Self {
+            streams,
+            kind: TaskKind::Generation(request),
+            checkpoint,
+            funded_token_count,
+            cached_token_count: 0,
+            prompt_scores: Vec::new(),
+        })
     }
 
     pub fn get_purpose(&self) -> Purpose {
@@ -107,7 +124,61 @@ impl Task {
     }
 
     pub fn is_answer(&self) -> bool {
-        matches!(self.kind, TaskKind::Generation(_))
+        self.get_generation().is_some()
+    }
+
+    fn get_generation(&self) -> Option<&GenerationRequest> {
+        if let TaskKind::Generation(request) = &self.kind { Some(request) } else { None }
+    }
+
+    /// Returns the limit on generated tokens, which is lower than the request's once its funds have run out.
+    pub fn get_max_token_count(&self) -> usize {
+        self.get_generation().map_or(0, |request| request.max_token_count)
+    }
+
+    /// Returns the prompt, if the answer may use and leave a prefix cache. Scores of a prompt need all of its rows.
+    pub fn get_cacheable_prompt(&self) -> Option<&[u32]> {
+        let request = self.get_generation().filter(|it| it.uses_prefix_cache && !it.options.scores_prompt)?;
+        Some(&request.prompt)
+    }
+
+    /// Returns the capacity that the first stream needs for its next chunk, rounded up so that it rarely grows.
+    pub fn get_required_capacity(&self) -> usize {
+        let Some(request) = self.get_generation() else { return self.streams[0].capacity };
+        let draft_limit = request.max_draft_tokens.map_or(0, usize::from);
+        let max_capacity = request.prompt.len() + request.max_token_count + draft_limit;
+        (self.streams[0].tokens.len() + draft_limit).next_multiple_of(GROWTH_TOKEN_COUNT).min(max_capacity)
+    }
+
+    /// Returns the number of tokens that may still be generated. The last funded token waits for the outcome of an
+    /// extension, so that the caller can be told if it ends the answer.
+    fn count_allowed_tokens(&self) -> usize {
+        let max_count = self.get_max_token_count();
+        let allowed_count = if self.funded_token_count < max_count { self.funded_token_count - 1 } else { max_count };
+        allowed_count.saturating_sub(self.count_generated_tokens())
+    }
+
+    /// Whether the cache memory and the funds for the next chunk are reserved.
+    pub fn can_send_chunks(&self) -> bool {
+        !self.is_answer()
+            || (self.streams[0].capacity >= self.get_required_capacity() && self.count_allowed_tokens() > 0)
+    }
+
+    /// Returns the completion limit to which the reservation is to be raised, once half of the last raise is used.
+    pub fn find_extension(&self) -> Option<usize> {
+        let is_due = self.count_generated_tokens() + GROWTH_TOKEN_COUNT / 2 >= self.funded_token_count;
+        let limit = self.funded_token_count.saturating_add(GROWTH_TOKEN_COUNT).min(self.get_max_token_count());
+        (is_due && limit > self.funded_token_count).then_some(limit)
+    }
+
+    /// Ends the answer at `granted_limit` if the account's funds have not covered `requested_limit`.
+    pub fn record_extension(&mut self, requested_limit: usize, granted_limit: usize) {
+        self.funded_token_count = self.funded_token_count.max(granted_limit);
+        if let TaskKind::Generation(request) = &mut self.kind
+            && granted_limit < requested_limit
+        {
+            request.max_token_count = self.funded_token_count;
+        }
     }
 
     /// Checks that the request's `model` still selects the checkpoint that it selected at admission.
@@ -154,7 +225,9 @@ impl Task {
     /// Returns the number of an answer's prompt and generated tokens that have entered the pipeline or left it.
     pub fn count_computed_tokens(&self) -> usize {
         let stream = &self.streams[0];
-        if self.count_generated_tokens() > 0 { stream.tokens.len() } else { stream.max_sent_token_count }
+        let end_index =
+            if self.count_generated_tokens() > 0 { stream.tokens.len() } else { stream.max_sent_token_count };
+        end_index.saturating_sub(self.cached_token_count)
     }
 
     /// Returns the tokens that the last stage needs for the first chunk of the open attempt. They exclude that attempt's
@@ -181,7 +254,7 @@ impl Task {
         context: &Context,
         draft_limit: usize,
     ) -> Chunk {
-        let generated_count = self.count_generated_tokens();
+        let (generated_count, allowed_count) = (self.count_generated_tokens(), self.count_allowed_tokens());
         let stream = &mut self.streams[stream_index];
         let unsent_count = stream.count_unsent_tokens(context.now);
         let token_count = unsent_count.min(get_message_row_count(&context.ledger.get_config().model));
@@ -193,7 +266,7 @@ impl Task {
             TaskKind::Generation(request) => {
                 let limits = DraftLimits {
                     token_count: draft_limit.min(request.max_draft_tokens.map_or(0, usize::from)),
-                    depth: request.max_token_count - generated_count - 1,
+                    depth: allowed_count - 1,
                 };
                 let tree = DraftTree::build(&stream.tokens, &request.sampling, &request.ngrams, limits);
                 (Some(tree), choose_output(request, generated_count, true))
@@ -231,6 +304,9 @@ impl Task {
         };
         if tokens.len() != expected_count || !tokens.iter().all(is_valid) {
             return Err(InvalidResult);
+        }
+        if self.count_generated_tokens() == 0 {
+            self.cached_token_count = self.streams[stream_index].attempt.as_ref().map_or(0, |it| it.cached_token_count);
         }
         let stream = &mut self.streams[stream_index];
         match (&mut self.kind, chunk.tree) {
@@ -271,6 +347,7 @@ impl Task {
                 let details = TokenDetails {
                     prompt_scores: std::mem::take(&mut self.prompt_scores),
                     alternatives,
+                    cached_token_count: self.cached_token_count,
                     charge_template: None,
                 };
                 Ok(Some(ServingResponse::Tokens {

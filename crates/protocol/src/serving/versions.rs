@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shapeshift_model::EncodedBases;
 use shapeshift_model::compute::{StateId, StateSource};
+use shapeshift_model::{BoundaryBases, EncodedBases};
 
 use crate::context::Context;
 use crate::ledger::serving::{ModelVersion, Purpose};
@@ -23,6 +23,13 @@ pub(super) struct Weights {
 pub(super) struct HeldVersions {
     states: BTreeMap<Position, (Digest, StateId)>,
     published: BTreeMap<ModelVersion, Weights>,
+    /// The memory of the bases that only prefix caches need.
+    pub cached_basis_bytes: usize,
+}
+
+/// Returns the memory for this node's key-value caches, and for the bases that only they need.
+pub(super) fn get_cache_limit(context: &Context) -> usize {
+    context.ledger.get_config().serving.cache_bytes.min(context.environment.memory_limits.cache_byte_count)
 }
 
 impl HeldVersions {
@@ -45,30 +52,69 @@ impl HeldVersions {
         self.published.clear();
     }
 
-    /// Keeps what requests use or may pin. `find_weights` returns what the replica holds.
-    pub fn update_versions(&mut self, context: &Context, find_weights: impl Fn(Version) -> Option<HeldWeights>) {
-        self.update_states(context, &find_weights);
-        self.update_published(context, &find_weights);
+    /// Keeps what requests use or may pin. `find_weights` returns what the replica holds, and `is_in_use` whether an
+    /// answer in progress computes with a version.
+    pub fn update_versions(
+        &mut self,
+        context: &Context,
+        find_weights: impl Fn(Version) -> Option<HeldWeights>,
+        is_in_use: impl Fn(ModelVersion) -> bool,
+    ) {
+        self.cached_basis_bytes = 0;
+        self.update_states(context, &find_weights, &is_in_use);
+        self.update_published(context, &find_weights, &is_in_use);
+    }
+
+    /// Accounts for one more epoch of a held interior. Prefix caches may use a quarter of the cache memory for those.
+    fn add_cached_bases(&mut self, context: &Context, is_in_use: bool) -> bool {
+        // The bases are held encoded, decoded, and packed in both directions.
+        let byte_count = 4 * BoundaryBases::get_byte_count(&context.ledger.get_config().model, context.stage_index);
+        let fits = is_in_use || self.cached_basis_bytes + byte_count <= get_cache_limit(context) / 4;
+        self.cached_basis_bytes += if fits { byte_count } else { 0 };
+        fits
     }
 
     /// Keeps the saved, pinned and served versions, and the candidate.
-    fn update_states(&mut self, context: &Context, find_weights: impl Fn(Version) -> Option<HeldWeights>) {
+    fn update_states(
+        &mut self,
+        context: &Context,
+        find_weights: impl Fn(Version) -> Option<HeldWeights>,
+        is_in_use: impl Fn(ModelVersion) -> bool,
+    ) {
         let Context { ledger, stage_index, .. } = *context;
-        let saved = ledger.get_saved_version(stage_index);
+        let convert_version = |version: &Version| ModelVersion { position: version.position, checkpoint: None };
+        let is_cached = |version: &Version| ledger.serving.is_pinned_only_for_caches(convert_version(version));
+        let is_idle = |version: &Version| is_cached(version) && !is_in_use(convert_version(version));
+        let (idle, active): (Vec<_>, Vec<_>) = ledger.serving.get_pinned_versions(stage_index).partition(is_idle);
+        let (saved, serving) =
+            (ledger.get_saved_version(stage_index), Vec::from_iter(ledger.list_serving_versions(stage_index)));
         // Within the memory limits the oldest pinned versions come first, so that their requests finish.
-        let versions = ledger.serving.get_pinned_versions(stage_index).chain(ledger.list_serving_versions(stage_index));
-        let mut positions = BTreeSet::from_iter(ledger.get_saved_position());
-        let superseded = versions.filter(|version| positions.insert(version.position));
-        let find_held = |version: Version| {
-            let held = self.states.get(&version.position).filter(|(digest, _)| *digest == version.digest);
-            Some((version.position, held.cloned().or_else(|| Some((version.digest, find_weights(version)?.0)))?))
-        };
-        let superseded = superseded.filter_map(find_held).take(context.environment.memory_limits.pinned_version_count);
-        self.states = superseded.chain(saved.and_then(find_held)).collect();
+        let versions = saved.iter().chain(&active).chain(&serving).chain(idle.iter().rev());
+        let (previous, mut free_count) =
+            (std::mem::take(&mut self.states), context.environment.memory_limits.pinned_version_count);
+        for version in versions {
+            let held = previous.get(&version.position).filter(|(digest, _)| *digest == version.digest).cloned();
+            let held = held.or_else(|| Some((version.digest, find_weights(*version)?.0)));
+            let Some(held) = held.filter(|_| !self.states.contains_key(&version.position)) else { continue };
+            let shares_interior = is_cached(version)
+                && !serving.contains(version)
+                && self.states.keys().any(|other| other.step == version.position.step);
+            let is_kept = match saved == Some(*version) {
+                true => true,
+                false if shares_interior => self.add_cached_bases(context, active.contains(version)),
+                false => free_count.checked_sub(1).inspect(|count| free_count = *count).is_some(),
+            };
+            self.states.extend(is_kept.then_some((version.position, held)));
+        }
     }
 
     /// Keeps each published model in its pinned epochs and in the saved one.
-    fn update_published(&mut self, context: &Context, find_weights: impl Fn(Version) -> Option<HeldWeights>) {
+    fn update_published(
+        &mut self,
+        context: &Context,
+        find_weights: impl Fn(Version) -> Option<HeldWeights>,
+        is_in_use: impl Fn(ModelVersion) -> bool,
+    ) {
         let Context { ledger, stage_index, .. } = *context;
         let pinned = BTreeSet::from_iter(ledger.serving.list_pins().map(ModelVersion::from));
         let mut previous = std::mem::take(&mut self.published);
@@ -86,6 +132,11 @@ impl HeldVersions {
             let weights = previous.remove(&version).or_else(create_weights).filter(|_| may_hold);
             self.published.extend(weights.map(|weights| (version, weights)));
         }
-        self.published.extend(previous.into_iter().filter(|(version, _)| pinned.contains(version)));
+        for (version, weights) in previous.into_iter().rev().filter(|(version, _)| pinned.contains(version)) {
+            if !ledger.serving.is_pinned_only_for_caches(version) || self.add_cached_bases(context, is_in_use(version))
+            {
+                self.published.insert(version, weights);
+            }
+        }
     }
 }

@@ -13,11 +13,13 @@ use super::lanes::get_excluded_stream;
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
 use super::suspects::MAX_SUSPECT_COUNT;
-use super::versions::{HeldVersions, HeldWeights, Weights};
+use super::versions::{HeldVersions, HeldWeights, Weights, get_cache_limit};
 use crate::context::Context;
 use crate::inference::Failure;
 use crate::ledger::MemberId;
-use crate::ledger::serving::{ModelVersion, get_cache_bytes, get_message_row_count, get_row_bytes};
+use crate::ledger::serving::{
+    MAX_PREFIX_CACHE_DURATION, ModelVersion, get_cache_bytes, get_message_row_count, get_row_bytes,
+};
 use crate::message::{Batch, Chunk, ChunkResult, ServingMessage, StreamId};
 use crate::version::{Position, Version};
 
@@ -38,6 +40,8 @@ pub(super) struct Worker {
     pub router: Router,
     pub versions: HeldVersions,
     streams: BTreeMap<StreamId, StreamState>,
+    /// The streams that are prefix caches, each with the index of the chunk that would resume it.
+    suspended_streams: BTreeMap<StreamId, u32>,
     cache_bytes: usize,
     queue: VecDeque<BatchItem>,
     queued_bytes: usize,
@@ -75,7 +79,12 @@ struct StreamState {
 impl Worker {
     /// `find_weights` returns what the replica holds.
     pub fn update_states(&mut self, context: &mut Context, find_weights: impl Fn(Version) -> Option<HeldWeights>) {
-        self.versions.update_versions(context, find_weights);
+        let is_in_use = |version| {
+            self.streams
+                .iter()
+                .any(|(id, stream)| stream.version == version && !self.suspended_streams.contains_key(id))
+        };
+        self.versions.update_versions(context, find_weights, is_in_use);
         self.router.open_connections(context);
         for (sender, batch, arrival_time) in std::mem::take(&mut self.early_batches) {
             self.admit_batch(context, sender, batch, arrival_time);
@@ -91,12 +100,13 @@ impl Worker {
         }
         let is_abandoned = |(id, stream): &(&StreamId, &StreamState)| {
             let ledger = context.ledger;
-            context.now - stream.activity_time > IDLE_STREAM_TIMEOUT
+            let lifetime = self.suspended_streams.get(id).map_or(Duration::ZERO, |_| MAX_PREFIX_CACHE_DURATION);
+            context.now - stream.activity_time > lifetime + IDLE_STREAM_TIMEOUT
                 || !self.versions.contains_version(stream.version)
                 || (ledger.index >= stream.ledger_index && !ledger.serving.is_pinned_by(id.gateway, stream.version))
         };
         let abandoned: Vec<_> = self.streams.iter().filter(is_abandoned).map(|(id, _)| *id).collect();
-        self.close_streams(context, &abandoned);
+        self.drop_streams(context, &abandoned);
     }
 
     /// Handles a batch from a member of the previous stage or, in stage 0, from a gateway.
@@ -133,6 +143,60 @@ impl Worker {
         self.close_streams(context, &streams);
     }
 
+    /// Marks those of `streams` that `sender` feeds as prefix caches, here and in the following stages.
+    pub fn suspend_streams(&mut self, context: &mut Context, sender: MemberId, mut streams: Vec<(StreamId, u32)>) {
+        streams.retain(|(id, index)| {
+            self.streams.get(id).is_some_and(|it| it.sender == sender && it.next_index <= *index)
+        });
+        self.suspended_streams.extend(streams.iter().copied());
+        self.router.suspend_streams(context, &streams);
+    }
+
+    /// Closes `streams` unasked. A gateway is told of a prefix cache, for which it awaits no result.
+    fn drop_streams(&mut self, context: &mut Context, streams: &[StreamId]) {
+        for stream in streams.iter().filter(|id| self.suspended_streams.contains_key(id)) {
+            report_failure(context, *stream, Failure::MissingCache { stage_index: context.stage_index });
+        }
+        self.close_streams(context, streams);
+    }
+
+    /// Sets `byte_count` more bytes aside for the cache of `owner`. It evicts the least recently used prefix caches.
+    fn reserve_cache_bytes(
+        &mut self,
+        context: &mut Context,
+        owner: StreamId,
+        byte_count: usize,
+    ) -> Result<(), Failure> {
+        let limit = get_cache_limit(context).saturating_sub(self.versions.cached_basis_bytes);
+        let mut missing_bytes = (self.cache_bytes + byte_count).saturating_sub(limit);
+        let candidates = self.suspended_streams.keys().filter(|id| missing_bytes > 0 && **id != owner);
+        let mut candidates = Vec::from_iter(candidates.map(|id| (self.streams[id].activity_time, *id)));
+        candidates.sort_unstable();
+        let mut evicted = Vec::new();
+        for (_, id) in candidates {
+            evicted.extend((missing_bytes > 0).then_some(id));
+            missing_bytes = missing_bytes.saturating_sub(self.streams[&id].cache_bytes);
+        }
+        if missing_bytes > 0 {
+            return Err(Failure::Overloaded { stage_index: context.stage_index });
+        }
+        self.drop_streams(context, &evicted);
+        self.cache_bytes += byte_count;
+        Ok(())
+    }
+
+    /// Raises the capacity of the stream of `chunk` to that of the chunk.
+    fn grow_stream(&mut self, context: &mut Context, chunk: &Chunk) -> Result<(), Failure> {
+        let stream =
+            self.streams.get(&chunk.stream).filter(|it| chunk.index == it.next_index && it.capacity < chunk.capacity);
+        let Some(previous_bytes) = stream.map(|stream| stream.cache_bytes) else { return Ok(()) };
+        let cache_bytes =
+            get_cache_bytes(&context.ledger.get_config().model, chunk.capacity as usize).max(previous_bytes);
+        self.reserve_cache_bytes(context, chunk.stream, cache_bytes - previous_bytes)?;
+        self.streams.entry(chunk.stream).and_modify(|it| (it.capacity, it.cache_bytes) = (chunk.capacity, cache_bytes));
+        Ok(())
+    }
+
     /// Frees the streams here and in the following stages.
     pub fn close_streams(&mut self, context: &mut Context, streams: &[StreamId]) {
         let removed_bytes: usize =
@@ -141,6 +205,7 @@ impl Worker {
             return;
         }
         self.cache_bytes -= removed_bytes;
+        streams.iter().for_each(|id| _ = self.suspended_streams.remove(id));
         self.queue.retain(|queued| self.streams.contains_key(&queued.chunk.stream));
         self.queued_bytes = self.queue.iter().map(|queued| queued.chunk.payload.len()).sum();
         self.router.close_streams(context, streams);
@@ -182,7 +247,7 @@ impl Worker {
 
     fn send_receipt(&mut self, context: &mut Context, recipient: MemberId, refusals: Vec<(StreamId, Failure)>) {
         let Some((batch_numbers, _)) = self.delayed_receipts.remove(&recipient) else { return };
-        let load = self.service_duration + STREAM_LOAD * self.streams.len() as u32;
+        let load = self.service_duration + STREAM_LOAD * (self.streams.len() - self.suspended_streams.len()) as u32;
         let load_microseconds = u32::try_from(load.as_micros()).unwrap_or(u32::MAX);
         send_message(context, recipient, ServingMessage::Receipt { batch_numbers, refusals, load_microseconds });
     }
@@ -220,6 +285,7 @@ impl Worker {
         if chunk.index == 0 && !self.streams.contains_key(&chunk.stream) {
             self.open_stream(context, position, &chunk)?;
         }
+        self.grow_stream(context, &chunk)?;
         let stream = self.streams.get_mut(&chunk.stream).filter(|stream| chunk.index <= stream.next_index);
         let stream = stream.ok_or(Failure::MissingCache { stage_index })?;
         if chunk.index < stream.next_index {
@@ -227,8 +293,10 @@ impl Worker {
             return Ok(());
         }
         let (previous_token_count, previous_draft_count) = stream.chunk_shape;
-        let start_index = stream.token_count + chunk.accepted_nodes.len();
+        let cached_count = stream.token_count + chunk.accepted_nodes.len();
+        let start_index = chunk.resumed_length.map_or(cached_count, |length| length as usize);
         if stream.version != chunk.get_version(position)
+            || start_index > cached_count
             || start_index + chunk.get_row_count() > stream.capacity as usize
             || chunk.accepted_nodes.iter().any(|node| !(1..=previous_draft_count).contains(&usize::from(*node)))
         {
@@ -239,6 +307,9 @@ impl Worker {
         stream.chunk_shape = (chunk.token_count, chunk.draft_parents.len());
         stream.token_count = start_index + chunk.token_count as usize;
         stream.next_index += 1;
+        if self.suspended_streams.get(&chunk.stream).is_some_and(|index| chunk.index >= *index) {
+            self.suspended_streams.remove(&chunk.stream);
+        }
         (stream.sender, stream.activity_time) = (sender, context.now);
         self.queued_bytes += chunk.payload.len();
         let arrival_time = context.now;
@@ -260,12 +331,7 @@ impl Worker {
         }
         let config = context.ledger.get_config();
         let cache_bytes = get_cache_bytes(&config.model, chunk.capacity as usize).max(STREAM_OVERHEAD_BYTES);
-        if self.cache_bytes + cache_bytes
-            > config.serving.cache_bytes.min(context.environment.memory_limits.cache_byte_count)
-        {
-            return Err(Failure::Overloaded { stage_index: context.stage_index });
-        }
-        self.cache_bytes += cache_bytes;
+        self.reserve_cache_bytes(context, chunk.stream, cache_bytes)?;
         let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
         let known_tokens = if is_last_stage { KnownTokens::new(chunk) } else { KnownTokens::default() };
         let awaits_gateway = known_tokens.awaits_gateway();

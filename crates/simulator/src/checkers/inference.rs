@@ -63,6 +63,7 @@ impl World {
                 max_draft_tokens: Some(self.rng.random_range(0..6)),
                 ngrams: Arc::new(NgramModel::default()),
                 options: Default::default(),
+                uses_prefix_cache: false,
                 payer: None,
             })
         };

@@ -17,6 +17,7 @@ enum LeaseState {
 fn create_request(key_index: u32) -> ReservationRequest {
     ReservationRequest {
         checkpoint: None,
+        cached_position: None,
         key_hash: KeyHash::from_api_key("alice"),
         limit: TokenCounts { prompt: 10, completion: 50 },
         idempotency: Some(Idempotency::new(&KeyHash::from_api_key(&key_index.to_string()).0, b"body")),
@@ -26,6 +27,7 @@ fn create_request(key_index: u32) -> ReservationRequest {
 
 fn create_settlements(completion_tokens: u64) -> Vec<Settlement> {
     vec![Settlement {
+        cached_tokens: 0,
         request_id: 0,
         completion_tokens: Some(completion_tokens),
         route: Vec::new(),

@@ -185,7 +185,14 @@ fn retry_after_a_rollback_is_not_charged_again() {
     let update = AccountUpdate { member: "alice".into(), new_key: Some(key_hash), deposit: 1000, ..Default::default() };
     run.ledger.metering.update_account(&update).unwrap();
     let (limit, idempotency) = (TokenCounts { prompt: 10, completion: 5 }, Some(Idempotency::new(&[7; 32], b"body")));
-    let request = ReservationRequest { key_hash, limit, idempotency, later_choice: None, checkpoint: None };
+    let request = ReservationRequest {
+        key_hash,
+        limit,
+        idempotency,
+        later_choice: None,
+        checkpoint: None,
+        cached_position: None,
+    };
     let charge_request = |ledger: &mut Ledger| {
         let newest = ledger.get_saved_position().unwrap();
         let versions = AvailableVersions { newest, pinned: Default::default() };

@@ -88,7 +88,7 @@ impl<D: Device> Executor<D> {
         item: &InferenceItem,
     ) -> Result<DecodedItem<D::Cache>, JobError> {
         let mut cache = self.resources.take_optional(&item.cache)?.unwrap_or_else(|| self.device.create_cache(state));
-        let position_count = self.device.retain_path(&mut cache, &item.retained_rows)?;
+        let position_count = self.device.retain_prefix(&mut cache, &item.retained_rows, item.start_index)?;
         ModelError::check_length("key-value cache", position_count, item.start_index)?;
         let draft_parents = item.draft_parents.iter().map(|parent| Some(item.token_count - 1 + u32::from(*parent)));
         let parents: Vec<_> = (0..item.token_count).map(|row| row.checked_sub(1)).chain(draft_parents).collect();

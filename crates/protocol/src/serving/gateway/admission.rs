@@ -1,4 +1,6 @@
-//! The division of a gateway's capacity among its clients.
+//! The division of a gateway's capacity among its clients, and the queue of the requests that wait for it.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use super::Gateway;
 use crate::config::RunConfig;
@@ -7,9 +9,13 @@ use crate::inference::{GenerationRequest, Payer, ServingError};
 use crate::ledger::Ledger;
 use crate::ledger::serving::get_cache_bytes;
 use crate::metering::KeyHash;
+use crate::serving::request::{Phase, Request};
 
 /// A member may hold this multiple of the capacity that remains free: three quarters of the gateway when it is alone.
 const MEMBER_SHARE_FACTOR: usize = 3;
+
+/// While the pipeline advances, a request waits in the queue for up to this multiple of `serving.progress_timeout`.
+pub(super) const QUEUE_TIMEOUT_FACTOR: u32 = 3;
 
 /// The part of the gateway's capacity that an answer holds.
 #[derive(Clone, Copy)]
@@ -46,33 +52,135 @@ pub(super) fn select_payer_identities(ledger: &Ledger, requests: &mut [Generatio
     }
 }
 
-/// Checks that `new_slots`, which have one client, fit beside `used_slots`.
-fn check_slots(capacity: usize, used_slots: &[Slot], new_slots: &[Slot]) -> Result<(), ServingError> {
-    let Some((last_slot, earlier_slots)) = new_slots.split_last() else { return Ok(()) };
-    let free_capacity = capacity.checked_sub(used_slots.iter().chain(new_slots).map(|slot| slot.weight).sum());
-    let free_capacity = free_capacity.ok_or(ServingError::Overloaded { request_count: used_slots.len() })?;
-    let own_slots = used_slots.iter().filter(|slot| slot.client_id == last_slot.client_id);
-    let own_weight: usize = own_slots.clone().chain(earlier_slots).map(|slot| slot.weight).sum();
-    if own_weight > MEMBER_SHARE_FACTOR.saturating_mul(free_capacity) {
-        return Err(ServingError::MemberLimit { request_count: own_slots.count() });
+/// The weight and the number of some slots.
+#[derive(Clone, Copy, Default)]
+struct SlotSum {
+    weight: usize,
+    count: usize,
+}
+
+#[derive(Default)]
+struct SlotUsage {
+    total: SlotSum,
+    by_client: BTreeMap<u64, SlotSum>,
+}
+
+impl SlotUsage {
+    fn add_slots(&mut self, slots: impl Iterator<Item = Slot>) {
+        for slot in slots {
+            for sum in [&mut self.total, self.by_client.entry(slot.client_id).or_default()] {
+                (sum.weight, sum.count) = (sum.weight + slot.weight, sum.count + 1);
+            }
+        }
     }
-    Ok(())
+
+    fn get_client_sum(&self, client_id: u64) -> SlotSum {
+        self.by_client.get(&client_id).copied().unwrap_or_default()
+    }
+
+    /// Checks that `new_slots`, which have one client, fit beside the used ones.
+    fn check_slots(&self, capacity: usize, new_slots: &[Slot]) -> Result<(), ServingError> {
+        let Some(last_slot) = new_slots.last() else { return Ok(()) };
+        let (new_weight, own) =
+            (new_slots.iter().map(|slot| slot.weight).sum::<usize>(), self.get_client_sum(last_slot.client_id));
+        let free_capacity = capacity.checked_sub(self.total.weight + new_weight);
+        let free_capacity = free_capacity.ok_or(ServingError::Overloaded { request_count: self.total.count })?;
+        if own.weight + new_weight - last_slot.weight > MEMBER_SHARE_FACTOR.saturating_mul(free_capacity) {
+            return Err(ServingError::MemberLimit { request_count: own.count });
+        }
+        Ok(())
+    }
 }
 
 impl Gateway {
+    fn get_slot_usage(&self) -> SlotUsage {
+        let (mut usage, requests) = (SlotUsage::default(), self.requests.values());
+        let slots = requests.filter(|request| request.phase != Phase::Queued).map(|request| request.slot);
+        usage.add_slots(slots.chain(self.replay_slots.values().copied()));
+        usage
+    }
+
+    fn list_queued_requests(&self) -> impl Iterator<Item = (&u64, &Request)> {
+        self.requests.iter().filter(|(_, request)| request.phase == Phase::Queued)
+    }
+
     /// Checks that all of `new_slots`, which have one client, fit. The error is permanent if they never can.
     pub(super) fn check_capacity(&self, config: &RunConfig, new_slots: &[Slot]) -> Result<(), ServingError> {
         let capacity = config.serving.cache_bytes;
-        if check_slots(capacity, &[], new_slots).is_err() {
+        if SlotUsage::default().check_slots(capacity, new_slots).is_err() {
             return Err(ServingError::InvalidRequest(format!(
                 "the request's {} choices exceed one account's share of serving.cache_bytes={capacity} or \
-                 serving.max_request_count={}; send fewer prompts, or lower n or max_tokens",
+                 serving.max_request_count={}; send fewer prompts, or lower n",
                 new_slots.len(),
                 config.serving.max_request_count
             )));
         }
-        let used_slots = self.requests.values().map(|request| request.slot).chain(self.replay_slots.values().copied());
-        check_slots(capacity, &Vec::from_iter(used_slots), new_slots)
+        self.get_slot_usage().check_slots(capacity, new_slots)
+    }
+
+    /// Returns the first phase of metered requests with `new_slots`. They queue if they do not fit, or if others wait.
+    /// The accounts share the queue as they share the slots.
+    pub(super) fn choose_first_phase(&self, config: &RunConfig, new_slots: &[Slot]) -> Result<Phase, ServingError> {
+        let result = self.check_capacity(config, new_slots);
+        let (mut queue, limit) = (SlotUsage::default(), config.serving.max_queued_requests);
+        queue.add_slots(self.list_queued_requests().map(|(_, request)| Slot { weight: 1, ..request.slot }));
+        if limit == 0
+            || matches!(result, Err(ServingError::InvalidRequest(_)))
+            || (result.is_ok() && queue.total.count == 0)
+        {
+            return result.map(|()| Phase::AwaitingPin);
+        }
+        match queue.check_slots(limit, &Vec::from_iter(new_slots.iter().map(|slot| Slot { weight: 1, ..*slot }))) {
+            Ok(()) => Ok(Phase::Queued),
+            // A full queue refuses no request that fits.
+            Err(_) if result.is_ok() => Ok(Phase::AwaitingPin),
+            Err(ServingError::MemberLimit { request_count }) => {
+                Err(ServingError::MemberQueueLimit { queued_count: request_count })
+            }
+            Err(_) => Err(ServingError::QueueFull { queued_count: queue.total.count }),
+        }
+    }
+
+    /// Returns why the queued `request` has no slot.
+    pub(super) fn explain_queueing(&self, config: &RunConfig, request: &Request) -> ServingError {
+        let usage = self.get_slot_usage();
+        let group = self.requests.range(request.group_id..).take_while(|(_, other)| other.group_id == request.group_id);
+        let result = usage.check_slots(config.serving.cache_bytes, &Vec::from_iter(group.map(|(_, other)| other.slot)));
+        result.err().unwrap_or(ServingError::Overloaded { request_count: usage.total.count })
+    }
+
+    /// Gives free slots to queued requests: the account that holds the least goes first, and its oldest request.
+    pub(super) fn admit_queued_requests(&mut self, context: &Context) {
+        if !std::mem::take(&mut self.has_queue_changed) {
+            return;
+        }
+        let mut groups: BTreeMap<u64, VecDeque<Vec<u64>>> = BTreeMap::new();
+        let queued = Vec::from_iter(self.list_queued_requests());
+        for group in queued.chunk_by(|(_, first), (_, second)| first.group_id == second.group_id) {
+            groups.entry(group[0].1.slot.client_id).or_default().push_back(group.iter().map(|(id, _)| **id).collect());
+        }
+        let mut usage = if groups.is_empty() { SlotUsage::default() } else { self.get_slot_usage() };
+        while let Some((&client_id, own_groups)) = (groups.iter_mut().filter(|(_, groups)| !groups.is_empty()))
+            .min_by_key(|(client_id, groups)| (usage.get_client_sum(**client_id).weight, groups[0][0]))
+        {
+            let slots = Vec::from_iter(own_groups[0].iter().map(|request_id| self.requests[request_id].slot));
+            match usage.check_slots(context.ledger.get_config().serving.cache_bytes, &slots) {
+                Ok(()) => usage.add_slots(slots.into_iter()),
+                Err(ServingError::MemberLimit { .. }) => {
+                    groups.remove(&client_id);
+                    continue;
+                }
+                // Smaller requests must not starve this one.
+                Err(_) => break,
+            }
+            for request_id in own_groups.pop_front().unwrap_or_default() {
+                self.requests.entry(request_id).and_modify(|request| {
+                    (request.phase, request.admission_index) = (Phase::AwaitingPin, context.ledger.index);
+                    (request.admission_time, request.progress_time) = (context.now, context.now);
+                });
+                self.find_prefix_hit(context, request_id);
+            }
+        }
     }
 
     pub(super) fn admit_replay(

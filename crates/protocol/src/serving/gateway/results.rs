@@ -4,7 +4,7 @@ use super::Gateway;
 use crate::context::Context;
 use crate::event::Event;
 use crate::inference::{ChargeTemplate, Failure, ServingError, ServingResponse};
-use crate::ledger::serving::Purpose;
+use crate::ledger::serving::{ModelVersion, Purpose};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
 use crate::serving::lanes::split_stream_number;
@@ -24,10 +24,14 @@ const MAX_DEFERRED_RESULT_COUNT: usize = 4096;
 impl Gateway {
     /// Follows a ledger that lacks entries of its predecessor, and fails the requests that have relied on that one.
     pub fn discard_history(&mut self, context: &mut Context) {
-        let started =
-            self.requests.iter().filter(|(_, request)| request.phase != Phase::AwaitingPin || request.is_reserved());
+        let started = self.requests.iter().filter(|(_, request)| {
+            !matches!(request.phase, Phase::Queued | Phase::AwaitingPin)
+                || request.is_reserved()
+                || request.prefix_hit.is_some()
+        });
         let request_ids = Vec::from_iter(started.map(|(request_id, _)| *request_id));
         self.lease.discard_history(context);
+        self.prefix_caches.remove_caches(|_| true);
         for request_id in request_ids {
             self.end_request(context, request_id, ServingResponse::Failed(ServingError::LeaseExpired));
         }
@@ -121,12 +125,14 @@ impl Gateway {
                         incarnation: context.incarnation,
                         request_id,
                         route: request.route.clone(),
+                        cached_tokens: request.task.cached_token_count as u64,
+                        max_token_count: request.task.get_max_token_count() as u64,
                     });
                 }
-                if is_stream_complete {
-                    request.phase = Phase::AwaitingFinish;
-                }
                 request.response_time = context.now;
+                if is_stream_complete {
+                    self.stop_generation(context, request_id);
+                }
                 send_response(context, request_id, response);
             }
             None => {}
@@ -172,9 +178,14 @@ impl Gateway {
 
     /// Abandons a stream. Its sequence starts again on a new route.
     pub fn handle_failure(&mut self, context: &mut Context, stream_number: u64, failure: Failure) {
-        let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };
+        let Some((request_id, stream_index)) = self.find_stream(stream_number) else {
+            return self.prefix_caches.remove_stream(stream_number);
+        };
         self.close_stream(request_id, stream_index);
         let Some(request) = self.requests.get_mut(&request_id) else { return };
+        if request.task.count_generated_tokens() == 0 {
+            request.task.cached_token_count = 0;
+        }
         request.last_failure = Some(failure);
         self.failover_count += 1;
         if let Failure::InvalidResult { suspects, .. } = failure
@@ -206,12 +217,19 @@ impl Gateway {
             None => context.ledger.get_saved_position(),
         };
         let is_version_stale = newest_position.map(Phase::Running) != Some(request.phase);
-        if stream.failure_count < MAX_FAILURES_PER_VERSION || !is_version_stale {
+        let (is_version_failing, has_tokens) = (
+            stream.failure_count >= MAX_FAILURES_PER_VERSION && is_version_stale,
+            request.task.count_generated_tokens() > 0,
+        );
+        // Without its prefix cache, a new answer has no use for that cache's version.
+        let has_lost_hit = !has_tokens && request.cache_pin_time.take().is_some();
+        if !is_version_failing && !has_lost_hit {
             return;
         }
-        if request.task.count_generated_tokens() == 0 {
+        if !has_tokens {
             if let Phase::Running(position) = std::mem::replace(&mut request.phase, Phase::AwaitingPin)
                 && request.task.checkpoint.is_none()
+                && !has_lost_hit
             {
                 self.failed_position = Some(position);
             }
@@ -235,5 +253,6 @@ impl Gateway {
 fn has_several_superseded_pins(ledger: &Ledger) -> bool {
     let positions = ledger.serving.get_pinned_versions(0).map(|version| version.position);
     let current_positions = [ledger.get_saved_position(), ledger.get_served_position()];
-    positions.filter(|position| !current_positions.contains(&Some(*position))).count() > 1
+    let is_cached = |position| ledger.serving.is_pinned_only_for_caches(ModelVersion { position, checkpoint: None });
+    positions.filter(|position| !is_cached(*position) && !current_positions.contains(&Some(*position))).count() > 1
 }

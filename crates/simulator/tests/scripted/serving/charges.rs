@@ -77,7 +77,8 @@ fn count_only_unpaid_choices_of_retry() {
 
 #[test]
 fn admit_all_choices_or_none_and_count_replays() {
-    let mut cluster = Cluster::new(ServingConfig { max_request_count: 16, ..ServingConfig::default() });
+    let mut cluster =
+        Cluster::new(ServingConfig { max_request_count: 16, max_queued_requests: 0, ..ServingConfig::default() });
     cluster.add_account("alice", None);
     let create_choices = |count| ServingRequest::GenerateChoices(vec![create_paid_choice("alice", 10, None); count]);
     let create_replay = || ServingRequest::Replay { key_hash: KeyHash::from_api_key("alice"), token_count: 14 };

@@ -76,7 +76,11 @@ fn corrupt_values(message: &mut ServingMessage) {
 
 impl Cluster {
     pub fn new(serving: ServingConfig) -> Self {
-        let model = ModelConfig {
+        Self::with_model(serving, |_| {})
+    }
+
+    pub fn with_model(serving: ServingConfig, change_model: impl FnOnce(&mut ModelConfig)) -> Self {
+        let mut model = ModelConfig {
             stage_count: STAGE_COUNT,
             width: 8,
             ffn_width: 16,
@@ -85,6 +89,7 @@ impl Cluster {
             vocabulary_size: VOCABULARY_SIZE,
             ..ModelConfig::default()
         };
+        change_model(&mut model);
         let mut config = RunConfig { model, serving, ..create_config(STAGE_COUNT, REPLICA_COUNT) };
         (config.training.batch_tokens, config.training.steps) = (config.model.sequence_length, 0);
         let mut cluster = TestCluster::start_run(TestRun { weight_seed: Some(0), ..TestRun::new(config, 0) });

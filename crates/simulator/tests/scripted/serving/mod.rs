@@ -3,7 +3,9 @@
 mod charges;
 mod faulty_replicas;
 mod fixture;
+mod growth;
 mod options;
+mod prefix_caches;
 mod progress;
 mod publications;
 mod retries;
@@ -41,6 +43,7 @@ pub fn create_generation(max_token_count: usize) -> GenerationRequest {
         max_draft_tokens: Some(4),
         ngrams: Arc::default(),
         options: AnswerOptions::default(),
+        uses_prefix_cache: false,
         payer: None,
     }
 }
@@ -313,7 +316,8 @@ fn release_lease_of_stopped_or_restarted_gateway() {
 
 #[test]
 fn keep_capacity_for_other_members() {
-    let mut cluster = Cluster::new(ServingConfig { max_request_count: 16, ..ServingConfig::default() });
+    let mut cluster =
+        Cluster::new(ServingConfig { max_request_count: 16, max_queued_requests: 0, ..ServingConfig::default() });
     let answer_counts = ["alice", "bob", "carol", "dave"].map(|member| {
         cluster.add_account(member, None);
         let request_ids: Vec<_> =

@@ -5,7 +5,7 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use super::*;
 
 impl Cluster {
-    fn rotate_boundaries(&mut self) {
+    pub(super) fn rotate_boundaries(&mut self) {
         let (count, interval) = (self.ledger.rotation_count, self.ledger.rotation_interval);
         self.execute_action(0, FounderAction::SetRotationInterval(Duration::from_secs(1)));
         self.run_until(|cluster| cluster.ledger.rotation_count > count);

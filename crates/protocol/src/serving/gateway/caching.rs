@@ -1,0 +1,121 @@
+//! The key-value caches of a gateway's answers: their growth, and their use as prefix caches.
+
+use super::Gateway;
+use crate::context::Context;
+use crate::ledger::serving::{ModelVersion, Purpose, get_cache_bytes};
+use crate::serving::prefix_caches::{MIN_PREFIX_LENGTH, PrefixCache, PrefixHit};
+use crate::serving::request::{Phase, Request};
+
+fn find_account_id<'a>(context: &Context<'a>, request: &Request) -> Option<&'a str> {
+    context.ledger.metering.get_member(&request.billing.as_ref()?.request.key_hash).ok()
+}
+
+impl Gateway {
+    /// Gives a request that is about to be reserved the best prefix cache of its account.
+    pub(super) fn find_prefix_hit(&mut self, context: &Context, request_id: u64) {
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        let Some((account_id, prompt)) = find_account_id(context, request).zip(request.task.get_cacheable_prompt())
+        else {
+            return;
+        };
+        request.prefix_hit = self.prefix_caches.take_hit(context, account_id, request.task.checkpoint, prompt);
+        let position = request.prefix_hit.as_ref().map(|hit| hit.cache.version.position);
+        request.billing.iter_mut().for_each(|billing| billing.request.cached_position = position);
+    }
+
+    /// Continues the stream of each hit whose version the ledger has granted, and closes those of the others.
+    pub(super) fn resume_prefix_hits(&mut self) {
+        for (&request_id, request) in self.requests.iter_mut().filter(|(_, it)| matches!(it.phase, Phase::Running(_))) {
+            let Some(PrefixHit { cache: PrefixCache { mut attempt, capacity, .. }, length }) =
+                request.prefix_hit.take()
+            else {
+                continue;
+            };
+            request.billing.iter_mut().for_each(|billing| billing.request.cached_position = None);
+            if request.cache_pin_time.is_none() {
+                self.closed_streams.extend(attempt.list_lane_streams());
+                continue;
+            }
+            attempt.resume_lanes(length);
+            self.open_streams.insert(attempt.id.number, (request_id, 0));
+            request.task.cached_token_count = length;
+            (request.task.streams[0].attempt, request.task.streams[0].capacity) = (Some(attempt), capacity);
+        }
+    }
+
+    /// Ends the computation of a running answer. Its stream becomes a prefix cache, or is closed.
+    pub(super) fn retire_stream(&mut self, context: &Context, request_id: u64) {
+        let cache = self.requests.get_mut(&request_id).and_then(|request| {
+            let (account_id, (_, position)) = (find_account_id(context, request)?, request.get_pin()?);
+            let prompt_length = request.task.get_cacheable_prompt()?.len();
+            let (checkpoint, has_tokens) = (request.task.checkpoint, request.task.count_generated_tokens() > 0);
+            let stream = &mut request.task.streams[0];
+            let is_cacheable = has_tokens && stream.tokens.len() > MIN_PREFIX_LENGTH && stream.failure_count == 0;
+            let mut attempt = stream.attempt.take_if(|it| is_cacheable && it.has_serving_routes(context.ledger))?;
+            let (token_count, lanes) = attempt.suspend_lanes();
+            // Hits must not prolong the pin of a superseded version.
+            let is_newest = context.ledger.select_position(Purpose::for_answers(checkpoint)) == Some(position);
+            let cache = PrefixCache {
+                version: ModelVersion { position, checkpoint },
+                attempt,
+                tokens: stream.tokens[..token_count].to_vec(),
+                prompt_length,
+                capacity: stream.capacity,
+                use_time: context.now,
+                pin_time: if is_newest {
+                    context.now
+                } else {
+                    request.cache_pin_time.unwrap_or(request.admission_time)
+                },
+            };
+            Some((account_id, cache, lanes))
+        });
+        let Some((account_id, cache, lanes)) = cache else { return self.close_stream(request_id, 0) };
+        self.open_streams.remove(&cache.attempt.id.number);
+        let answer_pins = self.requests.values().filter_map(|request| {
+            request.get_pin().or(request.prefix_hit.as_ref().map(|hit| hit.cache.version.get_cache_pin()))
+        });
+        if self.prefix_caches.insert_cache(context, account_id, cache, answer_pins) {
+            self.suspended_streams.extend(lanes);
+        }
+    }
+
+    /// Gives running answers the cache memory that their next chunks need, oldest first. If all of them wait for more,
+    /// the youngest gives up its caches, and rebuilds them later. Prefix caches get what remains.
+    pub(super) fn grow_caches(&mut self, context: &Context) {
+        let config = context.ledger.get_config();
+        let row_bytes = get_cache_bytes(&config.model, 1);
+        let is_running = |request: &Request| matches!(request.phase, Phase::Running(_)) && request.task.is_answer();
+        let (mut used_count, mut holder_count, mut growing_ids) = (0, 0, Vec::new());
+        for (&request_id, Request { task, .. }) in self.requests.iter().filter(|(_, request)| is_running(request)) {
+            used_count += task.streams[0].capacity;
+            match task.streams[0].capacity < task.get_required_capacity() {
+                true => growing_ids.push(request_id),
+                false => holder_count += 1,
+            }
+        }
+        if growing_ids.is_empty() {
+            return;
+        }
+        let mut growing_ids = std::collections::VecDeque::from(growing_ids);
+        while let Some(request) = growing_ids.front().and_then(|request_id| self.requests.get_mut(request_id)) {
+            let (required_count, capacity) = (request.task.get_required_capacity(), request.task.streams[0].capacity);
+            let total_count = used_count + required_count - capacity;
+            if total_count * row_bytes <= config.serving.cache_bytes || used_count == capacity {
+                request.task.streams[0].capacity = required_count;
+                request.slot.weight = request.slot.weight.max(required_count * row_bytes);
+                (used_count, holder_count) = (total_count, holder_count + 1);
+                growing_ids.pop_front();
+            } else if holder_count == 0 && growing_ids.len() > 1 {
+                let youngest = growing_ids.pop_back().and_then(|id| Some((id, self.requests.get_mut(&id)?)));
+                let Some((request_id, request)) = youngest else { break };
+                used_count -= std::mem::take(&mut request.task.streams[0].capacity);
+                self.close_stream(request_id, 0);
+            } else {
+                break;
+            }
+        }
+        self.prefix_caches
+            .trim_caches(context.ledger, config.serving.cache_bytes.saturating_sub(used_count * row_bytes));
+    }
+}

@@ -1,0 +1,110 @@
+//! Funds and cache memory that grow with an answer, and the queue of a full gateway.
+
+use shapeshift_protocol::ledger::serving::get_cache_bytes;
+
+use super::*;
+
+fn create_cluster(config: ServingConfig) -> Cluster {
+    Cluster::with_model(config, |model| model.sequence_length = 1024)
+}
+
+fn create_long_answer(member: &str, max_token_count: usize, idempotency: Option<Idempotency>) -> ServingRequest {
+    let request = create_paid_choice(member, max_token_count, idempotency);
+    ServingRequest::Generate(GenerationRequest { sampling: Sampling::GREEDY, max_draft_tokens: Some(31), ..request })
+}
+
+impl Cluster {
+    /// Returns the reserved and the used tokens.
+    fn get_account_tokens(&self, member: &str) -> (u64, u64) {
+        let account = self.ledger.metering.find_account(&KeyHash::from_api_key(member)).unwrap();
+        (account.reserved_tokens, account.usage.get_total())
+    }
+
+    /// Returns the length of a greedy answer, after its check and its charge.
+    fn complete_long_answer(&mut self, request_id: u64) -> usize {
+        let (position, answer) = self.wait_for_answer(request_id);
+        self.assert_answer(position, &PROMPT, Sampling::GREEDY, &answer);
+        self.responses.insert(request_id, Vec::new());
+        self.send_request(0, request_id, ServingRequest::Complete { delivered_tokens: answer.len() });
+        assert_eq!(self.wait_for_last_response(request_id), ServingResponse::Settled);
+        answer.len()
+    }
+}
+
+#[test]
+fn end_answer_where_its_funds_end_and_let_a_retry_pay_only_the_rest() {
+    let mut cluster = create_cluster(ServingConfig::default());
+    let idempotency = Some(Idempotency::new(&[7; 32], b"body"));
+    cluster.add_account("alice", Some(604));
+    let request_id = cluster.submit_request(0, create_long_answer("alice", 1000, idempotency));
+    cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+    assert_eq!(cluster.get_account_tokens("alice"), (260, 0));
+    assert_eq!(cluster.complete_long_answer(request_id), 600);
+    assert_eq!(cluster.get_account_tokens("alice"), (0, 604));
+    for (quota, expected_length) in [(604, 600), (5000, 1000), (1004, 1000)] {
+        let update = shapeshift_protocol::metering::AccountUpdate {
+            member: "alice".into(),
+            new_key: None,
+            deposit: 0,
+            token_quota: Some(Some(quota)),
+            revoke_keys: false,
+        };
+        cluster.forge_ledger(|ledger| ledger.metering.update_account(&update).unwrap());
+        let request_id = cluster.submit_request(0, create_long_answer("alice", 1000, idempotency));
+        assert_eq!(cluster.complete_long_answer(request_id), expected_length);
+        assert_eq!(cluster.get_account_tokens("alice"), (0, 4 + expected_length as u64));
+    }
+}
+
+#[test]
+fn share_a_quota_among_growing_answers_without_exceeding_it() {
+    let mut cluster = create_cluster(ServingConfig::default());
+    cluster.add_account("alice", Some(1000));
+    let request_ids = [0, 1].map(|_| cluster.submit_request(0, create_long_answer("alice", 1000, None)));
+    let lengths = request_ids.map(|request_id| cluster.complete_long_answer(request_id));
+    assert_eq!((lengths[0] + lengths[1] + 8, cluster.get_account_tokens("alice")), (1000, (0, 1000)));
+}
+
+#[test]
+fn finish_answers_whose_caches_together_outgrow_the_memory() {
+    let config = ServingConfig { cache_bytes: 1 << 20, ..ServingConfig::default() };
+    let mut cluster = Cluster::with_model(config, |model| (model.sequence_length, model.width) = (768, 128));
+    assert_eq!(get_cache_bytes(&cluster.ledger.get_config().model, 1024), 1 << 20);
+    cluster.add_account("alice", None);
+    let request_ids = [0, 1, 2].map(|_| cluster.submit_request(0, create_long_answer("alice", 600, None)));
+    cluster.run_until(|cluster| request_ids.iter().all(|request_id| !cluster.responses[request_id].is_empty()));
+    assert_eq!(request_ids.map(|request_id| cluster.complete_long_answer(request_id)), [600; 3]);
+    assert_eq!(cluster.get_status(0).serving.failover_count, 0);
+    cluster.assert_idle();
+}
+
+#[test]
+fn queue_fairly_and_refuse_beyond_the_limit_at_once() {
+    let mut cluster =
+        Cluster::new(ServingConfig { max_request_count: 4, max_queued_requests: 8, ..ServingConfig::default() });
+    let mut submit_requests = |member: &str, count: usize| {
+        cluster.add_account(member, None);
+        Vec::from_iter((0..count).map(|_| cluster.submit_request(0, create_paid_generation(member, 2, None))))
+    };
+    let [alice_ids, bob_ids, carol_ids] =
+        [("alice", 10), ("bob", 1), ("carol", 2)].map(|(name, count)| submit_requests(name, count));
+    let dave_id = submit_requests("dave", 1)[0];
+    let error = ServingError::MemberQueueLimit { queued_count: 6 };
+    assert_eq!(cluster.responses[&alice_ids[9]], [ServingResponse::Failed(error)]);
+    let error = ServingError::MemberQueueLimit { queued_count: 1 };
+    assert_eq!(cluster.responses[&carol_ids[1]], [ServingResponse::Failed(error)]);
+    let refused_id = cluster.submit_request(0, create_paid_generation("bob", 2, None));
+    assert_eq!(cluster.responses[&refused_id], [ServingResponse::Failed(ServingError::QueueFull { queued_count: 8 })]);
+    cluster.wait_for_answer(bob_ids[0]);
+    let is_waiting = |cluster: &Cluster, id| cluster.responses[&id].iter().all(|it| *it == ServingResponse::Progress);
+    // Those who hold no slot precede the older requests of the account that holds the most.
+    for (finished_id, next_id) in [(alice_ids[0], carol_ids[0]), (alice_ids[1], dave_id)] {
+        assert!(is_waiting(&cluster, next_id));
+        cluster.finish_request(0, finished_id, 2);
+        cluster.wait_for_answer(next_id);
+        assert!(is_waiting(&cluster, alice_ids[3]));
+    }
+    let response = cluster.wait_for_last_response(alice_ids[3]);
+    assert_eq!(response, ServingResponse::Failed(ServingError::Overloaded { request_count: 4 }));
+    assert_eq!(cluster.get_account_tokens("alice"), (6, 12));
+}

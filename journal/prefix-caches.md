@@ -1,0 +1,37 @@
+# Prefix caches, growing reservations and the queue
+
+**Problem.** Every turn of a chat computed and paid for its whole prefix. A chat without `max_tokens` reserved the memory and the
+funds of the whole context, so four stages of SmolLM2 at 8,192 tokens admitted three chats of one account. A full gateway refused at once.
+
+## Caches
+
+The options were compared by reasoning.
+
+| Option | Assessment |
+| --- | --- |
+| Blocks that replicas index by a hash of their tokens | Middle stages must not see anything from which tokens can be guessed. Routes would have to find the holders, and attestations would have to cover a shared block |
+| Copy a cache for each hit | Serves concurrent requests with one system prompt, but needs copies on every device, and a new stream on exactly the old route |
+| Keep the stream, and let one request take it (built) | The route, the caches and the cumulative transcript stay, so verification needs no change. One field of a chunk rewinds the cache |
+
+A replica evicts only streams that the gateway has declared idle. That message can overtake the stream's last chunk, so it names
+the index of the chunk that would resume the stream.
+
+Key and token shifts keep only the previous row, so a cache could not be rewound. Keeping every row would add half to a cache.
+Every 16th is kept, which adds about 3% for `key_shift`, and is not counted in `serving.cache_bytes`.
+
+Cache pins have their own limits. Under the two pins of answers, two idle caches would have kept every new answer on an old
+version for ten minutes. Hits do not renew the pin of a superseded version.
+
+A hit at a superseded epoch is less robust than a new answer, because a replica that has restarted since lacks that epoch. The
+test with random faults found it: one restart and one later pause in the same stage ended an answer in an error, free of charge.
+
+## Growth
+
+Funds and memory are reserved 256 tokens at a time. The extension is requested 128 tokens ahead, in the gateway's next lease update.
+
+When the funds end, so does the answer, with `length`. An error would have made the delivered tokens free. The client must learn
+that with the last token, so the last funded token is generated only after the extension's outcome. Such an answer has not
+*stopped*: a retry after a deposit continues beyond it, and pays for the rest.
+
+Memory goes to the oldest answer first. Only when every answer waits does the youngest lose its caches. Preempting at the first
+shortage would recompute prompts that could have waited for an answer to end.
