@@ -98,7 +98,9 @@ def compute_logits(
     sequences = torch.tensor(tokens).view(-1, min(len(tokens), config["sequence_length"]))
     mask = compute_document_mask(sequences, config.get("document_separator", -1))
     residual = stages[0]["embedding"][sequences]
-    for weights in stages:
+    shifted_config, unshifted_config = config, config | {"key_shift": False, "token_shift_count": 0}
+    for stage_index, weights in enumerate(stages):
+        config = shifted_config if stage_index >= config.get("first_shifted_stage", 0) else unshifted_config
         if "entry" in weights and config["boundary_kind"] != "skip":
             residual = residual @ weights["entry"]
         if "token_entry" in weights:

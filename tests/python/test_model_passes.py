@@ -60,6 +60,13 @@ SHAPES: dict[str, dict[str, Any]] = {
     "key_shift": {"key_shift": True, "head_count": 6, "key_value_head_count": 2, "head_width": 10},
     "token_shift_to_full_width": {"token_shift_count": 3, "boundary_width": 32, "embedding_width": 50},
     "token_shift_without_blocks": {"stage_count": 5, "block_count": 2, "token_shift_count": 1, "boundary_width": 21},
+    "unshifted_leading_stages": {
+        "stage_count": 4,
+        "key_shift": True,
+        "token_shift_count": 2,
+        "first_shifted_stage": 2,
+        "boundary_width": 21,
+    },
     "shifts_in_documents": {
         "block_count": 5,
         "key_shift": True,

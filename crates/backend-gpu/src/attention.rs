@@ -57,10 +57,10 @@ impl Stage<'_> {
         sums.into()
     }
 
-    /// See [`shapeshift_model::ModelConfig::shift_keys`].
+    /// See [`shapeshift_model::StageWeights::shift_keys`].
     fn shift_keys(&self, keys: &Tensor, documents: Documents, is_backward: bool) {
         let config = self.weights.get_config();
-        if config.key_shift {
+        if self.weights.has_key_shift() {
             let (shifted, channels) =
                 (self.shift_document_rows(keys, documents, is_backward), config.get_shifted_key_channels());
             let [keys, shifted] =

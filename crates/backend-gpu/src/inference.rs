@@ -97,11 +97,11 @@ impl Stage<'_> {
         projections: &mut [Rows; 3],
     ) -> Tensor {
         let (context, config) = (self.context, self.weights.get_config());
-        if config.key_shift {
+        if self.weights.has_key_shift() {
             // The caches keep the rows that shifts read in host memory.
             let (mut keys, index) =
                 (context.download_tensor(&projections[1].tensor), self.weights.get_token_shift_count() + block_index);
-            config.shift_keys(&mut keys, |keys| shift_request_rows(requests, index, keys));
+            self.weights.shift_keys(&mut keys, |keys| shift_request_rows(requests, index, keys));
             projections[1] = context.upload_values(&keys, config.get_key_value_width(), F32).into();
         }
         let (shape, (operands, _)) = (config.get_attention_shape(), self.create_attention_operands(projections));

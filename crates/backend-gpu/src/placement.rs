@@ -58,6 +58,7 @@ fn find_exceeded_limit(weights: &StageWeights) -> Option<String> {
         key_shift: _,
         document_separator: _,
         token_shift_count: _,
+        first_shifted_stage: _,
         boundary_width: _,
         boundary_kind: _,
         max_haar_width: _,

@@ -89,9 +89,8 @@ pub struct ModelConfig {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub qk_norm: bool,
     /// Takes half of each key's channels from the preceding position, so that one attention layer can find what
-    /// followed an earlier occurrence of a token. Scale models need far fewer tokens with it. It is off because small
-    /// stages lose their fused kernels, and because the shifts made the audit's extraction cheaper. Turn it on for a wide
-    /// model whose audit permits that (`journal/recipe.md`).
+    /// followed an earlier occurrence of a token. Scale models need fewer tokens with it. It is off because small
+    /// stages lose their fused kernels; turn it on for a wide model (`journal/recipe.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub key_shift: bool,
     /// In training and validation, attention does not reach back past this token. Inference treats a request as one
@@ -104,9 +103,13 @@ pub struct ModelConfig {
     pub boundary_kind: BoundaryKind,
     /// The number of preceding positions whose boundary rows a stage reads beside a position's own, in the channels
     /// that a [`BoundaryKind::Skip`] boundary leaves empty. It lowers the loss, and is 0 because it needs a narrow
-    /// boundary, and because of the audit, like `key_shift`. Otherwise set it to 2 (`journal/recipe.md`).
+    /// boundary. With one, set it to 2 (`journal/recipe.md`).
     #[serde(skip_serializing_if = "is_zero")]
     pub token_shift_count: usize,
+    /// The stages before this one have neither shift. With the shifts, the leading stages compute more of the model's
+    /// function, so their holders complete a copy sooner. Set it above the last unguarded stage (`journal/recipe.md`).
+    #[serde(skip_serializing_if = "is_zero")]
+    pub first_shifted_stage: usize,
     /// The width of the embedding and of the head. The first attention reads that many channels, and the last
     /// feed-forward network writes that many, as at a narrow boundary. `None` means the width of the residual stream.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -145,6 +148,7 @@ impl Default for ModelConfig {
             boundary_width: None,
             boundary_kind: BoundaryKind::default(),
             token_shift_count: 0,
+            first_shifted_stage: 0,
             embedding_width: None,
             max_haar_width: 256,
             training_precision: TrainingPrecision::default(),
@@ -221,6 +225,12 @@ impl ModelConfig {
                 self.width,
                 self.get_boundary_width()
             ),
+        )?;
+        ModelError::check_config(
+            self.first_shifted_stage < self.stage_count,
+            "model.first_shifted_stage",
+            self.first_shifted_stage,
+            format!("must be below stage_count {}", self.stage_count),
         )?;
         if let Some(token) = self.document_separator {
             ModelError::check_config(
@@ -320,7 +330,9 @@ impl ModelConfig {
 
     /// Returns the number of preceding positions whose boundary rows a stage reads. Only blocks have channels for them.
     pub fn get_token_shift_count(&self, stage_index: usize) -> usize {
-        if stage_index == 0 || self.get_stage_blocks(stage_index).is_empty() { 0 } else { self.token_shift_count }
+        let is_shifted =
+            stage_index >= self.first_shifted_stage.max(1) && !self.get_stage_blocks(stage_index).is_empty();
+        if is_shifted { self.token_shift_count } else { 0 }
     }
 
     /// Returns whether token IDs cross the boundaries.

@@ -311,6 +311,7 @@ fn invalid_configurations_name_the_parameter() {
     assert_error(ModelConfig { boundary_width: Some(73), ..config }.validate(), "boundary_width = 73");
     assert_error(ModelConfig { document_separator: Some(53), ..config }.validate(), "document_separator = 53");
     assert_error(ModelConfig { token_shift_count: 1, ..config }.validate(), "token_shift_count = 1");
+    assert_error(ModelConfig { first_shifted_stage: 9, ..create_shift_config() }.validate(), "first_shifted_stage = 9");
     assert_error(ModelConfig { token_shift_count: 3, ..create_shift_config() }.validate(), "token_shift_count = 3");
     assert_error(ModelConfig { rope_theta: f32::NAN, ..config }.validate(), "rope_theta = NaN");
 }

@@ -50,7 +50,8 @@ fn list_irregular_configs() -> Vec<ModelConfig> {
     configs.push(ModelConfig { embedding_width: Some(11), ..create_irregular_config() });
     let options =
         ModelConfig { qk_norm: true, key_shift: true, document_separator: Some(3), ..create_irregular_config() };
-    configs.push(ModelConfig { boundary_width: Some(5), embedding_width: Some(8), token_shift_count: 2, ..options });
+    let options = ModelConfig { boundary_width: Some(5), embedding_width: Some(8), token_shift_count: 2, ..options };
+    configs.push(ModelConfig { first_shifted_stage: 1, ..options });
     let rope_scaling = Some(shapeshift_model::RopeScaling {
         factor: 8.0,
         low_frequency_factor: 1.0,

@@ -83,7 +83,7 @@ impl<'a> Projector<'a> {
 
     /// Shifts the keys in place, and returns the attention's output.
     pub(super) fn compute_attention(&self, projections: &mut [Buffer; 3], documents: &[Range<usize>]) -> Buffer {
-        self.weights.get_config().shift_keys(&mut projections[1], |keys| shift_document_rows(keys, documents, false));
+        self.weights.shift_keys(&mut projections[1], |keys| shift_document_rows(keys, documents, false));
         let mut output = (self.allocate_buffer)(projections[0].len());
         for (inputs, [range, ..]) in self.create_attention_operands(projections).list_inputs(documents) {
             compute_attention(&mut output[range], inputs);
@@ -108,7 +108,7 @@ impl<'a> Projector<'a> {
         for (gradient, heads) in gradients.iter_mut().zip(operands.normalized_heads.iter().flatten()) {
             backpropagate_rms_norm(gradient, &heads.values, &heads.scales, operands.config.get_head_width());
         }
-        operands.config.shift_keys(&mut gradients[1], |gradient| shift_document_rows(gradient, documents, true));
+        self.weights.shift_keys(&mut gradients[1], |gradient| shift_document_rows(gradient, documents, true));
         gradients
     }
 }

@@ -234,7 +234,7 @@ impl StageWeights {
         for (block_index, block) in self.list_blocks().enumerate() {
             projector.apply_block(block, &mut residual, &rope_table, |projections| {
                 let shift_index = self.get_token_shift_count() + block_index;
-                config.shift_keys(&mut projections[1], |keys| shift_request_rows(requests, shift_index, keys));
+                self.shift_keys(&mut projections[1], |keys| shift_request_rows(requests, shift_index, keys));
                 let operands = projector.create_attention_operands(projections);
                 let (mut output, mut rows) = (Buffer::allocate(projections[0].len()), 0..0);
                 for InferenceRequest { cache, .. } in requests.iter_mut() {

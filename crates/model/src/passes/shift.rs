@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use shapeshift_kernels::Buffer;
 
-use crate::ModelConfig;
 use crate::numeric::add_multiple;
+use crate::{ModelConfig, StageWeights};
 
 /// The factor on the preceding positions' rows. With 1, they outweigh the position's own row in the first norms.
 const TOKEN_SHIFT_GAIN: f32 = 0.25;
@@ -83,13 +83,20 @@ impl ModelConfig {
     pub fn get_shifted_key_channels(&self) -> Range<usize> {
         self.get_head_width() / 4..self.get_head_width() / 2
     }
+}
 
-    /// With `key_shift`, replaces those channels of `keys` by the result of `shift_rows` on `keys`.
+impl StageWeights {
+    /// Returns whether `key_shift` applies to this stage.
+    pub fn has_key_shift(&self) -> bool {
+        self.get_config().key_shift && self.get_stage_index() >= self.get_config().first_shifted_stage
+    }
+
+    /// With key shift, replaces the shifted channels of `keys` by the result of `shift_rows` on `keys`.
     pub fn shift_keys(&self, keys: &mut [f32], shift_rows: impl FnOnce(&[f32]) -> Buffer) {
-        if !self.key_shift {
+        if !self.has_key_shift() {
             return;
         }
-        let (shifted, channels) = (shift_rows(keys), self.get_shifted_key_channels());
+        let (shifted, channels) = (shift_rows(keys), self.get_config().get_shifted_key_channels());
         for (half, shifted_half) in keys.chunks_exact_mut(channels.end).zip(shifted.chunks_exact(channels.end)) {
             half[channels.clone()].copy_from_slice(&shifted_half[channels.clone()]);
         }

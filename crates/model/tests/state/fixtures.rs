@@ -43,7 +43,12 @@ pub fn list_configs() -> [ModelConfig; 12] {
         ModelConfig { embedding_width: Some(16), ..create_config() },
         ModelConfig { embedding_width: Some(16), ..create_narrow_config(BoundaryKind::Skip) },
         ModelConfig { qk_norm: true, document_separator: Some(3), ..create_narrow_config(BoundaryKind::Skip) },
-        ModelConfig { key_shift: true, token_shift_count: 1, ..create_narrow_config(BoundaryKind::Skip) },
+        ModelConfig {
+            key_shift: true,
+            token_shift_count: 1,
+            first_shifted_stage: 2,
+            ..create_narrow_config(BoundaryKind::Skip)
+        },
         ModelConfig { stage_count: 1, block_count: Some(2), ..create_config() },
     ]
 }
