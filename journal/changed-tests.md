@@ -132,3 +132,19 @@ clocks, relays, damaged manifests, divergence, passing votes, upgrades, chat and
 | [A lost gateway's answers](bugs/charge-lost-with-gateway.md) | It holds for a crash between the last write and the disk write. A record before the write would charge a broken answer, and so would charging a stream as it goes. The 250 ms between records, and the release of a lost gateway's funds, are choices: they bound the syncs, and how long a crash blocks a balance |
 | [Diverged versions](bugs/diverged-version-served-before-pause.md) | It holds only together with the promise that a request gets the newest saved version. Answering from a version whose loss is known would remove the first bad answers, but a probe would then be older than a confirmed save |
 | [Bare majorities with a restarted witness](bugs/ended-generation-confirms-after-disk-loss.md) | It holds while a recovery may finish with a bare majority of a stage. Two such majorities can share one member, and the running nodes cannot tell its restart from its lost promise. A short outage proves nothing, because a promise takes one message. The alternative is a recovery that needs all three replicas of some stage, when a run needs it most |
+
+## Changes with the removal of the last version gates
+
+No other model has checked these.
+
+| Change | Reason |
+| --- | --- |
+| Six tests of retries' charges expect one charge for all steps | They ran with a flag that no ledger sets any more. The new amounts are the documented ones |
+| `report_progress_after_long_wait_for_first_token` became `count_wait_for_pin_toward_progress_timeout` | It asserted the restart of the timeout at a pin, which was the bug. The test of queued prompts now requires `Progress` |
+| Scripted clusters count `Progress` apart from other responses | It is now sent after 500 ms, and tests wait for a first response |
+| The test of peers without block hashes is deleted | Only 0.2.0 was such a peer |
+| Three expected failures of skips by 0.3.0 expect a refusal, and then the same batch | That release did not record the skip's checkpoint |
+| The reproductions of reused positions and of a revoked key sign `--accept-loss` | Their recoveries are otherwise refused. The first passes. The second gets answers, which is the known issue of such a recovery |
+
+Counting the open members of a run of 0.1.0 as one operator was tried and undone: its stored runs have a stage of only open members, and
+could then neither be probed nor answer. `FoldKind::Full` remains in the model, whose tests create the states of old releases with it.

@@ -33,12 +33,21 @@ refusal of such a recovery protects against it.
 **Found by independent testing.** With writes of 3 s, 11 of 15 answers were free after the loss of their gateway. The charge reached
 the state machine through a task on the HTTP thread, behind the blocking appends of all ready answers. It is now sent before the append.
 
-**Slow disks.** The append ran on the HTTP thread, so a write of 3 s stopped the whole API for 3 s. It now has a thread. Never waiting
-for it would let further answers complete before the record exists, even on a healthy disk. The HTTP thread therefore waits while
-appends take under 2 ms, and at most 100 ms for the first slow one. On a slow disk, the peers' copies protect a charge.
+**Slow disks.** The append ran on the HTTP thread, so writes of 3 s blocked the whole API. Eight clients got 9 answers in 20 s, and
+`/metrics` took up to 24 s. The runs shared three overloaded cores.
+
+| Option | Writes of 3 s | Free answers after kills, with a healthy disk |
+| --- | --- | --- |
+| Append on the HTTP thread | As above | 0 in 45 kills |
+| A writer thread, for which the HTTP thread waits at most 100 ms, and only while appends are fast | 164 to 369 answers, none free after the gateway's loss; `/metrics` within 0.1 s | 9 in 150 kills |
+| Append on the HTTP thread until one append is slow (chosen) | `/metrics` within 3.0 s, the first slow write; no answer free (one run) | The first option's path; not measured with an optimized build |
+
+The wrong guess was that the writer's wake-up is negligible. On busy cores it is not, and a kill during it loses the charge. A shared
+memory map would need `unsafe`, and its page faults can block too. While the disk is slow, the peers' copies protect a charge.
 
 **One deadline.** A superseded gateway gave no reply within 50 s, with a `progress_timeout` of 30 s. The timeout restarted when the
 version was pinned, which an election delays, and barriers and confirmations each added 10 s. Shortening each wait would leave
 their sum unbounded, so a middleware cancels any API request without progress. The state machine reports progress every 500 ms
 instead of every 30 s. The deadline is 1 s later than its timeout, so that its error, which names the cause, usually arrives first.
+With a pin that commits after 21 s and a silent stage, the 503 took 52.4 s before and 30.0 s after the change (one run each).
 A request that waits long for funds now has less time for its first traversal.

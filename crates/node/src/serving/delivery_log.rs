@@ -4,28 +4,37 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shapeshift_protocol::io::StoredContents;
 use shapeshift_storage::{OsFileSystem, StorageError, Store};
 
 use super::Inference;
 use crate::background_writer::{BackgroundWriter, QueuedItem};
 
-/// After a longer append, the HTTP thread waits for none until a shorter one. The page cache takes microseconds.
-const MAX_FAST_APPEND_DURATION: Duration = Duration::from_millis(2);
-/// How long the HTTP thread waits for an append that should be fast. It includes the scheduling of the writer's thread.
-const APPEND_TIMEOUT: Duration = Duration::from_millis(100);
+/// A longer append marks the disk as slow. The page cache takes microseconds, but the thread may be preempted.
+const MAX_FAST_APPEND_DURATION: Duration = Duration::from_millis(100);
+/// How long a disk counts as slow after its last slow append.
+const SLOW_DISK_DURATION: Duration = Duration::from_secs(600);
 /// The log keeps the last two segments. A gateway settles its oldest charges first, so older ones are obsolete.
 const SEGMENT_RECORD_COUNT: usize = 8192;
 const SEGMENT_NAMES: [&str; 2] = ["even.log", "odd.log"];
 
-/// Appends to a [`DeliveryLog`] on a thread of its own.
+type AppendRecords = dyn FnMut(&[Vec<u8>]) -> Result<(), StorageError> + Send;
+
+/// Appends on the HTTP thread until an append is slow, and then on a thread of its own. Always using that thread would
+/// add its wake-up to the time in which a crash makes an answer free (`journal/replicated-charges.md`).
 pub(super) struct DeliveryWriter {
     writer: BackgroundWriter<Vec<u8>>,
-    is_disk_slow: Arc<AtomicBool>,
+    log: Arc<Mutex<TimedLog>>,
+}
+
+struct TimedLog {
+    append_records: Box<AppendRecords>,
+    /// When the last slow append ended.
+    slow_append_time: Option<Instant>,
 }
 
 struct DeliveryLog {
@@ -42,7 +51,7 @@ impl Inference {
         let mut open_writer = || {
             let (mut log, records) = DeliveryLog::open(directory).map_err(std::io::Error::other)?;
             contents.add_charge_records(records);
-            DeliveryWriter::start_thread(move |records| log.append_records(records))
+            DeliveryWriter::start_thread(Box::new(move |records| log.append_records(records)))
         };
         match (serves_http || directory.exists()).then(&mut open_writer) {
             Some(Ok(writer)) => drop(self.delivery_writer.set(writer)),
@@ -53,28 +62,35 @@ impl Inference {
 }
 
 impl DeliveryWriter {
-    fn start_thread(
-        mut append_records: impl FnMut(&[Vec<u8>]) -> Result<(), StorageError> + Send + 'static,
-    ) -> std::io::Result<Self> {
-        let is_disk_slow = Arc::<AtomicBool>::default();
-        let shared_flag = Arc::clone(&is_disk_slow);
+    fn start_thread(append_records: Box<AppendRecords>) -> std::io::Result<Self> {
+        let log = Arc::new(Mutex::new(TimedLog { append_records, slow_append_time: None }));
+        let shared_log = Arc::clone(&log);
         let write_batch = move |batch: Vec<QueuedItem<Vec<u8>>>| {
-            let (records, start_time) = (Vec::from_iter(batch.into_iter().map(|queued| queued.item)), Instant::now());
-            if let Err(error) = append_records(&records) {
-                // The state machine reports a failure of its own write of these charges.
-                tracing::debug!(%error, record_count = records.len(), "cannot append to the delivery log");
-            }
-            shared_flag.store(start_time.elapsed() > MAX_FAST_APPEND_DURATION, Ordering::Relaxed);
+            shared_log.lock().write_records(&Vec::from_iter(batch.into_iter().map(|queued| queued.item)))
         };
-        Ok(Self { writer: BackgroundWriter::start_thread("deliveries", write_batch)?, is_disk_slow })
+        Ok(Self { writer: BackgroundWriter::start_thread("deliveries", write_batch)?, log })
     }
 
     /// Returns once `record` is written, or without waiting if the disk is slow. The other operators' copies then
     /// protect the charge.
     pub fn append_record(&self, record: Vec<u8>) {
-        self.writer.queue_item(record);
-        if !self.is_disk_slow.load(Ordering::Relaxed) && !self.writer.wait_for_queued_items(APPEND_TIMEOUT) {
-            self.is_disk_slow.store(true, Ordering::Relaxed);
+        match self.log.try_lock().filter(|log| log.slow_append_time.is_none_or(|it| it.elapsed() > SLOW_DISK_DURATION))
+        {
+            Some(mut log) => log.write_records(&[record]),
+            None => self.writer.queue_item(record),
+        }
+    }
+}
+
+impl TimedLog {
+    fn write_records(&mut self, records: &[Vec<u8>]) {
+        let start_time = Instant::now();
+        if let Err(error) = (self.append_records)(records) {
+            // The state machine reports a failure of its own write of these charges.
+            tracing::debug!(%error, record_count = records.len(), "cannot append to the delivery log");
+        }
+        if start_time.elapsed() > MAX_FAST_APPEND_DURATION {
+            self.slow_append_time = Some(Instant::now());
         }
     }
 }
@@ -106,19 +122,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn blocked_append_delays_its_caller_once_and_loses_no_record() {
-        // An append blocks until the test receives its records.
-        let (sender, written_records) = std::sync::mpsc::sync_channel(0);
+    fn append_on_the_calling_thread_only_until_an_append_is_slow() {
+        let (sender, written_records) = std::sync::mpsc::channel();
         let append_records = move |records: &[Vec<u8>]| {
-            records.iter().for_each(|record| sender.send(record[0]).unwrap());
+            std::thread::sleep(2 * MAX_FAST_APPEND_DURATION);
+            records.iter().for_each(|record| sender.send((record[0], std::thread::current().id())).unwrap());
             Ok(())
         };
-        let writer = DeliveryWriter::start_thread(append_records).unwrap();
-        for index in 0..100 {
-            assert_eq!(writer.is_disk_slow.load(Ordering::Relaxed), index > 0);
-            writer.append_record(vec![index]);
+        let writer = DeliveryWriter::start_thread(Box::new(append_records)).unwrap();
+        (0..100).for_each(|index| writer.append_record(vec![index]));
+        for expected_index in 0..100 {
+            let (index, thread_id) = written_records.recv().unwrap();
+            assert_eq!((index, thread_id == std::thread::current().id()), (expected_index, expected_index == 0));
         }
-        assert!(written_records.iter().take(100).eq(0..100));
     }
 
     #[test]
