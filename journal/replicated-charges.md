@@ -40,7 +40,7 @@ the state machine through a task on the HTTP thread, behind the blocking appends
 | --- | --- | --- |
 | Append on the HTTP thread | As above | 0 in 45 kills |
 | A writer thread, for which the HTTP thread waits at most 100 ms, and only while appends are fast | 164 to 369 answers, none free after the gateway's loss; `/metrics` within 0.1 s | 9 in 150 kills |
-| Append on the HTTP thread until one append is slow (chosen) | `/metrics` within 3.0 s, the first slow write; no answer free (one run) | The first option's path; not measured with an optimized build |
+| Append on the HTTP thread until one append is slow (chosen) | `/metrics` within 3.0 s, the first slow write; no answer free (one run) | 1 in 15 kills with an unoptimized build. An optimized one, which has the first option's path, was not measured |
 
 The wrong guess was that the writer's wake-up is negligible. On busy cores it is not, and a kill during it loses the charge. A shared
 memory map would need `unsafe`, and its page faults can block too. While the disk is slow, the peers' copies protect a charge.
