@@ -21,6 +21,7 @@ mod rope;
 mod rounding;
 pub mod sampler;
 mod seed;
+mod self_test;
 mod sizes;
 mod sketch;
 mod snapshot;
@@ -53,6 +54,7 @@ pub use passes::{
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
 pub use rope::RopeScaling;
 pub use seed::Seed;
+pub use self_test::{SelfTestError, run_self_test};
 pub use shapeshift_kernels::{Buffer, IGNORED_TARGET, limit_buffer_pools};
 pub use sizes::StageSizes;
 pub use sketch::{Sketch, compute_distance};

@@ -51,6 +51,8 @@ pub enum NodeError {
     #[error("{0}")]
     Refused(String),
     #[error(transparent)]
+    SelfTest(#[from] shapeshift_model::SelfTestError),
+    #[error(transparent)]
     Exited(#[from] ExitReason),
     #[error(transparent)]
     Start(#[from] StartError),

@@ -62,6 +62,7 @@ pub struct StartedNode(Driver);
 impl StartedNode {
     /// Opens the node's state and sockets. The current Tokio runtime becomes the network thread.
     pub async fn start(options: StartOptions, controls: Arc<Controls>) -> Result<Self, NodeError> {
+        shapeshift_model::run_self_test()?;
         let network_config = options.build_network_config()?;
         let (run_id, run_contacts) = options.get_run_contacts()?;
         let contact_addresses = list_addresses(run_contacts);

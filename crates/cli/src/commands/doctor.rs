@@ -260,6 +260,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         thread_count: options.settings.limits.get_thread_count().get(),
         available_memory_bytes: get_available_memory_bytes(),
         available_disk_bytes: get_available_disk_bytes(&options.directory.0),
+        problems: Vec::from_iter(shapeshift_model::run_self_test().err().map(|error| error.to_string())),
         ..Report::default()
     };
     if options.invitation.is_some() || options.genesis.is_some() {
