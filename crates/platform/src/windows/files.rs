@@ -7,7 +7,9 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 use windows_sys::Win32::Foundation::{ERROR_CRC, ERROR_FILE_CORRUPT, ERROR_IO_DEVICE};
-use windows_sys::Win32::Storage::FileSystem::{FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_DELETE_ON_CLOSE};
+use windows_sys::Win32::Storage::FileSystem::{
+    FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_DELETE_ON_CLOSE, FILE_READ_ATTRIBUTES,
+};
 
 use super::win32;
 use crate::FileId;
@@ -32,7 +34,7 @@ pub fn sync_file(path: &Path) -> io::Result<()> {
 
 /// FAT and exFAT have neither a log nor access control.
 pub fn check_file_system(directory: &Path) -> io::Result<()> {
-    match win32::read_file_system_name(directory)? {
+    match win32::read_file_system_name(&open_for_metadata(directory)?)? {
         name if name == "NTFS" => Ok(()),
         name => Err(io::Error::other(format!("the file system is {name}, but durable writes need NTFS"))),
     }
@@ -100,8 +102,13 @@ pub fn read_file_id(file: &File) -> io::Result<FileId> {
     Ok(FileId { device: information.dwVolumeSerialNumber.into(), index })
 }
 
+/// Opens a file or a directory.
+fn open_for_metadata(path: &Path) -> io::Result<File> {
+    OpenOptions::new().access_mode(FILE_READ_ATTRIBUTES).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)
+}
+
 pub fn read_path_id(path: &Path) -> io::Result<FileId> {
-    read_file_id(&OpenOptions::new().access_mode(0).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)?)
+    read_file_id(&open_for_metadata(path)?)
 }
 
 pub fn read_timestamps(path: &Path) -> Option<[i64; 4]> {

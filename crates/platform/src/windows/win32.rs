@@ -19,8 +19,7 @@ use windows_sys::Win32::Security::{
     TOKEN_USER, TokenUser,
 };
 use windows_sys::Win32::Storage::FileSystem::{
-    BY_HANDLE_FILE_INFORMATION, GetDiskFreeSpaceExW, GetFileInformationByHandle, GetVolumeInformationW,
-    GetVolumePathNameW,
+    BY_HANDLE_FILE_INFORMATION, GetDiskFreeSpaceExW, GetFileInformationByHandle, GetVolumeInformationByHandleW,
 };
 use windows_sys::Win32::System::JobObjects::{
     AssignProcessToJobObject, CreateJobObjectW, JOB_OBJECT_LIMIT_KILL_ON_JOB_CLOSE,
@@ -32,9 +31,6 @@ use windows_sys::Win32::System::Threading::{
     GetCurrentProcess, GetCurrentThread, GetThreadTimes, OpenProcess, OpenProcessToken, PROCESS_TERMINATE,
     SetThreadPriority, THREAD_PRIORITY, TerminateProcess,
 };
-
-/// The longest path, in UTF-16 code units.
-const MAX_PATH_LENGTH: usize = 32_768;
 
 fn check_result(result: i32) -> io::Result<()> {
     if result == 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
@@ -88,14 +84,13 @@ pub fn restrict_to_owner(path: &Path) -> io::Result<()> {
     }
 }
 
-pub fn read_file_system_name(path: &Path) -> io::Result<String> {
-    let (path, mut root, mut name) = (encode_path(path)?, vec![0; MAX_PATH_LENGTH], [0; 64]);
-    // SAFETY: `path` and `root` end with a zero, each buffer has the stated length, and the other outputs are optional.
-    unsafe {
-        check_result(GetVolumePathNameW(path.as_ptr(), root.as_mut_ptr(), root.len() as u32))?;
-        let (output, length, unused) = (name.as_mut_ptr(), name.len() as u32, null_mut());
-        check_result(GetVolumeInformationW(root.as_ptr(), null_mut(), 0, unused, unused, unused, output, length))?;
-    }
+pub fn read_file_system_name(file: &File) -> io::Result<String> {
+    let (handle, mut name, unused) = (file.as_raw_handle(), [0; 64], null_mut());
+    let (output, length) = (name.as_mut_ptr(), name.len() as u32);
+    // SAFETY: the handle is open, `name` has the stated length, and the other outputs are optional.
+    check_result(unsafe {
+        GetVolumeInformationByHandleW(handle, null_mut(), 0, unused, unused, unused, output, length)
+    })?;
     Ok(String::from_utf16_lossy(&name).trim_end_matches('\0').to_owned())
 }
 
