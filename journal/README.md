@@ -102,6 +102,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Authenticating the relayed ledger](ledger-authentication.md)
 - [Quorums of vetted replicas](vetted-quorums.md)
 - [Operators and vetters](operators.md)
+- [Applications, and starting short](applications.md)
 - [The extraction audit and the default guarded set](extraction-audit.md)
 - [Gradients, answers, widths and checkpoints in the audit](audit-sources.md)
 - [Changing a run after its genesis](amendments.md)
@@ -128,6 +129,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Charging after delivery](charging-after-delivery.md)
 - [Revenue shares that never shrink](revenue-shares.md)
 - [Account names that only founders can read](account-names.md)
+- [The treasurer's key](treasurer.md)
 
 ## Tests
 

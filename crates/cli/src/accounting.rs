@@ -9,7 +9,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use shapeshift_node::NodeDirectory;
 use shapeshift_protocol::ledger::Ledger;
-use shapeshift_protocol::metering::Metering;
+use shapeshift_protocol::metering::{Metering, Treasurer};
 
 use crate::founder::{Founders, fetch_or_read_ledger, read_key};
 use crate::target::{TargetOptions, is_node_directory};
@@ -18,7 +18,7 @@ use crate::target::{TargetOptions, is_node_directory};
 pub struct ReportOptions {
     #[command(flatten)]
     target: TargetOptions,
-    /// A founder's key file, which shows all accounts and volunteers. A local cluster supplies one. Without it, only the
+    /// A founder's or the treasurer's key file, which shows all accounts and volunteers. A local cluster supplies one. Without it, only the
     /// node's own credit is shown.
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -86,7 +86,15 @@ impl ReportOptions {
     fn identify_viewer(&self, ledger: &Ledger) -> anyhow::Result<Viewer> {
         let directory = &self.target.data_dir;
         let founders = match &self.key {
-            Some(path) => Founders::read(std::slice::from_ref(path))?,
+            Some(path) => {
+                let key = read_key(path)?;
+                if !ledger.genesis.founders.contains(&key.get_public_key())
+                    && let Ok(treasurer) = Treasurer::open(&ledger.genesis, &ledger.metering, &key)
+                {
+                    return Ok(Viewer::Founder(treasurer.decrypt_labels()));
+                }
+                Founders::read(std::slice::from_ref(path))?
+            }
             None if is_node_directory(directory) => {
                 let key_path = NodeDirectory(directory.clone()).get_key_path();
                 let identity = read_key(&key_path)?.get_public_key();

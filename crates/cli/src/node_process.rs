@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use shapeshift_node::{ControlMonitor, Controls, NodeError, NodeHandle, Standby, StartOptions, StartedNode};
+use shapeshift_node::{
+    ControlChange, ControlMonitor, Controls, NodeError, NodeHandle, Standby, StartOptions, StartedNode,
+    wait_for_approval,
+};
 use shapeshift_platform::process::Restarter;
 use shapeshift_protocol::Input;
 use shapeshift_protocol::io::TICK_INTERVAL;
@@ -73,17 +76,32 @@ async fn confirm_stored_charges(
     Ok(false)
 }
 
-/// Waits while the node is paused. Returns false if a signal has ended the wait.
+/// Waits for the approval of an application, and while the node is paused. Returns false if a signal has ended the wait.
 async fn wait_in_standby(
+    options: &mut StartOptions,
     controls: &Arc<Controls>,
     display: Option<&StatusDisplay>,
     signals: &mut StopSignals,
 ) -> anyhow::Result<bool> {
-    let Some(reason) = controls.get_state().pause_reason else { return Ok(true) };
-    tracing::info!(reason, "paused");
+    let (needs_approval, reason) =
+        (options.settings.needs_approval(&options.directory), controls.get_state().pause_reason);
+    if !needs_approval && reason.is_none() {
+        return Ok(true);
+    }
+    tracing::info!(needs_approval, reason, "in standby");
     let standby = Standby::new(controls.clone());
+    let wait_for_start = async {
+        if needs_approval {
+            let invitation = wait_for_approval(options, |activity| standby.set_activity(activity)).await?;
+            controls.clone().apply_changes(vec![ControlChange::Invitation(invitation.to_string())]).await?;
+            options.invitation = Some(invitation);
+        }
+        standby.wait_for_resumption().await;
+        Ok(true)
+    };
     tokio::select! {
-        result = standby.wait_for_resumption() => Ok(result.map(|()| true)?),
+        result = wait_for_start => result,
+        error = standby.serve_control() => bail!(error),
         _ = signals.wait_for_signal() => Ok(false),
         Some(never) = async { Some(display?.show_standby_line(&standby).await) } => match never {},
     }
@@ -121,9 +139,11 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     write_with_timeout(move || print_line(&format!("Identity {identity}"))).await;
     let display = has_status_line.then(StatusDisplay::start_thread).transpose()?;
     let controls = Controls::open(options.directory.clone(), identity, options.settings.clone())?;
-    if !wait_in_standby(&controls, display.as_ref(), &mut signals).await? {
+    let may_start = wait_in_standby(&mut options, &controls, display.as_ref(), &mut signals).await;
+    if !matches!(may_start, Ok(true)) {
         StatusDisplay::stop_thread(display).await;
-        write_with_timeout(|| print_line("Stopped while paused.")).await;
+        may_start?;
+        write_with_timeout(|| print_line("Stopped. Start the node with the same --data-dir to continue.")).await;
         return Ok(());
     }
     options.settings = controls.get_settings();

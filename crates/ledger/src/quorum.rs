@@ -117,9 +117,8 @@ impl Ledger {
 
     /// Whether every stage has the replicas that the run needs to start.
     pub fn is_formed(&self) -> bool {
-        let placement = &self.get_config().placement;
         (0..self.get_stage_count())
-            .all(|index| self.count_available_quorum_replicas(index) >= placement.get_formation_size(index))
+            .all(|index| self.count_available_quorum_replicas(index) >= self.get_start_size(index))
     }
 
     /// Stops counting the provisional members of each stage whose vetted replicas suffice. It runs after every entry.

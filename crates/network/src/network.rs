@@ -212,6 +212,11 @@ impl Network {
         self.shared.scheduler.get_uplink_bits_per_second()
     }
 
+    /// Returns the address from which `peer`'s packets arrive, unless all pass through a relay.
+    pub fn get_remote_ip(&self, peer: PeerId) -> Option<std::net::IpAddr> {
+        self.shared.peers.get_remote_ip(peer)
+    }
+
     /// Replaces [`NetworkConfig::upload_limit_bits_per_second`].
     pub fn set_upload_limit(&self, bits_per_second: Option<u64>) {
         self.shared.scheduler.set_upload_limit(bits_per_second);

@@ -413,6 +413,10 @@ impl PeerTable {
         state.active_peers.iter().filter_map(|id| Some((*id, describe_link(state.peers.get(id)?)))).collect()
     }
 
+    pub fn get_remote_ip(&self, id: PeerId) -> Option<std::net::IpAddr> {
+        self.state.lock().peers.get(&id)?.sessions.iter().find_map(|session| session.connection.get_remote_ip())
+    }
+
     /// Returns the connection-level fields of [`Traffic`].
     pub fn get_traffic(&self) -> Traffic {
         let state = self.state.lock();

@@ -67,6 +67,11 @@ impl NodeDirectory {
         self.0.join("curves.json")
     }
 
+    /// The queue of a member that an application token names.
+    pub(crate) fn get_applications_path(&self) -> PathBuf {
+        self.0.join("applications.json")
+    }
+
     /// Why the handover before the present pause has failed.
     pub(crate) fn get_handover_failure_path(&self) -> PathBuf {
         self.0.join("handover-failure.txt")

@@ -39,6 +39,8 @@ pub enum NodeError {
          more --threads, or pass --allow-slow"
     )]
     SlowMachine { tokens_per_second: f64, link_tokens_per_second: f64, step_seconds: f64 },
+    #[error("the run has refused the application: {0}")]
+    ApplicationRefused(String),
     #[error("{} belongs to no run; pass --invite, or --genesis for a first voter", .0.display())]
     NoRun(PathBuf),
     #[error("{} holds no saved version of a stage", .0.display())]
@@ -76,7 +78,7 @@ impl NodeError {
             Self::SlowMachine { .. } => 2,
             Self::Exited(ExitReason::Fenced) => 10,
             Self::Exited(ExitReason::Removed | ExitReason::RemovedByVerdict(_) | ExitReason::AdmissionLost) => 11,
-            Self::Exited(ExitReason::Refused(_)) => 12,
+            Self::Exited(ExitReason::Refused(_)) | Self::ApplicationRefused(_) => 12,
             Self::Exited(ExitReason::Outdated(_)) => 13,
             Self::Start(StartError::StoredLedger(
                 DecodeError::UnsupportedProtocolVersion(_) | DecodeError::UnsupportedVersion(_),

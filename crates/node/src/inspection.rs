@@ -8,22 +8,19 @@ use serde::Serialize;
 use shapeshift_network::{Incoming, Network, NetworkConfig, Priority, is_public_address, is_relay_url};
 use shapeshift_protocol::Genesis;
 use shapeshift_protocol::admission::IntroductionDetails;
-use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::message::{AdmissionMessage, Message};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use crate::contact_client::{ANSWER_TIMEOUT, ContactClient};
 use crate::error::NodeError;
 use crate::machine_claim::{
     build_machine_claim, check_speed, estimate_tokens_per_second, get_uplink_bits_per_second, list_permitted_stages,
     measure_pass_speed,
 };
-use crate::start::{StartOptions, bind_network};
+use crate::start::StartOptions;
 use crate::transport::list_addresses;
 
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long the other contacts have once one has answered.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How other nodes can open a connection to this machine.
@@ -55,11 +52,18 @@ pub struct RunInspection {
 /// Asks the contacts for an introduction, from a temporary identity.
 pub async fn inspect_run(options: &StartOptions) -> Result<RunInspection, NodeError> {
     let (config, (run_id, contacts)) = (options.build_network_config()?, options.get_run_contacts()?);
-    let (network, mut incoming) = bind_network(config.clone(), true).await?;
-    network.trust_addresses(list_addresses(contacts));
-    let introductions = request_introductions(&network, &mut incoming, contacts, run_id).await;
+    let mut client = ContactClient::bind(options).await?;
+    let decode_introduction = |bytes: &Bytes| match Message::decode(bytes) {
+        Ok(Message::Admission(AdmissionMessage::Introduction { genesis, details, .. })) => {
+            (genesis.get_run_id() == run_id).then_some((genesis, *details))
+        }
+        _ => None,
+    };
+    let request = Message::Admission(AdmissionMessage::IntroductionRequest).encode();
+    let introductions = client.query_contacts(request, RETRY_INTERVAL, decode_introduction).await;
+    let ContactClient { network, mut incoming, .. } = client;
     let links = network.get_link_statistics();
-    let answered_links = links.iter().filter(|(peer, _)| introductions.iter().any(|(sender, ..)| sender == peer));
+    let answered_links = links.iter().filter(|(peer, _)| introductions.contains_key(peer));
     let round_trip_times = answered_links.map(|(_, link)| link.round_trip_time.unwrap_or_default()).collect();
     let incompatibility = links.iter().find_map(|(_, link)| link.incompatibility.as_ref().map(ToString::to_string));
     let addresses = network.get_local_addresses();
@@ -77,8 +81,7 @@ pub async fn inspect_run(options: &StartOptions) -> Result<RunInspection, NodeEr
             Reachability::Unreachable
         };
     network.close().await;
-    let newest = introductions.into_iter().max_by_key(|(_, _, details)| details.ledger_index);
-    let (genesis, details) = newest.map(|(_, genesis, details)| (genesis, details)).unzip();
+    let (genesis, details) = introductions.into_values().max_by_key(|(_, details)| details.ledger_index).unzip();
     Ok(RunInspection {
         genesis: genesis.or_else(|| options.genesis.clone().map(Arc::new)),
         details: details.unwrap_or_default(),
@@ -88,38 +91,6 @@ pub async fn inspect_run(options: &StartOptions) -> Result<RunInspection, NodeEr
         addresses,
         reachability,
     })
-}
-
-async fn request_introductions(
-    network: &Network,
-    incoming: &mut mpsc::Receiver<Incoming>,
-    contacts: &[Contact],
-    run_id: [u8; 32],
-) -> Vec<([u8; 32], Arc<Genesis>, IntroductionDetails)> {
-    contacts.iter().for_each(|contact| network.set_peer_addresses(contact.public_key.0, contact.addresses.clone()));
-    let mut silent_peers = Vec::from_iter(contacts.iter().map(|contact| contact.public_key.0));
-    let request = Message::Admission(AdmissionMessage::IntroductionRequest).encode();
-    let (mut introductions, mut deadline) = (Vec::new(), Instant::now() + ANSWER_TIMEOUT);
-    let mut retry_timer = tokio::time::interval(RETRY_INTERVAL);
-    while !silent_peers.is_empty() && Instant::now() < deadline {
-        tokio::select! {
-            _ = retry_timer.tick() => {
-                silent_peers.iter().for_each(|peer| network.send(*peer, Priority::Control, request.clone()));
-            }
-            Some(Incoming { peer, bytes, .. }) = incoming.recv() => {
-                if let Ok(Message::Admission(AdmissionMessage::Introduction { genesis, details, .. })) =
-                    Message::decode(&bytes)
-                    && genesis.get_run_id() == run_id
-                    && silent_peers.contains(&peer)
-                {
-                    silent_peers.retain(|other| *other != peer);
-                    introductions.push((peer, genesis, *details));
-                    deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
-                }
-            }
-        }
-    }
-    introductions
 }
 
 /// Sends `network` a message from a second identity that uses only the relay of `config`.

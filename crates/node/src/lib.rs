@@ -3,6 +3,7 @@
 //! [`StartedNode`] is one node. Its event loop shares a thread with the network, and hands blocking work to one thread
 //! per job lane and one storage thread. [`NodeHandle`] reaches it from the same process, and [`control`] from another.
 
+mod applications;
 mod backend;
 mod background_writer;
 mod breakpoint;
@@ -10,6 +11,7 @@ mod capacity;
 mod compute;
 mod confirmed_progress;
 mod consensus;
+mod contact_client;
 mod contacts;
 pub mod control;
 mod controls;
@@ -39,6 +41,9 @@ mod tensorboard;
 mod transport;
 mod work_summary;
 
+pub use applications::{
+    Application, ApplicationState, Decision, Neighbors, ReviewSession, validate_applicant_name, wait_for_approval,
+};
 pub use background_writer::{BackgroundWriter, QueuedItem, flush_background_writers};
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
 pub use capacity::estimate_disk_bytes;

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use shapeshift_backend_gpu::{DeviceSelection, GpuProfile};
 use shapeshift_model::compute::ArithmeticFault;
 use shapeshift_network::LinkConditions;
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::ledger::admission::{ApplicationToken, InvitationToken, TextError};
 
 use crate::breakpoint::Breakpoints;
 use crate::controls::{DailySchedule, ManualPause};
@@ -23,6 +25,12 @@ const FORMAT_VERSION: u32 = 1;
 pub struct NodeSettings {
     /// The invitation token, kept so that a node whose state is lost can find its run again.
     pub invitation: Option<String>,
+    /// The reusable token with which the node obtains `invitation`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub application_token: Option<String>,
+    /// How the volunteer identifies itself in the application.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub applicant_name: Option<String>,
     /// The text of a first voter's genesis, kept for the same purpose.
     #[serde(skip)]
     pub genesis: Option<String>,
@@ -148,6 +156,31 @@ struct SettingsFile<T> {
 impl NodeSettings {
     pub(crate) fn get_emulated_gpu(&self) -> Option<GpuProfile> {
         self.supervision.as_ref()?.emulated_gpu
+    }
+
+    /// Stores the value of `--invite`, which is an invitation or an application token.
+    pub fn set_token(&mut self, text: &str) {
+        self.application_token = ApplicationToken::has_prefix(text).then(|| text.trim().to_owned());
+        if self.application_token.is_none() {
+            self.invitation = Some(text.trim().to_owned());
+        }
+    }
+
+    /// Whether the node must apply before it starts. Until it has joined, its approved invitation may lapse.
+    pub fn needs_approval(&self, directory: &NodeDirectory) -> bool {
+        self.application_token.is_some() && !directory.get_contacts_path().exists()
+    }
+
+    /// Returns the invitation, or with an application token and `is_applying` a placeholder for the one that an application of `identity` would obtain.
+    pub fn parse_invitation(
+        &self,
+        is_applying: bool,
+        identity: PublicKey,
+    ) -> Result<Option<InvitationToken>, TextError> {
+        match self.application_token.as_deref().map(str::parse::<ApplicationToken>).transpose()? {
+            Some(token) if is_applying => Ok(Some(token.create_placeholder(identity))),
+            _ => self.invitation.as_deref().map(str::parse).transpose(),
+        }
     }
 
     /// Reads the settings of the node in `directory`.

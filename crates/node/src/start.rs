@@ -16,6 +16,7 @@ use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 
+use crate::applications::serve_applications;
 use crate::backend::create_backend;
 use crate::capacity::check_capacity;
 use crate::compute::ComputePool;
@@ -37,6 +38,7 @@ use crate::tensorboard::TensorBoardLog;
 use crate::transport::{Transport, list_addresses};
 
 const MESSAGE_QUEUE_CAPACITY: usize = 4096;
+const APPLICATION_QUEUE_CAPACITY: usize = 256;
 /// Below the ports that Linux assigns to other programs.
 const DEFAULT_PORTS: Range<u16> = 16_384..32_768;
 
@@ -120,7 +122,10 @@ impl StartedNode {
         if has_lost_ledger && dataset_paths.any(|path| crate::dataset::contains_shard(&path, 2)) {
             node.record_shards_without_ledger();
         }
-        tokio::spawn(transport.clone().route_messages(incoming, message_sender));
+        let (application_sender, applications) = mpsc::channel(APPLICATION_QUEUE_CAPACITY);
+        let (network, queue_path) = (transport.network.clone(), directory.get_applications_path());
+        tokio::spawn(serve_applications(applications, network, handle.clone(), queue_path));
+        tokio::spawn(transport.clone().route_messages(incoming, message_sender, application_sender));
         settings.http.map(|address| inference.start_http(address, directory.get_curves_path())).transpose()?;
         tokio::spawn(serve_control(listener, handle.clone(), inference.clone()));
         tracing::info!(%identity, ?addresses, "started");
@@ -221,31 +226,37 @@ impl StartOptions {
         [self.directory.get_contacts_path()].into_iter().chain(copy_path).collect()
     }
 
-    /// Peers learn a new address only through other members, so every start of an identity uses the same port.
-    fn derive_default_port(&self) -> u16 {
-        let [low, high, ..] = self.secret_key.get_public_key().0;
-        DEFAULT_PORTS.start + u16::from_le_bytes([low, high]) % (DEFAULT_PORTS.end - DEFAULT_PORTS.start)
-    }
-
-    /// Settings that the volunteer left open follow the contacts: their relay, their link emulation, and loopback if
-    /// the whole run is on this machine.
     pub(crate) fn build_network_config(&self) -> Result<NetworkConfig, NodeError> {
-        let (run_id, contacts) = self.get_run_contacts()?;
-        let addresses = list_addresses(contacts);
-        let default_relay = addresses.iter().find(|address| is_relay_url(address));
-        let default_link = addresses.iter().any(|address| is_emulated_address(address)).then(Default::default);
-        let settings = &self.settings;
-        let link = settings.supervision.as_ref().and_then(|supervision| supervision.link.clone());
-        Ok(NetworkConfig {
-            listen: settings.listen.unwrap_or((choose_default_ip(&addresses), self.derive_default_port()).into()),
-            advertise: settings.advertise.clone(),
-            relay: settings.relay.clone().or(default_relay.map(ToString::to_string)),
-            is_relay_only: settings.is_relay_only,
-            emulated_link: link.or(default_link),
-            upload_limit_bits_per_second: settings.limits.upload_bits_per_second,
-            declared_uplink_bits_per_second: settings.uplink_bits_per_second,
-            ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, PROTOCOL_VERSION)
-        })
+        Ok(build_network_config(&self.settings, &self.secret_key, self.get_run_contacts()?))
+    }
+}
+
+/// Peers learn a new address only through other members, so every start of an identity uses the same port.
+fn derive_default_port(secret_key: &SecretKey) -> u16 {
+    let [low, high, ..] = secret_key.get_public_key().0;
+    DEFAULT_PORTS.start + u16::from_le_bytes([low, high]) % (DEFAULT_PORTS.end - DEFAULT_PORTS.start)
+}
+
+/// Settings that the volunteer left open follow the contacts: their relay, their link emulation, and loopback if
+/// the whole run is on this machine.
+pub(crate) fn build_network_config(
+    settings: &NodeSettings,
+    secret_key: &SecretKey,
+    (run_id, contacts): ([u8; 32], &[Contact]),
+) -> NetworkConfig {
+    let addresses = list_addresses(contacts);
+    let default_relay = addresses.iter().find(|address| is_relay_url(address));
+    let default_link = addresses.iter().any(|address| is_emulated_address(address)).then(Default::default);
+    let link = settings.supervision.as_ref().and_then(|supervision| supervision.link.clone());
+    NetworkConfig {
+        listen: settings.listen.unwrap_or((choose_default_ip(&addresses), derive_default_port(secret_key)).into()),
+        advertise: settings.advertise.clone(),
+        relay: settings.relay.clone().or(default_relay.map(ToString::to_string)),
+        is_relay_only: settings.is_relay_only,
+        emulated_link: link.or(default_link),
+        upload_limit_bits_per_second: settings.limits.upload_bits_per_second,
+        declared_uplink_bits_per_second: settings.uplink_bits_per_second,
+        ..NetworkConfig::new(secret_key.to_bytes(), run_id, PROTOCOL_VERSION)
     }
 }
 

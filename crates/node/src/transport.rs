@@ -25,6 +25,7 @@ const DATASET_TAG: u8 = 0xc1;
 const IMPORT_TAG: u8 = 0xc2;
 /// Followed by a little-endian `u16` length, a protocol message of that length with an empty payload, and the payload.
 const DETACHED_PAYLOAD_TAG: u8 = 0xc3;
+pub(crate) const APPLICATION_TAG: u8 = 0xc4;
 /// Copying a smaller payload into its message costs less than two more frames.
 const MIN_DETACHED_PAYLOAD_BYTES: usize = 256 << 10;
 /// Covers a message's fields, and any part of a weight gradient.
@@ -116,7 +117,12 @@ impl Transport {
     }
 
     /// Runs on the network thread, so that consensus messages bypass the event loop.
-    pub async fn route_messages(self, mut incoming: mpsc::Receiver<Incoming>, protocol: mpsc::Sender<Incoming>) {
+    pub async fn route_messages(
+        self,
+        mut incoming: mpsc::Receiver<Incoming>,
+        protocol: mpsc::Sender<Incoming>,
+        applications: mpsc::Sender<Incoming>,
+    ) {
         while let Some(message) = incoming.recv().await {
             let peer = PublicKey(message.peer);
             match (message.bytes.first(), self.stage_zero_routes.get()) {
@@ -131,6 +137,11 @@ impl Transport {
                 (Some(&DATASET_TAG), Some(routes)) => {
                     if let Ok(message) = decode_known_fields(&message.bytes[1..]) {
                         let _ = routes.dataset_messages.try_send((peer, message));
+                    }
+                }
+                (Some(&APPLICATION_TAG), _) => {
+                    if message.bytes.len() <= crate::applications::MAX_REQUEST_BYTES {
+                        let _ = applications.try_send(message);
                     }
                 }
                 (Some(&IMPORT_TAG), _) => {

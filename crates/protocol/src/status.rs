@@ -269,7 +269,7 @@ fn get_wait_reason(ledger: &Ledger, stage: &StageStatus) -> Option<String> {
     let has_uncounted_member = stage.replica_count > replica_count || (ledger.saved.is_none() && !stage.guarded);
     let replicas = if has_uncounted_member { "vetted replicas" } else { "replicas" };
     let Some(saved) = ledger.get_saved_position() else {
-        let required_count = ledger.get_config().placement.get_formation_size(stage_index);
+        let required_count = ledger.get_start_size(stage_index);
         return (available_replica_count < required_count).then(|| {
             format!(
                 "stage {stage_index} has {available_replica_count} of the {required_count} {replicas} needed to start"

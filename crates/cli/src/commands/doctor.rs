@@ -29,7 +29,7 @@ const DAYS_PER_MONTH: f64 = 30.0;
 /// if it finds a problem.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The invitation to the run. [default: describe only the machine]
+    /// The invitation or the application token. [default: describe only the machine]
     #[arg(long, value_name = "TOKEN", env = "SHAPESHIFT_INVITE", hide_env_values = true)]
     invite: Option<String>,
     /// The run's genesis, instead of an invitation.
@@ -101,7 +101,6 @@ struct NetworkReport {
 impl Arguments {
     fn build_options(&self) -> anyhow::Result<StartOptions> {
         let mut settings = NodeSettings {
-            invitation: self.invite.as_ref().map(|token| token.trim().to_owned()),
             advertise: self.advertise.clone(),
             relay: self.relay.clone(),
             is_relay_only: self.relay_only,
@@ -111,7 +110,9 @@ impl Arguments {
             ..NodeSettings::default()
         };
         self.limits.apply_to(&mut settings);
-        let invitation = settings.invitation.as_deref().map(str::parse::<InvitationToken>).transpose();
+        self.invite.iter().for_each(|token| settings.set_token(token));
+        let secret_key = SecretKey::from_bytes(generate_random_bytes()?);
+        let invitation = settings.parse_invitation(true, secret_key.get_public_key());
         let invitation = invitation.map_err(|error| InvalidOption(format!("invalid --invite: {error}")))?;
         let genesis = self.genesis.as_deref().map(read_genesis).transpose()?;
         let is_same_run = |(token, genesis): (&InvitationToken, &Genesis)| token.run_id == genesis.get_run_id();
@@ -121,7 +122,6 @@ impl Arguments {
         );
         let path = std::path::absolute(&self.data_dir).context("invalid --data-dir")?;
         let directory = NodeDirectory(path.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")).to_owned());
-        let secret_key = SecretKey::from_bytes(generate_random_bytes()?);
         Ok(StartOptions { directory, settings, secret_key, key_path: None, genesis, invitation })
     }
 }

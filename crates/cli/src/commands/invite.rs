@@ -2,20 +2,19 @@
 
 use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use shapeshift_network::is_relay_url;
 use shapeshift_protocol::Ledger;
-use shapeshift_protocol::genesis::{Contact, Genesis};
+use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::ledger::admission::ApplicationToken;
 
-use crate::founder::{DEFAULT_VALIDITY, FounderOptions, InvitationSigner, fetch_ledger, parse_contact, read_key};
-use crate::target::read_newest_stopped_node;
-
-/// Enough that one is likely to be up, and few enough that a token stays short.
-const CONTACT_COUNT: usize = 4;
+use crate::founder::{
+    DEFAULT_VALIDITY, FounderOptions, InvitationSigner, choose_contacts, compute_expiry_time, generate_random_bytes,
+    load_ledger, parse_contact, read_key,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +23,9 @@ pub struct Arguments {
     /// The number of open invitations, or with --operator-key, of machines.
     #[arg(long, value_name = "N", default_value = "1", conflicts_with_all = ["vetted", "vetted_file"])]
     count: NonZeroUsize,
+    /// Issue one reusable token with which volunteers apply for a vetted invitation; see `applications`.
+    #[arg(long, conflicts_with_all = ["count", "vetted", "vetted_file", "operator_key", "vetter_key", "generation"])]
+    applications: bool,
     /// Issue a vetted invitation for this identity. It needs a majority of founders; see `sign`. May be repeated.
     #[arg(long, value_name = "PUBLIC_KEY")]
     vetted: Vec<PublicKey>,
@@ -62,7 +64,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         (_, Some(path)) => InvitationSigner::Vetter(read_key(path)?),
         _ => InvitationSigner::Founders(arguments.founder.load()?.1),
     };
-    let contacts = choose_contacts(&arguments, &genesis, ledger);
+    let contacts = choose_contacts(&arguments.contacts, &genesis, ledger.as_ref());
+    if let (true, InvitationSigner::Founders(founders)) = (arguments.applications, &signer) {
+        let (key, expires_at) = (founders.get_first_key(&genesis)?, compute_expiry_time(arguments.expires_in));
+        let token = ApplicationToken::new(&genesis, key, contacts, generate_random_bytes()?, expires_at)?;
+        return Ok(writeln!(std::io::stdout(), "{token}")?);
+    }
     let mut invitees: Vec<_> = arguments.vetted.iter().copied().map(Some).collect();
     if let Some(path) = &arguments.vetted_file {
         let text = shapeshift_data::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -70,6 +77,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         for line in text.split_whitespace() {
             invitees.push(Some(line.parse().with_context(|| format!("invalid line in {}", path.display()))?));
         }
+    }
+    let mut distinct_keys = std::collections::BTreeSet::new();
+    for key in invitees.iter().flatten().filter(|key| !distinct_keys.insert(**key)) {
+        eprintln!("Warning: {key} is listed more than once, and can use only one of its invitations.");
     }
     let open_count = if invitees.is_empty() && arguments.vetted_file.is_none() { arguments.count.get() } else { 0 };
     let mut last_token = None;
@@ -82,38 +93,4 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!("Each invitation has {shortfall}. Pass them to another founder for `shapeshift sign`.");
     }
     Ok(())
-}
-
-/// Returns the ledger of a running node in `directory`. Otherwise returns the stored ledger if there is one, and
-/// warns if it `provides_contacts`.
-fn load_ledger(directory: &Path, provides_contacts: bool) -> Option<Ledger> {
-    let error = match fetch_ledger(directory) {
-        Ok(ledger) => return Some(ledger),
-        Err(error) => error,
-    };
-    let ledger = read_newest_stopped_node(directory).ok().flatten().map(|(_, node)| node.ledger);
-    let contacts = if ledger.is_some() { "the voters of the stored ledger" } else { "the first voters" };
-    if provides_contacts {
-        eprintln!("Warning: {error:#}. The invitations name {contacts}, which may have left; --contact replaces them.");
-    }
-    ledger
-}
-
-fn choose_contacts(arguments: &Arguments, genesis: &Genesis, ledger: Option<Ledger>) -> Vec<Contact> {
-    let genesis_addresses = genesis.voters.iter().flat_map(|voter| &voter.addresses);
-    let genesis_relays: Vec<_> = genesis_addresses.filter(|address| is_relay_url(address)).collect();
-    if !arguments.contacts.is_empty() {
-        let mut contacts = arguments.contacts.clone();
-        for contact in contacts.iter_mut().filter(|it| !it.addresses.iter().any(|address| is_relay_url(address))) {
-            contact.add_addresses(genesis_relays.iter().copied());
-        }
-        return contacts;
-    }
-    let mut voters = ledger.map_or_else(|| genesis.voters.clone(), |ledger| ledger.get_voter_contacts());
-    voters.truncate(CONTACT_COUNT);
-    // The volunteer trusts the relays in its invitation, so a voter must not be able to add its own.
-    for voter in &mut voters {
-        voter.addresses.retain(|address| !is_relay_url(address) || genesis_relays.contains(&address));
-    }
-    voters
 }

@@ -1,5 +1,6 @@
 //! One module per subcommand. Each exports `Arguments` and `run_command`.
 
+mod applications;
 mod audit;
 mod check_history;
 mod completions;
@@ -29,6 +30,7 @@ mod statement;
 mod status;
 mod submit;
 mod top_up;
+mod treasury;
 mod usage;
 
 use crate::runtime::block_on;
@@ -76,8 +78,12 @@ pub enum Command {
     Init(init::Arguments),
     /// Issue invitations, as a founder, a vetter or an operator.
     Invite(invite::Arguments),
+    /// List, approve or reject the volunteers who have applied, as a founder or a vetter.
+    Applications(applications::Arguments),
     /// Remove one of an operator's own machines for good.
     RevokeMachine(revoke_machine::Arguments),
+    /// Create accounts and revoke API keys, as the treasurer.
+    Treasury(treasury::Arguments),
     /// Deposit into an account with a billing key.
     TopUp(top_up::Arguments),
     /// Create a founders' proposal, such as to pause or extend the run.
@@ -121,6 +127,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Estimate(arguments) => estimate::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Invite(arguments) => invite::run_command(arguments),
+        Command::Treasury(arguments) => treasury::run_command(arguments),
+        Command::Applications(arguments) => applications::run_command(arguments),
         Command::TopUp(arguments) => top_up::run_command(arguments),
         Command::RevokeMachine(arguments) => revoke_machine::run_command(arguments),
         Command::Propose(arguments) => propose::run_command(arguments),

@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, write_json};
+use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, validate_applicant_name, write_json};
 use shapeshift_platform::process::Restarter;
+use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, SecretKey};
 use shapeshift_testbed::cluster::exit_with_supervisor;
@@ -29,9 +30,12 @@ pub struct Arguments {
     /// The directory for the node's key, settings and stage.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// The invitation to join with.
+    /// The invitation to join with, or the token with which to apply for one.
     #[arg(long, value_name = "TOKEN", env = "SHAPESHIFT_INVITE", hide_env_values = true)]
     invite: Option<String>,
+    /// With an application token: who you are and how the founders can reach you.
+    #[arg(long, value_name = "TEXT")]
+    name: Option<String>,
     /// The key from `keygen` that a vetted invitation or the genesis names. [default: a new key]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -113,7 +117,9 @@ fn update_path<'a>(stored: &mut Option<PathBuf>, given: &'a Option<PathBuf>) -> 
 
 impl Arguments {
     fn override_settings(&self, settings: &mut NodeSettings) -> anyhow::Result<()> {
-        settings.invitation = self.invite.as_ref().map(|token| token.trim().to_owned()).or(settings.invitation.take());
+        self.invite.iter().for_each(|token| settings.set_token(token));
+        self.name.as_deref().map(validate_applicant_name).transpose().map_err(InvalidOption)?;
+        settings.applicant_name = self.name.clone().or(settings.applicant_name.take());
         settings.listen = self.listen.or(settings.listen);
         settings.relay = self.relay.clone().or(settings.relay.take());
         settings.is_relay_only = self.relay_only.unwrap_or(settings.is_relay_only);
@@ -168,7 +174,9 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     let stored_run_id = stored_genesis.as_ref().map(Genesis::get_run_id).or(stored_invitation.map(|it| it.run_id));
     let stored_tensorboard_directory = settings.tensorboard_directory.clone();
     arguments.override_settings(&mut settings)?;
-    let invitation = settings.invitation.as_deref().map(str::parse::<InvitationToken>).transpose();
+    let is_applying = settings.needs_approval(&directory);
+    // The identity is not known yet, and only the run ID is used.
+    let invitation = settings.parse_invitation(is_applying, PublicKey([0; 32]));
     let invitation = invitation.map_err(|error| InvalidOption(format!("invalid --invite: {error}")))?;
     let genesis = arguments.genesis.as_deref().map(read_genesis).transpose()?.or(stored_genesis);
     let run_ids = stored_run_id.into_iter().chain(genesis.as_ref().map(Genesis::get_run_id));
@@ -204,6 +212,11 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     let is_new_key = stored_key.is_none() && given_key.is_none();
     let secret_key = stored_key.or(given_key).unwrap_or(SecretKey::from_bytes(generate_random_bytes()?));
     let identity = secret_key.get_public_key();
+    let invitation = settings.parse_invitation(is_applying, identity)?;
+    ensure!(
+        settings.applicant_name.is_some() || !is_applying,
+        InvalidOption("an application needs --name, with who you are and how the founders can reach you".into())
+    );
     match (&invitation, &genesis) {
         (Some(invitation), _) => {
             let hint = if is_new_key { "; pass its key with --key" } else { "" };

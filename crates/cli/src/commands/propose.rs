@@ -45,6 +45,12 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Start a run that has fewer volunteers than its formation sizes. Later ones join it as usual.
+    Start {
+        /// The vetted replicas that each stage needs for the start. Stage 0 needs at least 3.
+        #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
+        replicas: u16,
+    },
     /// Stop training at the saved step. Rotation and serving continue.
     Pause,
     /// Continue a paused or diverged run, and cancel a pending rollback.
@@ -160,6 +166,17 @@ enum Action {
         /// What the key may deposit in total from now on. 0 revokes it.
         #[arg(long, value_name = "AMOUNT")]
         allowance: u64,
+    },
+    /// Let one key create accounts, revoke API keys and read statements with `treasury`. It replaces the present one.
+    Treasurer {
+        #[arg(value_name = "PUBLIC_KEY", required_unless_present = "remove")]
+        treasurer: Option<PublicKey>,
+        /// The API keys that it may add from now on.
+        #[arg(long, value_name = "N", default_value_t = 1000)]
+        quota: u64,
+        /// Remove the treasurer.
+        #[arg(long, conflicts_with_all = ["treasurer", "quota"])]
+        remove: bool,
     },
     /// Set the time between rotations.
     RotationInterval {
@@ -382,6 +399,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Ok(())
     };
     let action = match arguments.action {
+        Action::Start { replicas } => FounderAction::Start { replica_count: replicas.into() },
+        Action::Treasurer { treasurer: Some(key), quota, .. } => {
+            founders.create_treasurer_action(&genesis, key, quota)?
+        }
+        Action::Treasurer { treasurer: None, .. } => FounderAction::AppointTreasurer(None),
         Action::Pause => FounderAction::Pause,
         Action::Resume => FounderAction::Resume,
         Action::Extend { steps } => FounderAction::Extend { total_steps: steps },

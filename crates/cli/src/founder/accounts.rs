@@ -5,11 +5,12 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use shapeshift_protocol::genesis::Genesis;
-use shapeshift_protocol::identity::SecretKey;
+use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::ledger::admission::{AdmissionRefusal, FounderAction, Proposal, ProposalTerms};
 use shapeshift_protocol::metering::{
-    AccountUpdate, MeteringCommand, MeteringError, NameSealer, SealedName, normalize_name,
+    AccountUpdate, DelegatedSealer, MeteringCommand, MeteringError, NameSealer, SealedName, TreasurerAppointment,
+    normalize_name,
 };
 
 use super::{Founders, request_ledger};
@@ -35,7 +36,7 @@ pub fn seal_proposal(directory: &Path, proposal: Proposal) -> anyhow::Result<Pro
 }
 
 impl Founders {
-    fn get_first_key<'a>(&'a self, genesis: &'a Genesis) -> anyhow::Result<&'a SecretKey> {
+    pub fn get_first_key<'a>(&'a self, genesis: &'a Genesis) -> anyhow::Result<&'a SecretKey> {
         let key = self.select_keys(genesis).next().context("pass a founder's key with --key FILE")?;
         let public_key = key.get_public_key();
         ensure!(genesis.founders.contains(&public_key), "{public_key} is not a founder of this run");
@@ -57,10 +58,30 @@ impl Founders {
     pub fn create_resealing_actions(&self, ledger: &Ledger) -> anyhow::Result<Vec<FounderAction>> {
         let genesis = &ledger.genesis;
         let sealer = self.create_sealer(genesis)?;
-        let reseal_name = |name: &SealedName| Ok((name.clone(), sealer.seal_name(&self.decrypt_name(genesis, name)?)?));
-        let pairs: anyhow::Result<Vec<_>> = ledger.metering.get_sealed_names().values().map(reseal_name).collect();
+        let public_key = self.get_first_key(genesis)?.get_public_key();
+        let is_earlier_founder = genesis.list_founder_sets().nth(1).is_none_or(|it| it.founders.contains(&public_key));
+        let reseal_name = |(account_id, name): (&String, &SealedName)| {
+            // A stolen treasurer's key can seal a name that nobody can read. That account is renamed to its ID.
+            let may_rename = is_earlier_founder && ledger.metering.is_treasury_account(account_id);
+            let plaintext = self.decrypt_name(genesis, name);
+            let plaintext = plaintext.or_else(|error| may_rename.then(|| account_id.clone()).ok_or(error))?;
+            Ok((name.clone(), sealer.seal_name(&plaintext)?))
+        };
+        let pairs: anyhow::Result<Vec<_>> = ledger.metering.get_sealed_names().iter().map(reseal_name).collect();
         let pairs = pairs.context("pass the key of a founder from before the replacement")?;
         Ok(pairs.chunks(MAX_RESEALED_NAME_COUNT).map(|chunk| FounderAction::ResealNames(chunk.to_vec())).collect())
+    }
+
+    /// Returns the action that appoints `treasurer`.
+    pub fn create_treasurer_action(
+        &self,
+        genesis: &Genesis,
+        treasurer: PublicKey,
+        key_quota: u64,
+    ) -> anyhow::Result<FounderAction> {
+        let sealer = DelegatedSealer::new(genesis, self.get_first_key(genesis)?, &treasurer);
+        let sealer = sealer.with_context(|| format!("{treasurer} is not a valid public key"))?;
+        Ok(FounderAction::AppointTreasurer(Some(Box::new(TreasurerAppointment { treasurer, key_quota, sealer }))))
     }
 
     /// Returns the accounts' names, by account ID.

@@ -21,7 +21,7 @@ pub async fn request_ledger(directory: &Path) -> anyhow::Result<Ledger> {
 }
 
 /// Like [`fetch_ledger`], but the ledger has every entry that was committed before this call.
-pub(super) fn fetch_synchronized_ledger(directory: &Path) -> anyhow::Result<Ledger> {
+pub fn fetch_synchronized_ledger(directory: &Path) -> anyhow::Result<Ledger> {
     crate::runtime::block_on(async {
         let node_directory = crate::target::find_node(directory).await?;
         let request = ControlRequest::SynchronizeLedger(CONFIRMATION_TIMEOUT);

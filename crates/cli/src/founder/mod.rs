@@ -1,6 +1,7 @@
 //! What founders do: create a run, invite volunteers and sign proposals. `local` uses the same functions.
 
 mod accounts;
+mod contacts;
 mod datasets;
 mod invitation_signer;
 mod key_changes;
@@ -24,11 +25,12 @@ use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 
 pub use self::accounts::seal_proposal;
+pub use self::contacts::{choose_contacts, load_ledger};
 pub use self::datasets::{CHAT_TEMPLATE_SETTING, WeightedDataset, install_mixture};
 pub use self::invitation_signer::InvitationSigner;
 pub use self::key_changes::apply_founder_changes;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
-pub use self::ledger::{confirm_ledger, fetch_ledger, fetch_or_read_ledger, request_ledger};
+pub use self::ledger::{confirm_ledger, fetch_ledger, fetch_or_read_ledger, fetch_synchronized_ledger, request_ledger};
 pub use self::misspelling::refuse_misspelled_name;
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
 pub use self::recovery::{RecoveryOptions, print_ledgers};
@@ -53,7 +55,7 @@ pub fn get_unix_time() -> u64 {
 }
 
 /// Returns the Unix time at which `validity` ends if it starts now.
-fn compute_expiry_time(validity: Duration) -> u64 {
+pub fn compute_expiry_time(validity: Duration) -> u64 {
     get_unix_time().saturating_add(validity.as_secs())
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::ledger::admission::InvitationToken;
+use shapeshift_protocol::ledger::admission::{ApplicationToken, InvitationToken};
 
 use super::{Founders, apply_founder_changes, fetch_ledger, read_genesis};
 use crate::target::is_node_directory;
@@ -56,6 +56,9 @@ impl FounderOptions {
 
 /// Parses a public key, or an invitation token into its ID.
 pub fn parse_invitation_id(text: &str) -> anyhow::Result<PublicKey> {
+    if ApplicationToken::has_prefix(text) {
+        return Ok(text.parse::<ApplicationToken>()?.id);
+    }
     text.parse().or_else(|_| Ok(text.parse::<InvitationToken>()?.get_terms().key))
 }
 

@@ -180,6 +180,7 @@ fn execute_proposal(
     }
     let ledger = result.with_context(|| {
         let retry = match proposal.terms.action {
+            FounderAction::Treasury { .. } => "`treasury`".to_owned(),
             FounderAction::TopUp { .. } => "`top-up` with the same --id".to_owned(),
             FounderAction::RevokeMachine { .. } | FounderAction::RevokeFirstMachine { .. } => {
                 "`revoke-machine`".to_owned()

@@ -2,21 +2,12 @@
 
 use serde_json::Value;
 
-use crate::founders::generate_genesis_keys;
 use crate::harness::{Process, Workspace, allocate_address};
 
 /// Starts the first voters of a run whose stage 1 is open, and returns them with an open invitation.
 fn start_voters(workspace: &Workspace, init_options: &str, node_options: &str) -> (Vec<Process>, String) {
     workspace.append_config("[placement]\nunguarded_stages = [1]");
-    workspace.run_successfully("prepare --output dataset");
-    let (options, voters) = generate_genesis_keys(workspace);
-    workspace.run_successfully(&format!("init --config config.toml --dataset dataset {options} {init_options}"));
-    let processes = Vec::from_iter(voters.iter().enumerate().map(|(index, (_, address))| {
-        let options = format!("--genesis genesis.json --dataset dataset --listen {address} {node_options}");
-        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
-    }));
-    (0..3)
-        .for_each(|index| drop(workspace.wait_for_status(&format!("voter-{index}"), |it| it["is_registered"] == true)));
+    let processes = crate::founders::start_voters(workspace, init_options, node_options);
     (processes, workspace.run_successfully("invite --genesis genesis.json --key founder-0.key --count 1"))
 }
 

@@ -8,12 +8,12 @@ use serde_json::Value;
 
 use crate::harness::{Process, Workspace, allocate_address, send_signal, snapshot_directory};
 
-fn generate_key(workspace: &Workspace, name: &str) -> String {
+pub fn generate_key(workspace: &Workspace, name: &str) -> String {
     workspace.run_successfully(&format!("keygen --output {name}.key")).trim().to_owned()
 }
 
 /// Founder 0 runs `command`, and founder 1 adds the second signature.
-fn sign_by_majority(workspace: &Workspace, command: &str) -> String {
+pub fn sign_by_majority(workspace: &Workspace, command: &str) -> String {
     let token = workspace.run_successfully(&format!("{command} --genesis genesis.json --key founder-0.key"));
     workspace.run_successfully(&format!("sign --genesis genesis.json --key founder-1.key {token}"))
 }
@@ -24,6 +24,21 @@ pub fn generate_genesis_keys(workspace: &Workspace) -> (String, [(String, Socket
     let voters = [0, 1, 2].map(|index| (generate_key(workspace, &format!("voter-{index}")), allocate_address()));
     let voter_options = voters.iter().map(|(key, address)| format!("--voter {key}@{address} "));
     (founders.chain(voter_options).collect(), voters)
+}
+
+/// Creates a run from `config.toml`, and returns its first voters once they have registered.
+pub fn start_voters(workspace: &Workspace, init_options: &str, node_options: &str) -> Vec<Process> {
+    workspace.run_successfully("prepare --output dataset");
+    let (options, voters) = generate_genesis_keys(workspace);
+    workspace.run_successfully(&format!("init --config config.toml --dataset dataset {options} {init_options}"));
+    let processes = Vec::from_iter(voters.iter().enumerate().map(|(index, (_, address))| {
+        let options = format!("--genesis genesis.json --dataset dataset --listen {address} {node_options}");
+        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
+    }));
+    for index in 0..voters.len() {
+        workspace.wait_for_status(&format!("voter-{index}"), |status| status["is_registered"] == true);
+    }
+    processes
 }
 
 pub fn spawn_vetted_node(workspace: &Workspace, name: &str, options: &str) -> Process {
@@ -211,5 +226,29 @@ fn run_continues_on_a_proposed_dataset_that_one_voter_supplies() {
     local.wait_for_success();
     workspace.spawn_local("--stages 2 --steps 45").wait_for_success();
     assert!(workspace.read_json("report.json")["validation_loss"].as_f64().unwrap() < 0.5);
+    workspace.check_history();
+}
+
+#[test]
+fn founders_start_a_run_with_fewer_volunteers_than_planned() {
+    let workspace = Workspace::new();
+    let mut nodes = start_voters(&workspace, "--replicas 5 --steps 1000000", "");
+    nodes.extend((0..4).map(|index| spawn_vetted_node(&workspace, &format!("vetted-{index}"), "")));
+    workspace
+        .wait_for_status("voter-0", |status| status["wait_reasons"].to_string().matches("2 of the 5").count() == 2);
+    let submit_start = |options: &str| {
+        format!("submit --data-dir voter-0 {}", sign_by_majority(&workspace, &format!("propose start {options}")))
+    };
+    workspace.assert_failure(&submit_start("--replicas 6"), "from 2 to the formation size of 5");
+
+    workspace.run_successfully(&submit_start(""));
+    let status = workspace.query_json("status", "voter-0").unwrap();
+    assert_eq!(status["wait_reasons"].to_string().matches("2 of the 3").count(), 2, "{status}");
+    workspace.run_successfully(&submit_start("--replicas 2"));
+    workspace.wait_for_status("voter-0", |status| get_saved_step(status) >= 3);
+    workspace.assert_failure(&submit_start(""), "the run has already started");
+
+    nodes.push(spawn_vetted_node(&workspace, "late", ""));
+    workspace.wait_for_available_replica("late");
     workspace.check_history();
 }

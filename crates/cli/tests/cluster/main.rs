@@ -1,6 +1,7 @@
 //! Tests of the `shapeshift` binary, on real processes, sockets and disks.
 
 mod addresses;
+mod applications;
 mod audit;
 mod billing;
 mod boundaries;
@@ -44,6 +45,7 @@ mod stored_charges;
 mod superseded_gateways;
 mod test_peer;
 mod training;
+mod treasury;
 mod upgrades;
 mod user_files;
 mod verdicts;

@@ -42,6 +42,13 @@ impl Ledger {
             FounderAction::TopUp { billing_key, account_id, amount, .. } => {
                 self.top_up_account(*billing_key, account_id, *amount)?
             }
+            FounderAction::Start { replica_count } => self.set_start_size(*replica_count)?,
+            FounderAction::AppointTreasurer(appointment) => {
+                self.metering.appoint_treasurer(&self.genesis, appointment.as_deref())?
+            }
+            FounderAction::Treasury { treasurer, command, .. } => {
+                self.metering.apply_treasury_command(borrow_run_view!(self), *treasurer, command)?
+            }
             FounderAction::PinCheckpoint => self.pin_checkpoint(proposal)?,
             FounderAction::ReleaseCheckpoint { step } => self.release_checkpoint(*step, None)?,
             FounderAction::ReleaseCheckpointAt(position) => {

@@ -163,6 +163,12 @@ impl InvitationToken {
         Self::new(genesis, Holder::Invitee { identity }, expires_at)
     }
 
+    /// Like [`Self::new_vetted`], without the genesis.
+    pub(super) fn new_unsigned(run_id: [u8; 32], contacts: Vec<Contact>, identity: PublicKey, expires_at: u64) -> Self {
+        let (holder, signatures) = (Holder::Invitee { identity }, SignatureSet::default());
+        Self { run_id, contacts, holder, expires_at, signatures, generation: 0 }
+    }
+
     /// Makes an invitation that founders have yet to sign one for `generation`.
     pub fn with_generation(self, generation: u64) -> Self {
         Self { generation, ..self }

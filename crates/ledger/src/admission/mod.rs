@@ -1,6 +1,7 @@
 //! The replicated state of admission, and the signed values that change it: invitations, the draw, pacing,
 //! certificates, the voter chain and founders' proposals. `docs/security.md` gives the threat model.
 
+mod application;
 mod candidates;
 mod certificate;
 mod claim;
@@ -26,6 +27,7 @@ mod vetters;
 mod vetting;
 mod voter_chain;
 
+pub use self::application::ApplicationToken;
 pub use self::certificate::{
     Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
 };

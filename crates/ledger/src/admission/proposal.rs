@@ -16,7 +16,7 @@ use super::vetting::Vetting;
 use crate::amendments::{LearningRateChange, ScheduledChange};
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
-use crate::metering::{MeteringCommand, SealedName};
+use crate::metering::{MeteringCommand, SealedName, TreasurerAppointment, TreasuryCommand};
 use crate::recovery::RestartTerms;
 use crate::version::{Digest, Position};
 
@@ -98,6 +98,12 @@ pub enum FounderAction {
     PublishModel { name: String, step: u64, epoch: Option<u64>, context_length: Option<usize> },
     /// Stops serving a published name.
     UnpublishModel(String),
+    /// Lets a forming run start once every stage has this many replicas.
+    Start { replica_count: usize },
+    /// Replaces the treasurer, or removes it.
+    AppointTreasurer(Option<Box<TreasurerAppointment>>),
+    /// `treasurer` signs this in place of the founders. `nonce` distinguishes equal commands.
+    Treasury { treasurer: PublicKey, command: Box<TreasuryCommand>, nonce: [u8; 16] },
 }
 
 impl FounderAction {
@@ -173,7 +179,25 @@ fn derive_top_up_id(reference: &[u8; 16]) -> [u8; 16] {
     std::array::from_fn(|index| digest[index])
 }
 
+/// The same holds for a treasurer.
+fn derive_treasury_id(nonce: &[u8; 16]) -> [u8; 16] {
+    let digest = compute_digest("shapeshift treasury command v1", nonce);
+    std::array::from_fn(|index| digest[index])
+}
+
 impl Proposal {
+    /// Creates the fully signed proposal to execute `command`. `nonce` must be random.
+    pub fn create_treasury_command(
+        genesis: &Genesis,
+        key: &SecretKey,
+        command: TreasuryCommand,
+        nonce: [u8; 16],
+        expires_at: u64,
+    ) -> Self {
+        let action = FounderAction::Treasury { treasurer: key.get_public_key(), command: command.into(), nonce };
+        Self::sign_alone(genesis, ProposalTerms { id: derive_treasury_id(&nonce), expires_at, action }, key)
+    }
+
     /// Creates the fully signed proposal to deposit `amount`.
     pub fn create_top_up(
         genesis: &Genesis,
@@ -236,6 +260,11 @@ impl Proposal {
             FounderAction::TopUp { billing_key, reference, .. } if self.terms.id == derive_top_up_id(reference) => {
                 std::slice::from_ref(billing_key)
             }
+            FounderAction::Treasury { treasurer, nonce, .. } if self.terms.id == derive_treasury_id(nonce) => {
+                std::slice::from_ref(treasurer)
+            }
+            // The founders cannot sign in a treasurer's name.
+            FounderAction::Treasury { .. } => &[],
             _ => &genesis.founders,
         };
         self.signatures.verify_majority(signers, PROPOSAL_DOMAIN, &(genesis.get_run_id(), &self.terms))
@@ -319,6 +348,10 @@ impl fmt::Display for FounderAction {
                 context_length.iter().try_for_each(|length| write!(formatter, " with a context of {length} tokens"))
             }
             Self::UnpublishModel(name) => write!(formatter, "withdraw the published model {name:?}"),
+            Self::Start { replica_count } => write!(formatter, "start once every stage has {replica_count} replicas"),
+            Self::AppointTreasurer(Some(appointment)) => appointment.fmt(formatter),
+            Self::AppointTreasurer(None) => write!(formatter, "remove the treasurer"),
+            Self::Treasury { command, .. } => command.fmt(formatter),
             Self::ScheduleChange(change) => write!(formatter, "train with {change}"),
             Self::Recover { .. } | Self::Restart(_) => {
                 self.get_restart_terms().iter().try_for_each(|terms| terms.fmt(formatter))

@@ -85,7 +85,7 @@ impl Ledger {
         let get_warning = |(stage_index, size): (usize, usize)| {
             let required_size = match self.saved {
                 Some(_) => placement.get_minimum_size(stage_index).max(placement.get_target_size(stage_index) / 2),
-                None => placement.get_formation_size(stage_index),
+                None => self.get_start_size(stage_index),
             };
             (size < required_size).then(|| {
                 let is_guarded = placement.is_guarded(stage_index, self.get_stage_count());

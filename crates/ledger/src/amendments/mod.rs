@@ -42,6 +42,9 @@ pub struct Amendments {
     /// The saved step when the present settings took effect.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     last_change_step: u64,
+    /// The replicas a stage with which the founders let the run start, if that is below its formation size.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    start_size: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -134,6 +137,29 @@ impl Ledger {
     pub(crate) fn change_dataset(&mut self, digest: Digest) -> Result<(), AmendmentRefusal> {
         let mixture = Mixture::from_dataset(digest);
         self.schedule_change(&ScheduledChange { mixture: Some(mixture), ..Default::default() })
+    }
+
+    /// Returns the replicas that `stage_index` needs before training starts. The draw still fills its formation size.
+    pub fn get_start_size(&self, stage_index: usize) -> usize {
+        let size = self.amendments.start_size.unwrap_or(usize::MAX);
+        let size = if stage_index == 0 { size.max(crate::admission::MINIMUM_VOTER_COUNT) } else { size };
+        size.min(self.get_config().placement.get_formation_size(stage_index))
+    }
+
+    pub(crate) fn set_start_size(&mut self, replica_count: usize) -> Result<(), AmendmentRefusal> {
+        let placement = &self.get_config().placement;
+        let planned_count = (0..self.get_stage_count()).map(|index| placement.get_formation_size(index)).max();
+        let reason = match planned_count.unwrap_or(0) {
+            _ if self.saved.is_some() => "the run has already started".to_owned(),
+            planned_count if !(2..=planned_count).contains(&replica_count) => {
+                format!("--replicas is {replica_count}, but must be from 2 to the formation size of {planned_count}")
+            }
+            _ => {
+                self.amendments.start_size = Some(replica_count);
+                return Ok(());
+            }
+        };
+        Err(AmendmentRefusal::InvalidValue(reason))
     }
 
     pub(crate) fn set_deposit_allowance(&mut self, billing_key: PublicKey, allowance: u64) {

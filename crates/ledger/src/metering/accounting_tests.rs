@@ -280,3 +280,77 @@ fn weight_later_credit_by_stage_operations() {
     assert!(model.get_stage_blocks(0).is_empty());
     assert!((200..250).contains(&stage_costs::StageCosts::new(&model).convert_tokens(0, 1000)));
 }
+
+mod treasury {
+    use super::*;
+
+    const TREASURER_INDEX: u8 = 9;
+
+    fn execute_founder_action(ledger: &mut Ledger, id: u8, action: FounderAction) -> Result<(), crate::Refusal> {
+        let mut proposal = Proposal::new(&ledger.genesis, ProposalTerms { id: [id; 16], expires_at: 0, action });
+        (0..2).for_each(|index| proposal.sign(&ledger.genesis, &create_key(index)).unwrap());
+        ledger.execute_proposal(&proposal, 0)
+    }
+
+    fn create_appointment(ledger: &Ledger, key_quota: u64) -> FounderAction {
+        let treasurer = create_key(TREASURER_INDEX).get_public_key();
+        let sealer = DelegatedSealer::new(&ledger.genesis, &create_key(0), &treasurer).unwrap();
+        FounderAction::AppointTreasurer(Some(TreasurerAppointment { treasurer, key_quota, sealer }.into()))
+    }
+
+    fn execute_command(ledger: &mut Ledger, key_index: u8, command: TreasuryCommand) -> Result<(), String> {
+        let nonce = std::array::from_fn(|index| compute_digest("test nonce", &command)[index]);
+        let proposal = Proposal::create_treasury_command(&ledger.genesis, &create_key(key_index), command, nonce, 0);
+        let previous_metering = ledger.metering.clone();
+        let result = ledger.execute_proposal(&proposal, 0).map_err(|refusal| refusal.to_string());
+        result.inspect_err(|_| assert_eq!(ledger.metering, previous_metering))
+    }
+
+    fn create_key_command(ledger: &Ledger, name: &str, api_key: &str) -> TreasuryCommand {
+        let key = create_key(TREASURER_INDEX);
+        let treasurer = Treasurer::open(&ledger.genesis, &ledger.metering, &key).unwrap();
+        treasurer.create_key_command(name, KeyHash::from_api_key(api_key)).unwrap()
+    }
+
+    fn add_key(ledger: &mut Ledger, name: &str, api_key: &str) -> Result<(), String> {
+        execute_command(ledger, TREASURER_INDEX, create_key_command(ledger, name, api_key))
+    }
+
+    #[test]
+    fn names_stay_unique_between_the_treasurer_and_every_founder() {
+        let mut ledger = create_ledger();
+        apply_update(&mut ledger, 1, &create_update("alice", Some("a"))).unwrap();
+        let appointment = create_appointment(&ledger, 2);
+        execute_founder_action(&mut ledger, 1, appointment).unwrap();
+        assert!(add_key(&mut ledger, "alice", "b").unwrap_err().contains("the founders have created"));
+        assert_eq!(add_key(&mut ledger, "ALICE", "b"), Err(MeteringError::SimilarName.to_string()));
+        add_key(&mut ledger, "bob", "b").unwrap();
+        add_key(&mut ledger, "bob", "c").unwrap();
+        assert!(add_key(&mut ledger, "carol", "d").unwrap_err().contains("quota"));
+        apply_update(&mut ledger, 2, &create_update("bob", Some("e"))).unwrap();
+        assert_eq!(list_balances(&ledger, 1), [("alice".into(), 100), ("bob".into(), 100)].into());
+    }
+
+    #[test]
+    fn only_the_appointed_key_acts_and_only_until_a_founder_is_replaced() {
+        let mut ledger = create_ledger();
+        let appointment = create_appointment(&ledger, 5);
+        execute_founder_action(&mut ledger, 1, appointment.clone()).unwrap();
+        let command = create_key_command(&ledger, "bob", "b");
+        assert!(execute_command(&mut ledger, 0, command.clone()).unwrap_err().contains("is not the treasurer"));
+        let TreasuryCommand::AddKey { name, key_hash, .. } = command.clone() else { unreachable!() };
+        let oversized_command = TreasuryCommand::AddKey { name, key_hash, label: vec![0; 1000].into() };
+        assert!(execute_command(&mut ledger, TREASURER_INDEX, oversized_command).unwrap_err().contains("malformed"));
+
+        let [old_key, new_key] = [2, 3].map(|index| create_key(index).get_public_key());
+        execute_founder_action(&mut ledger, 2, FounderAction::ReplaceFounder { old_key, new_key }).unwrap();
+        assert!(execute_command(&mut ledger, TREASURER_INDEX, command).unwrap_err().contains("is not the treasurer"));
+        assert!(
+            execute_founder_action(&mut ledger, 3, appointment).unwrap_err().to_string().contains("earlier founders")
+        );
+        let appointment = create_appointment(&ledger, 5);
+        execute_founder_action(&mut ledger, 4, appointment).unwrap();
+        add_key(&mut ledger, "bob", "b").unwrap();
+        assert_eq!(list_balances(&ledger, 3), [("bob".into(), 0)].into());
+    }
+}

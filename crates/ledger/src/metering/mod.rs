@@ -19,6 +19,7 @@ mod stage_costs;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod treasury;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,9 +34,10 @@ pub(crate) use command::is_future_label;
 pub use command::{AccountUpdate, MeteringCommand, format_unix_time};
 pub use credit::Credit;
 pub use hosting::RevenueSplit;
-pub use name::{NameSealer, SealedName, normalize_name, validate_name};
+pub use name::{DelegatedSealer, NameSealer, SealedName, normalize_name, validate_name};
 pub use report::{MemberUsage, UsageReport, VolunteerShare};
 pub use statement::{MemberStatement, Statement, VolunteerStatement};
+pub use treasury::{Treasurer, TreasurerAppointment, TreasuryCommand, TreasuryError, format_key_id};
 
 use self::charge::MAX_STEP_CHANGE_COUNT;
 use self::credit::Credits;
@@ -136,6 +138,8 @@ pub enum MeteringError {
     /// The parts of a charge would not add up to it.
     #[error("the revenue split must add up to 100%, but is {0}")]
     InvalidRevenueSplit(RevenueSplit),
+    #[error(transparent)]
+    Treasury(#[from] TreasuryError),
 }
 
 /// Accounts, prices and credit.
@@ -163,6 +167,8 @@ pub struct Metering {
     outdated_name_ids: Vec<String>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     hosting: hosting::Hosting,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    treasury: treasury::Treasury,
 }
 
 impl Metering {

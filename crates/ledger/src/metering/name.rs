@@ -16,7 +16,7 @@ use crate::view::RunView;
 
 pub(super) const MAX_MEMBER_NAME_LENGTH: usize = 64;
 /// The ephemeral key and the authenticator of a sealed box.
-const SEAL_OVERHEAD_BYTES: usize = 48;
+pub(super) const SEAL_OVERHEAD_BYTES: usize = 48;
 /// The lowest protocol version of a genesis whose sealed names all state their set of founders.
 const FIRST_FOUNDER_SET_VERSION: u32 = 34;
 
@@ -119,7 +119,49 @@ impl<'a> NameSealer<'a> {
     }
 }
 
+/// One founder's [`NameSealer`], encrypted for a treasurer. It can seal and compare names, but decrypts none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelegatedSealer {
+    author: PublicKey,
+    #[serde(with = "serde_bytes")]
+    sealed_keys: Vec<u8>,
+    #[serde(with = "serde_bytes")]
+    founder_set: Vec<u8>,
+}
+
+impl DelegatedSealer {
+    /// Returns `None` if `recipient` is not a valid key.
+    pub fn new(genesis: &Genesis, author: &SecretKey, recipient: &PublicKey) -> Option<Self> {
+        let NameSealer { keys, founder_set, .. } = NameSealer::new(genesis, author);
+        let seed = author.derive_secret("shapeshift delegated name keys v1", &(recipient, &keys));
+        let sealed_keys = recipient.seal_bytes(keys.as_flattened(), seed)?;
+        Some(Self { author: author.get_public_key(), sealed_keys, founder_set })
+    }
+
+    /// Whether a present founder has created it for the present founders.
+    pub(super) fn is_current(&self, genesis: &Genesis) -> bool {
+        genesis.founders.contains(&self.author)
+            && self.founder_set == encode_founder_set(genesis)
+            && self.sealed_keys.len() == SEAL_OVERHEAD_BYTES + 32 * genesis.founders.len()
+    }
+
+    pub(super) fn open_sealer<'a>(&self, genesis: &'a Genesis, recipient: &SecretKey) -> Option<NameSealer<'a>> {
+        let keys = recipient.unseal_bytes(&self.sealed_keys)?.as_chunks().0.to_vec();
+        Some(NameSealer {
+            author: self.author,
+            founders: &genesis.founders,
+            keys,
+            founder_set: self.founder_set.clone(),
+        })
+    }
+}
+
 impl SealedName {
+    /// Whether no slot is longer than those of [`NameSealer::seal_name`].
+    pub(super) fn has_bounded_slots(&self) -> bool {
+        self.slots.iter().all(|slot| slot.sealed_key.len() <= SEAL_OVERHEAD_BYTES + 32)
+    }
+
     /// Returns the name if `founder` is a founder's key and every tag belongs to that name. An author therefore cannot
     /// show a signer one name and address another account.
     pub fn decrypt_name(&self, genesis: &Genesis, founder: &SecretKey) -> Option<String> {

@@ -113,6 +113,7 @@ impl Metering {
     /// A new founder can neither read the existing names nor compare a new name with them.
     pub(crate) fn require_resealing(&mut self) {
         self.outdated_name_ids = self.names.keys().cloned().collect();
+        self.end_treasurer_appointment();
     }
 
     /// After a further replacement, too few founders might be able to read the names, and so to reseal them.

@@ -1,6 +1,6 @@
 //! An established connection of either endpoint.
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
 use noq::{AcceptUni, ConnectionError, ConnectionStats, OpenUni, PathId, Side, VarInt};
 
@@ -51,6 +51,20 @@ impl Connection {
                 Some((path.rtt(), path.is_relay()))
             }
         }
+    }
+
+    /// Returns the peer's address on a direct path, if there is one.
+    pub fn get_remote_ip(&self) -> Option<IpAddr> {
+        let address = match self {
+            Self::Direct(connection, _) => connection.path(PathId::ZERO)?.remote_address().ok()?,
+            Self::Traversing(connection) => {
+                let paths = connection.paths();
+                let path = paths.iter().min_by_key(|path| (path.is_relay(), !path.is_selected()))?;
+                let iroh::TransportAddr::Ip(address) = *path.remote_addr() else { return None };
+                address
+            }
+        };
+        Some(address.ip().to_canonical())
     }
 
     pub fn is_traversing(&self) -> bool {

@@ -15,6 +15,8 @@ use crate::settings::{Limits, NodeSettings};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlChange {
     Pause(Option<ManualPause>),
+    /// The result of an application.
+    Invitation(String),
     ThreadCount(Option<NonZeroUsize>),
     UploadBitsPerSecond(Option<u64>),
     MemoryBytes(Option<u64>),
@@ -28,6 +30,7 @@ impl ControlChange {
         let limits = &mut settings.limits;
         match self {
             Self::Pause(pause) => settings.pause = pause,
+            Self::Invitation(token) => settings.invitation = Some(token),
             Self::ThreadCount(count) => limits.thread_count = count,
             Self::UploadBitsPerSecond(rate) => limits.upload_bits_per_second = rate,
             Self::MemoryBytes(byte_count) => limits.memory_bytes = byte_count,

@@ -1,8 +1,9 @@
-//! A paused node: it has neither a network nor a stage in memory, and answers only the control socket.
+//! A paused or applying node: it has no stage in memory, and answers only the control socket.
 
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use shapeshift_protocol::status::Status;
 
 use super::Controls;
@@ -12,18 +13,20 @@ use crate::handle::{NodeMetrics, NodeStatus};
 use crate::stopped::StoppedNode;
 use crate::work_summary::WorkSummary;
 
-/// The process of a paused node.
+/// The process of a paused or applying node.
 pub struct Standby {
     controls: Arc<Controls>,
     /// What the stored ledger says.
     stored_status: NodeStatus,
+    /// What the node does apart from a pause.
+    activity: Mutex<String>,
 }
 
 impl Standby {
     pub fn new(controls: Arc<Controls>) -> Arc<Self> {
         let handover_failure = std::fs::read_to_string(controls.directory.get_handover_failure_path()).ok();
         let (mut status, identity) = (Status::default(), controls.identity);
-        let mut metrics = NodeMetrics { pid: std::process::id(), is_standby: true, ..NodeMetrics::default() };
+        let mut metrics = NodeMetrics { pid: std::process::id(), ..NodeMetrics::default() };
         if let Ok(Some(node)) = StoppedNode::read(&controls.directory) {
             status = Status { stage_index: node.get_stage_index(&identity), ..Status::from_ledger(&node.ledger) };
             metrics.work = WorkSummary::from_ledger(&node.ledger, identity).map(WorkSummary::without_assignment);
@@ -37,28 +40,38 @@ impl Standby {
             is_availability_unknown: true,
             ..status
         };
-        Arc::new(Self { controls, stored_status: NodeStatus { identity, addresses: Vec::new(), status, metrics } })
+        let stored_status = NodeStatus { identity, addresses: Vec::new(), status, metrics };
+        Arc::new(Self { controls, stored_status, activity: Mutex::new("starting".into()) })
     }
 
     pub fn get_status(&self) -> NodeStatus {
         let (mut reply, controls) = (self.stored_status.clone(), self.controls.get_state());
-        reply.status.activity = controls.pause_reason.clone().unwrap_or_else(|| "resuming".to_owned());
+        reply.status.activity = controls.pause_reason.clone().unwrap_or_else(|| self.activity.lock().clone());
+        reply.metrics.is_standby = controls.pause_reason.is_some();
         reply.metrics.controls = controls;
         reply
     }
 
-    /// Serves the control socket until no reason for the pause remains.
-    pub async fn wait_for_resumption(self: &Arc<Self>) -> Result<(), NodeError> {
-        let directory = &self.controls.directory.0;
-        let listener = Listener::bind(directory);
-        let listener = listener.map_err(NodeError::describe_io("create the control socket in", directory))?;
+    pub fn set_activity(&self, activity: String) {
+        *self.activity.lock() = activity;
+    }
+
+    /// Returns once no reason for the pause remains.
+    pub async fn wait_for_resumption(&self) {
         while self.controls.get_state().pause_reason.is_some() {
-            tokio::select! {
-                connection = listener.accept() => drop(tokio::spawn(self.clone().serve_request(connection))),
-                () = self.controls.wait_for_poll() => {}
-            }
+            self.controls.wait_for_poll().await;
         }
-        Ok(())
+    }
+
+    /// Serves the control socket until the future is dropped. Returns only a failure.
+    pub async fn serve_control(self: &Arc<Self>) -> NodeError {
+        let directory = &self.controls.directory.0;
+        match Listener::bind(directory) {
+            Ok(listener) => loop {
+                tokio::spawn(self.clone().serve_request(listener.accept().await));
+            },
+            Err(error) => NodeError::describe_io("create the control socket in", directory)(error),
+        }
     }
 
     async fn serve_request(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {

@@ -1,0 +1,91 @@
+//! Volunteers apply with one token, and founders or a vetter decide.
+
+use serde_json::{Value, json};
+
+use crate::founders::{generate_key, sign_by_majority, start_voters};
+use crate::harness::{Process, Workspace, wait_for};
+
+const FIRST_FOUNDER: &str = "--genesis genesis.json --key founder-0.key";
+const SECOND_FOUNDER: &str = "--genesis genesis.json --key founder-1.key";
+
+fn list_applications(workspace: &Workspace) -> Vec<Value> {
+    serde_json::from_str(&workspace.run_successfully(&format!("applications list --all --json {FIRST_FOUNDER}")))
+        .unwrap()
+}
+
+/// Returns the applicant's process and identity once it is in the queue.
+fn spawn_applicant(workspace: &Workspace, token: &str, name: &str, ip: &str) -> (Process, String) {
+    let process =
+        workspace.spawn_process(&format!("node --data-dir {name} --invite {token} --name {name} --listen {ip}:0"));
+    let status = workspace.wait_for_status(name, |status| status["activity"].to_string().contains("applying: pending"));
+    (process, status["identity"].as_str().unwrap().to_owned())
+}
+
+#[test]
+fn founders_and_a_vetter_decide_from_a_queue_that_marks_shared_networks() {
+    let workspace = Workspace::new();
+    let voters = start_voters(&workspace, "--replicas 2 --steps 1000000", "");
+    let token = workspace.run_successfully(&format!("invite --applications {FIRST_FOUNDER}"));
+    workspace.run_successfully(&format!("doctor --invite {token}"));
+    workspace.assert_exit_code(&format!("node --data-dir nameless --invite {token}"), &[2], "needs --name");
+    let [(alice, alice_key), (_bob, bob_key), (mut carol, carol_key), (_dave, dave_key)] =
+        [("alice", "127.0.0.1"), ("bob", "127.0.0.2"), ("carol", "127.0.1.1"), ("dave", "127.0.1.1")]
+            .map(|(name, ip)| spawn_applicant(&workspace, &token, name, ip));
+
+    // The queue outlasts its members' processes, and an applicant's.
+    drop((voters, alice));
+    let _voters = [0, 1, 2].map(|index| workspace.spawn_process(&format!("node --data-dir voter-{index}")));
+    workspace.wait_for_status("voter-0", |status| status["is_registered"] == true);
+    let applications = list_applications(&workspace);
+    let get_counts = |name: &str| {
+        let application = applications.iter().find(|application| application["name"] == name).unwrap();
+        let counts = ["members", "applicants"].map(|kind| &application[kind]);
+        json!(counts.map(|counts| [&counts["same_address_count"], &counts["same_subnet_count"]]))
+    };
+    let expected_counts = [json!([[3, 3], [0, 1]]), json!([[0, 3], [0, 1]]), json!([[0, 0], [1, 1]])];
+    assert_eq!(["alice", "bob", "carol"].map(get_counts), expected_counts);
+    let table = workspace.run_successfully(&format!("applications list {SECOND_FOUNDER}"));
+    assert!(
+        table.contains("! shares its address with members: 3") && table.contains("its subnet with members"),
+        "{table}"
+    );
+
+    let output = workspace.run_successfully(&format!("applications approve {alice_key} {bob_key} {FIRST_FOUNDER}"));
+    assert_eq!(output.matches("signed by 1 of 2 founders").count(), 2, "{output}");
+    workspace.run_successfully(&format!("applications approve {bob_key} {FIRST_FOUNDER}"));
+    workspace.wait_for_status("bob", |status| status["activity"].to_string().contains("signed by 1 of 2"));
+    assert_eq!(workspace.query_json("exposure", "voter-0").unwrap().to_string().matches(&bob_key).count(), 0);
+    workspace.run_successfully(&format!("applications approve {alice_key} {bob_key} {SECOND_FOUNDER}"));
+    let alice = workspace.spawn_process("node --data-dir alice");
+    for name in ["alice", "bob"] {
+        workspace.wait_for_status(name, |status| status["is_registered"] == true);
+    }
+    workspace.assert_failure(&format!("applications reject {bob_key} {FIRST_FOUNDER}"), "use `propose remove`");
+
+    let (vetter_key, vetter) = (generate_key(&workspace, "vetter"), "--genesis genesis.json --vetter-key vetter.key");
+    workspace.assert_failure(&format!("applications list {vetter}"), "neither a founder nor a vetter");
+    let appointment = sign_by_majority(&workspace, &format!("propose vetter {vetter_key} --quota 1 --stages 1"));
+    workspace.run_successfully(&format!("submit --data-dir voter-0 {appointment}"));
+    workspace.assert_failure(&format!("applications reject {carol_key} {vetter}"), "only a founder rejects");
+    workspace.run_successfully(&format!("applications reject {carol_key} {SECOND_FOUNDER}"));
+    assert_eq!(carol.wait_for_exit().code(), Some(12), "{}", carol.read_output());
+    workspace.assert_failure(&format!("applications approve {vetter_key} {vetter}"), "has not applied");
+    workspace.run_successfully(&format!("applications approve {dave_key} {vetter}"));
+    workspace.wait_for_status("dave", |status| status["stage_index"] == 1);
+
+    // A service repeats its token at every start, also after the revocation.
+    let revocation = sign_by_majority(&workspace, &format!("propose revoke {token}"));
+    workspace.run_successfully(&format!("submit --data-dir voter-0 {revocation}"));
+    let ledger_index = workspace.query_json("status", "voter-0").unwrap()["ledger_index"].as_u64();
+    for name in ["voter-1", "voter-2"] {
+        workspace.wait_for_status(name, |it| it["ledger_index"].as_u64() >= ledger_index);
+    }
+    workspace.assert_exit_code(&format!("node --data-dir erin --invite {token} --name erin"), &[12], "was revoked");
+    drop(alice);
+    let _alice = workspace.spawn_process(&format!("node --data-dir alice --invite {token}"));
+    workspace.wait_for_status("alice", |status| status["is_registered"] == true);
+    wait_for("three joined applicants", || {
+        let states = Vec::from_iter(list_applications(&workspace).iter().map(|it| it["state"].to_string()));
+        (states.len() == 4 && states.iter().filter(|state| state.contains("joined")).count() == 3).then_some(())
+    });
+}

@@ -1,0 +1,28 @@
+# The treasurer's key
+
+## Problem
+
+Revoking a leaked API key took two founders' signatures, and revoked all keys of the account. So did every new customer.
+
+## Names
+
+Names are sealed for the founders, and the ledger compares them by tags under keys that two founders share.
+
+| Option | Outcome |
+| --- | --- |
+| The treasurer seals names with its own key | The ledger cannot compare them with a founder's. A proposal that collects signatures for days could create a second "bob" |
+| A further slot in every name | Changes the stored format, and every appointment needs all names sealed again by a majority |
+| The appointment carries the proposing founder's tag keys, encrypted for the treasurer | Chosen. Its names equal that founder's byte for byte, so no rule about names changes |
+
+The tag keys test a guessed name but decrypt none. Statements therefore use a second copy of the name, encrypted for the
+treasurer, which it stores when it first names an account. A replacement of a founder changes the tag keys, so it ends
+the appointment.
+
+## A stolen key
+
+| It can | Bound |
+| --- | --- |
+| Revoke every API key | The founders remove it and add new keys |
+| Add an API key, and so spend a balance | Only in accounts that a treasurer created, whose first key it knew anyway |
+| Fill the ledger's 4,096 accounts, which are never deleted | Its quota, by default 1,000 keys |
+| Store a name that no founder can decrypt | The founders' commands then create no account until `propose reseal-names`, which renames it to its ID. No test covers this |
