@@ -18,7 +18,7 @@ from namespaces import (
 
 
 class Collective:
-    """Three founders without a network, a relay, three public voters, and nine volunteers behind NAT."""
+    """Three founders without a network, a relay, three public voters, and volunteers behind NAT."""
 
     def __init__(self, directory: Path, exit_stack: ExitStack) -> None:
         self.founder_guide, self.volunteer_guide = Guide("founder.md"), Guide("volunteer.md")
@@ -37,6 +37,10 @@ class Collective:
         ]
         self.vetted_volunteers, self.open_volunteers = volunteers[:6], volunteers[6:]
         self.nodes = self.voters + volunteers
+        self.applicants = [
+            Machine(create_home(internet, 20 + index, nat).host, directory / f"applicant-{index}")
+            for index, nat in enumerate([Nat.SYMMETRIC, Nat.UDP_BLOCKED])
+        ]
 
     def create_run(self) -> None:
         guide, founder = self.founder_guide, self.founders[0]
@@ -75,6 +79,28 @@ class Collective:
         patterns = ["--relay-only", "--max-upload", "TOKEN --data-dir [^ ]*$"]
         for volunteer, pattern, token in zip(self.open_volunteers, patterns, tokens, strict=False):
             volunteer.start_command(self.volunteer_guide.get_command(pattern, TOKEN=token))
+
+    def admit_applicants(self) -> None:
+        """Two founders connect their machines to the internet for the review."""
+        guide, reviewers = self.founder_guide, self.founders[:2]
+        token = reviewers[0].run_command(guide.get_command("invite --applications"))
+        identities = []
+        for applicant in self.applicants:
+            report = applicant.run_command(self.volunteer_guide.get_command("doctor", TOKEN=token))
+            assert "Reachable: yes, through the relay" in report
+            applicant.start_command(self.volunteer_guide.get_command("--name", TOKEN=token))
+            identities.append(applicant.wait_for_status(lambda status: "pending" in status["activity"])["identity"])
+        for reviewer in reviewers:
+            reviewer.namespace = self.relay.namespace
+        list_command = guide.get_command("applications list")
+        self.applicants[0].wait_for_status(
+            lambda _: "shares its subnet with members" in reviewers[0].run_command(list_command)
+        )
+        assert reviewers[1].run_command(list_command).count("the relay hides its address") == 1
+        for reviewer in reviewers:
+            reviewer.run_command(guide.get_command("applications approve", **{"PUBLIC_KEY...": " ".join(identities)}))
+        for applicant in self.applicants:
+            applicant.wait_for_status(lambda status: status["is_registered"])
 
     def execute_proposal(self, propose_command: str) -> None:
         proposer, signer = self.founders[:2]
@@ -136,6 +162,12 @@ def test_collective_follows_the_guides(tmp_path: Path) -> None:
         gateway.wait_for_status(
             lambda _: bool(re.search(r"alice +1 +4 +20 ", gateway.run_command(founder_usage_command)))
         )
+
+        volunteer.run_command(volunteer_guide.get_command("shapeshift pause"))
+        gateway.wait_for_status(lambda status: status["stages"][1]["available_replica_count"] == 5)
+        volunteer.run_command(volunteer_guide.get_command("shapeshift resume"))
+        gateway.wait_for_status(has_all_replicas)
+        collective.admit_applicants()
 
         volunteer.run_command(volunteer_guide.get_command("^mkdir"))
         volunteer.run_command(volunteer_guide.get_command("completions bash"))
