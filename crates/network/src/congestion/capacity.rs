@@ -13,6 +13,11 @@ const MAX_TRAIN_DURATION: Duration = Duration::from_millis(400);
 const MIN_TRAIN_GAP_SECONDS: f64 = 0.005;
 /// A shorter delivery counts as this long, because a token bucket passes a short burst at any rate.
 const MIN_DELIVERY_DURATION: Duration = Duration::from_millis(20);
+/// A timing error of 20 ms doubles the bound of a short delivery. So for `CONFIRMATION_RETENTION` after a delivery of this
+/// length has been queued for `MIN_CONFIRMING_DELAY`, a bound raises the estimate as if it had taken at least this long.
+const LONG_DELIVERY_DURATION: Duration = Duration::from_millis(200);
+const MIN_CONFIRMING_DELAY: Duration = Duration::from_millis(20);
+const CONFIRMATION_RETENTION: Duration = Duration::from_secs(30);
 /// Once a token bucket has been detected, a train up to this size counts as if it had taken `MAX_TRAIN_DURATION`.
 const MAX_TOKEN_BUCKET_BYTES: u64 = 256_000;
 /// The base round trip may include the transmission of two packets, which is then missing from a queueing delay.
@@ -58,6 +63,8 @@ pub(super) struct CapacityFilter {
     window_start_time: Instant,
     /// `None` until a path has raised the lower bound.
     fastest_path_id: Option<u64>,
+    /// When a long delivery was last queued, and the lower bound at that time.
+    confirmation: Option<(Instant, f64)>,
     excess_train_count: u64,
     /// The start of the last excess train, and the path that acknowledged it.
     last_excess: Option<(Instant, u64)>,
@@ -65,6 +72,8 @@ pub(super) struct CapacityFilter {
     is_excess_shared: bool,
     is_saturated: bool,
     pub has_token_bucket: bool,
+    /// Only the uplink's estimate sets the pacing rate, so only there does an error in a bound cause a larger one.
+    pub is_uplink: bool,
 }
 
 impl CapacityFilter {
@@ -77,10 +86,12 @@ impl CapacityFilter {
             window_start_time: now,
             excess_train_count: 0,
             fastest_path_id: None,
+            confirmation: None,
             last_excess: None,
             is_excess_shared: false,
             is_saturated: false,
             has_token_bucket: false,
+            is_uplink: false,
         }
     }
 
@@ -97,7 +108,7 @@ impl CapacityFilter {
     /// Replaces all bounds by `rate`.
     pub fn set_capacity(&mut self, now: Instant, rate: f64) {
         (self.max_rates, self.window_start_time) = ([0.0, rate], now);
-        (self.pending_bound, self.is_saturated) = (None, true);
+        (self.pending_bound, self.confirmation, self.is_saturated) = (None, None, true);
     }
 
     pub fn record_sent(&mut self, now: Instant, byte_count: u64) -> TrainPosition {
@@ -122,7 +133,8 @@ impl CapacityFilter {
         let send_duration = ack.packet.send_time - position.start_time;
         let is_burst = self.has_token_bucket && position.byte_count < MAX_TOKEN_BUCKET_BYTES;
         let min_duration = if is_burst { MAX_TRAIN_DURATION } else { MIN_DELIVERY_DURATION };
-        let rate = byte_count / (send_duration + max_delay).max(min_duration).as_secs_f64();
+        let duration = (send_duration + max_delay).max(min_duration);
+        let rate = self.limit_increase(now, byte_count, duration, ack.delay);
         if rate > self.get_lower_bound() {
             self.fastest_path_id = Some(ack.path_id);
         }
@@ -141,6 +153,19 @@ impl CapacityFilter {
             self.is_excess_shared |= self.is_fastest_path(ack.path_id)
                 || previous.is_some_and(|(time, id)| id != ack.path_id && now - time < SHARED_EXCESS_DURATION);
         }
+    }
+
+    /// Returns the bound from a delivery of `byte_count` in `duration`, whose last packet was queued for `delay`.
+    fn limit_increase(&mut self, now: Instant, byte_count: f64, duration: Duration, delay: Duration) -> f64 {
+        let (rate, lower_bound) = (byte_count / duration.as_secs_f64(), self.get_lower_bound());
+        self.confirmation.take_if(|(time, bound)| {
+            now - *time > CONFIRMATION_RETENTION || lower_bound > SIGNIFICANT_INCREASE * *bound
+        });
+        if self.is_uplink && duration >= LONG_DELIVERY_DURATION && delay >= MIN_CONFIRMING_DELAY {
+            self.confirmation = Some((now, lower_bound));
+        }
+        let max_rate = lower_bound.max(byte_count / LONG_DELIVERY_DURATION.as_secs_f64());
+        if self.confirmation.is_some() { rate.min(max_rate) } else { rate }
     }
 
     pub fn record_loss(&mut self, byte_count: u64) {

@@ -39,6 +39,8 @@ struct Simulation {
     next_packet_number: u64,
     link_rate: f64,
     buffer_duration: Duration,
+    /// After an idle period, the link passes the bytes of this duration at once.
+    token_duration: Duration,
     jitter: Duration,
     /// Acknowledgements wait in a queue whose length varies between this and twice this.
     reverse_delay: Duration,
@@ -77,6 +79,7 @@ impl Simulation {
             next_packet_number: 0,
             link_rate: link_megabits * MEGABIT,
             buffer_duration: Duration::from_secs(4),
+            token_duration: Duration::ZERO,
             jitter: Duration::ZERO,
             reverse_delay: Duration::ZERO,
             receive_rate: 0.0,
@@ -99,7 +102,8 @@ impl Simulation {
     fn send_burst(&mut self, path_indices: &[usize], byte_count: u64) -> BurstReport {
         self.now += Duration::from_secs(2);
         let start_time = self.now;
-        let (mut link_idle_time, mut next_send_time, mut max_uplink_delay) = (start_time, start_time, Duration::ZERO);
+        let (mut link_idle_time, mut next_send_time, mut max_uplink_delay) =
+            (start_time - self.token_duration, start_time, Duration::ZERO);
         let mut feedback = BTreeMap::new();
         let (slice_count, mut sent_count, mut lost_count) = (byte_count / SLICE_BYTES, 0, 0);
         let get_duration = |rate: f64| Duration::from_secs_f64(SLICE_BYTES as f64 / rate);
@@ -127,8 +131,9 @@ impl Simulation {
 
                 let is_lost = link_idle_time - now > self.buffer_duration;
                 if !is_lost {
-                    link_idle_time = link_idle_time.max(now) + get_duration(self.link_rate);
-                    path.idle_times[0] = path.idle_times[0].max(link_idle_time) + get_duration(path.downlink_rate);
+                    link_idle_time = link_idle_time.max(now - self.token_duration) + get_duration(self.link_rate);
+                    path.idle_times[0] =
+                        path.idle_times[0].max(link_idle_time).max(now) + get_duration(path.downlink_rate);
                 }
                 max_uplink_delay = max_uplink_delay.max(link_idle_time - now);
                 let reverse_delay = self.reverse_delay.mul_f64(1.0 + ((now - start_time).as_secs_f64() / 1.3).fract());
@@ -305,6 +310,18 @@ fn queue_on_the_own_downlink_does_not_lower_the_estimate() {
     simulation.send_for_seconds(&[0, 1], 8.0);
     let report = simulation.send_for_seconds(&[0, 1], 8.0);
     assert!(report.max_uplink_delay < Duration::from_millis(250), "{report:?}");
+}
+
+#[test]
+fn short_token_bucket_does_not_raise_the_estimate_of_a_sender_with_long_bursts() {
+    let mut simulation = Simulation::new(100.0, &[80, 80]);
+    simulation.token_duration = Duration::from_millis(20);
+    simulation.send_for_seconds(&[0, 1], 15.0);
+    for seconds in [0.13, 3.0, 0.13, 0.13, 1.0, 0.13, 3.0] {
+        simulation.send_for_seconds(&[0, 1], seconds);
+        let estimate = simulation.get_relative_estimate();
+        assert!((0.95..1.2).contains(&estimate), "{estimate} after a burst of {seconds} s");
+    }
 }
 
 #[test]

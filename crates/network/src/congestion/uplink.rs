@@ -104,8 +104,10 @@ pub(crate) struct UplinkEstimator {
 
 impl UplinkEstimator {
     pub fn new(now: Instant) -> Self {
+        let mut filter = CapacityFilter::new(now);
+        filter.is_uplink = true;
         Self {
-            filter: CapacityFilter::new(now),
+            filter,
             overload: OverloadDetector::default(),
             previous_capacity: None,
             sustained_rate: 0.0,
