@@ -17,7 +17,6 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use shapeshift_kernels::{
     Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, WriteMode, multiply_add_matrices, multiply_packed,
-    multiply_with_precision,
 };
 
 use self::frame::{HEADER_BYTE_COUNT, split_frames};
@@ -90,9 +89,19 @@ impl WhitenedCodec {
         shards: &[Range<usize>],
     ) -> (Vec<Vec<u8>>, Residual) {
         let blocks = join_ranges(shards.iter().cloned());
-        let tiles = list_tiles(&self.matrices, &blocks).into_par_iter();
-        let (codes, errors): (Vec<_>, Vec<_>) =
-            tiles.map(|tile| self.encode_tile(parent, gradient, residual, &Tile { offsets: [0; 3], ..tile })).unzip();
+        let mut tiles = list_tiles(&self.matrices, &blocks);
+        tiles.iter_mut().for_each(|tile| tile.offsets = [0; 3]);
+        let matrix_tiles = tiles.par_chunk_by(|left, right| left.matrix_index == right.matrix_index);
+        let encoded_tiles = matrix_tiles.flat_map(|tiles| {
+            let subspace = Subspace::find_in_state(parent, &tiles[0]);
+            // Only this replica computes the products with them, so their bits may depend on the CPU.
+            let pack_matrix = |matrix| PackedMatrix::new(matrix, parent.get_weights().get_training_precision());
+            let directions =
+                rayon::join(|| pack_matrix(subspace.get_view().transpose()), || pack_matrix(subspace.get_view()));
+            let feedback = (residual, self.feedback_factor * subspace.clipping_factor);
+            tiles.par_iter().map(move |tile| self.encode_tile(gradient, &directions, feedback, tile))
+        });
+        let (codes, errors): (Vec<_>, Vec<_>) = encoded_tiles.unzip();
         let codes = Codes::concatenate_all(&codes);
         let get_offsets = |block| get_section_lengths(&list_tiles(&self.matrices, &(blocks.start..block)));
         let create_frame =
@@ -102,34 +111,29 @@ impl WhitenedCodec {
 
     fn encode_tile(
         &self,
-        parent: &StageState,
         gradient: &GradientSum,
-        residual: &Residual,
+        (transposed_directions, directions): &(PackedMatrix, PackedMatrix),
+        (residual, feedback_factor): (&Residual, f32),
         tile: &Tile,
     ) -> (Codes, Residual) {
         let (mut codes, mut errors) = (Codes::default(), Residual::default());
-        // Only this replica computes these products, so their bits may depend on the CPU.
-        let precision = parent.get_weights().get_training_precision();
         let (matrix, unit_count) = (tile.matrix, tile.units.len());
-        let subspace = Subspace::find_in_state(parent, tile);
         let mut values = matrix.read_units(gradient.get_values(matrix.layout.get_range()), tile.units.clone());
-        add_residual_to_nonzero_units(residual, tile, self.feedback_factor * subspace.clipping_factor, &mut values);
+        add_residual_to_nonzero_units(residual, tile, feedback_factor, &mut values);
         let mut coefficients = Buffer::allocate(unit_count * matrix.direction_count);
-        multiply_with_precision(
+        multiply_packed(
             MatrixViewMut::new(&mut coefficients, unit_count, matrix.direction_count),
             MatrixView::new(&values, unit_count, matrix.width),
-            subspace.get_view().transpose(),
+            transposed_directions,
             WriteMode::Overwrite,
-            precision,
         );
         let mut negated = Buffer::copy_from(&coefficients);
         scale_values(&mut negated, -1.0);
-        multiply_with_precision(
+        multiply_packed(
             MatrixViewMut::new(&mut values, unit_count, matrix.width),
             MatrixView::new(&negated, unit_count, matrix.direction_count),
-            subspace.get_view(),
+            directions,
             WriteMode::Add,
-            precision,
         );
         codes.quantize_tile(tile, &coefficients, &mut values, self.relative_step);
         errors.add_errors(tile, &values);
