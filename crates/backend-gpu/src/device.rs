@@ -161,6 +161,15 @@ impl Device for GpuDevice {
         }
     }
 
+    fn restrict_weight_tape(&self, state: &Self::State, tape: &mut Self::WeightTape, value_indices: Range<usize>) {
+        let Placed::Device(tape) = tape else { return };
+        let layout = state.get_weights().get_layout();
+        let value_indices = layout.extend_to_matrices(&value_indices);
+        let is_needed = |index: usize| value_indices.contains(&layout.get_matrices()[index].offset);
+        tape.products.retain(|(index, _)| is_needed(*index));
+        tape.embedding.take_if(|_| !is_needed(0));
+    }
+
     fn complete_values<'a>(
         &self,
         sum: &'a mut Self::GradientSum,

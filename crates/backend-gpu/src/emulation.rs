@@ -131,8 +131,8 @@ impl Device for EmulatedGpu {
     type State = Arc<StageState>;
     type Update = PartialUpdate;
     type Tape = EmulatedTape;
-    /// The row count.
-    type WeightTape = usize;
+    /// The operations of the weight gradients.
+    type WeightTape = f64;
     type GradientSum = EmulatedSum;
     type Cache = KeyValueCache;
 
@@ -201,11 +201,11 @@ impl Device for EmulatedGpu {
         Ok(EmulatedTape { row_count: state.get_weights().check_forward_input(input)?, marker: None })
     }
 
-    fn run_backward(&self, state: &Self::State, tape: EmulatedTape, _: &[f32]) -> Result<(Buffer, usize), JobError> {
+    fn run_backward(&self, state: &Self::State, tape: EmulatedTape, _: &[f32]) -> Result<(Buffer, f64), JobError> {
         let sizes = get_sizes(state, tape.row_count);
         let repeated_operations = if tape.marker.is_some() { 0.0 } else { sizes.forward_operations };
         self.occupy_gpu(self.profile.estimate_pass_seconds(repeated_operations + sizes.backward_operations));
-        Ok((self.create_rows(state, tape.row_count, ACTIVATION_GRADIENT_RMS), tape.row_count))
+        Ok((self.create_rows(state, tape.row_count, ACTIVATION_GRADIENT_RMS), sizes.weight_gradient_operations))
     }
 
     fn compute_loss(
@@ -214,23 +214,29 @@ impl Device for EmulatedGpu {
         input: StageInput,
         targets: &[u32],
         _: f32,
-    ) -> Result<(f64, Buffer, usize), JobError> {
+    ) -> Result<(f64, Buffer, f64), JobError> {
         let row_count = state.get_weights().check_loss_input(input, targets)?;
         let sizes = get_sizes(state, row_count);
         self.occupy_gpu(self.profile.estimate_pass_seconds(sizes.forward_operations + sizes.backward_operations));
         let uniform_loss = (state.get_weights().get_config().vocabulary_size as f64).ln();
-        Ok((row_count as f64 * uniform_loss, self.create_rows(state, row_count, ACTIVATION_GRADIENT_RMS), row_count))
+        let gradient = self.create_rows(state, row_count, ACTIVATION_GRADIENT_RMS);
+        Ok((row_count as f64 * uniform_loss, gradient, sizes.weight_gradient_operations))
     }
 
     fn create_sum(&self, state: &Self::State, _: usize) -> Result<EmulatedSum, JobError> {
         Ok(EmulatedSum { state: state.clone(), window: None })
     }
 
-    fn add_microbatch(&self, sum: &mut EmulatedSum, row_count: usize) -> Result<(), JobError> {
-        self.occupy_gpu(
-            self.profile.estimate_pass_seconds(get_sizes(&sum.state, row_count).weight_gradient_operations),
-        );
+    fn add_microbatch(&self, sum: &mut EmulatedSum, operation_count: f64) -> Result<(), JobError> {
+        sum.window = None;
+        self.occupy_gpu(self.profile.estimate_pass_seconds(operation_count));
         Ok(())
+    }
+
+    fn restrict_weight_tape(&self, state: &Self::State, operation_count: &mut f64, value_indices: Range<usize>) {
+        let layout = state.get_weights().get_layout();
+        let value_count = layout.extend_to_matrices(&value_indices).len();
+        *operation_count *= value_count as f64 / layout.get_trainable_value_count().max(1) as f64;
     }
 
     fn complete_values<'a>(

@@ -1,12 +1,11 @@
 //! Compute threads: one priority queue and its workers for each job lane, and a thread that frees memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex};
 use shapeshift_backend_gpu::take_busy_duration;
 use shapeshift_model::compute::Garbage;
 use shapeshift_platform::process::{get_thread_cpu_time, lower_thread_priority};
@@ -14,11 +13,14 @@ use shapeshift_protocol::io::{Input, JobLane, JobPriority, ScheduledJob};
 
 use crate::backend::NodeBackend;
 use crate::handle::NodeHandle;
+use crate::job_queue::JobQueue;
 
 /// Added to the nice value of compute threads, so that the network thread runs first on a busy machine.
 const COMPUTE_NICE_INCREMENT: i32 = 5;
 /// Inference gets most of a core that it shares with a training pass.
 const INFERENCE_NICE_INCREMENT: i32 = 1;
+/// A GPU node's idle jobs get only the CPU time that its update leaves.
+const IDLE_NICE_INCREMENT: i32 = 19;
 /// The further workers of a GPU node's pipeline lane. With them, the CPU's codecs overlap the GPU's passes.
 const AUXILIARY_WORKER_COUNT: usize = 2;
 
@@ -71,11 +73,16 @@ impl ComputePool {
     /// Queues `job`. A lane's threads start with its first job.
     pub fn submit_job(&mut self, job: ScheduledJob) -> io::Result<()> {
         if !self.lanes.contains_key(&job.lane) {
-            self.start_worker(job.lane, |_, _| true)?;
+            let nice_increment =
+                if job.lane == JobLane::Inference { INFERENCE_NICE_INCREMENT } else { COMPUTE_NICE_INCREMENT };
+            self.start_worker(job.lane, nice_increment, |job, backend| !is_idle_gpu_job(job, backend))?;
         }
-        if !self.has_auxiliary_workers && is_gpu_pass(&job, &*self.backend) {
+        if !self.has_auxiliary_workers && job.lane == JobLane::Pipeline && has_gpu(&*self.backend) {
             self.has_auxiliary_workers = true;
-            (0..AUXILIARY_WORKER_COUNT).try_for_each(|_| self.start_worker(job.lane, is_gpu_pass))?;
+            for _ in 0..AUXILIARY_WORKER_COUNT {
+                self.start_worker(job.lane, COMPUTE_NICE_INCREMENT, is_gpu_pass)?;
+            }
+            self.start_worker(job.lane, IDLE_NICE_INCREMENT, is_idle_gpu_job)?;
         }
         self.lanes[&job.lane].push_job(job.priority, job);
         Ok(())
@@ -84,6 +91,7 @@ impl ComputePool {
     fn start_worker(
         &mut self,
         lane: JobLane,
+        nice_increment: i32,
         accepts_job: fn(&ScheduledJob, &dyn NodeBackend) -> bool,
     ) -> io::Result<()> {
         let (queue, handle, backend) =
@@ -91,8 +99,6 @@ impl ComputePool {
         let (thread_count, slowdown) =
             (if matches!(lane, JobLane::Chunk | JobLane::Data) { 1 } else { self.thread_count.get() }, self.slowdown);
         std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
-            let nice_increment =
-                if lane == JobLane::Inference { INFERENCE_NICE_INCREMENT } else { COMPUTE_NICE_INCREMENT };
             lower_thread_priority(nice_increment);
             // A pool shared between lanes could make a forward pass steal, and wait for, a whole fold.
             let _pool = rayon::ThreadPoolBuilder::new()
@@ -102,7 +108,7 @@ impl ComputePool {
                 .build()
                 .inspect_err(|error| tracing::warn!(%error, thread_count, "cannot start compute threads"));
             while let Some(job) = queue.wait_for_job(|job| accepts_job(job, &*backend)) {
-                let start_time = Instant::now();
+                let (start_time, priority) = (Instant::now(), job.priority);
                 let start_cpu_time = (slowdown > 1.0).then(get_thread_cpu_time);
                 let mut result = job.run(&*backend);
                 // Stretching the wall time would also multiply the time that the thread waited for a core.
@@ -111,6 +117,7 @@ impl ComputePool {
                     std::thread::sleep(duration.saturating_sub(start_time.elapsed()));
                 }
                 result.duration = take_busy_duration().unwrap_or_else(|| start_time.elapsed());
+                queue.finish_job(priority, result.duration);
                 handle.send_input(Input::JobFinished(result));
             }
         })?;
@@ -125,61 +132,13 @@ impl Drop for ComputePool {
 }
 
 fn is_gpu_pass(job: &ScheduledJob, backend: &dyn NodeBackend) -> bool {
-    job.is_independent && backend.get_device_status().gpu_name.is_some()
+    job.is_independent && has_gpu(backend)
 }
 
-/// A blocking queue that is ordered by priority, then by arrival. `None` means closed.
-struct JobQueue<T> {
-    jobs: Mutex<Option<BTreeMap<JobPriority, VecDeque<T>>>>,
-    changed: Condvar,
+fn is_idle_gpu_job(job: &ScheduledJob, backend: &dyn NodeBackend) -> bool {
+    job.lane == JobLane::Pipeline && job.priority == JobPriority::Idle && has_gpu(backend)
 }
 
-impl<T> Default for JobQueue<T> {
-    fn default() -> Self {
-        Self { jobs: Mutex::new(Some(BTreeMap::new())), changed: Condvar::new() }
-    }
-}
-
-impl<T> JobQueue<T> {
-    fn push_job(&self, priority: JobPriority, job: T) {
-        if let Some(jobs) = self.jobs.lock().as_mut() {
-            jobs.entry(priority).or_default().push_back(job);
-        }
-        self.changed.notify_all();
-    }
-
-    fn wait_for_job(&self, accepts_job: impl Fn(&T) -> bool) -> Option<T> {
-        let take_job = |jobs: &mut VecDeque<T>| jobs.remove(jobs.iter().position(&accepts_job)?);
-        let mut jobs = self.jobs.lock();
-        loop {
-            if let Some(job) = jobs.as_mut()?.values_mut().find_map(take_job) {
-                return Some(job);
-            }
-            self.changed.wait(&mut jobs);
-        }
-    }
-
-    fn close(&self) {
-        *self.jobs.lock() = None;
-        self.changed.notify_all();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn orders_jobs_by_priority_then_arrival() {
-        let queue = JobQueue::default();
-        let priorities = [JobPriority::Idle, JobPriority::Deferred, JobPriority::Deferred];
-        for (index, priority) in priorities.into_iter().chain([JobPriority::CriticalPath]).enumerate() {
-            queue.push_job(priority, index);
-        }
-        queue.push_job(JobPriority::Deferred, 4);
-        assert_eq!(queue.wait_for_job(|job| *job == 4), Some(4));
-        assert_eq!([(); 4].map(|()| queue.wait_for_job(|_| true).unwrap()), [3, 1, 2, 0]);
-        queue.close();
-        assert_eq!(queue.wait_for_job(|_| true), None);
-    }
+fn has_gpu(backend: &dyn NodeBackend) -> bool {
+    backend.get_device_status().gpu_name.is_some()
 }

@@ -25,6 +25,7 @@ mod handle;
 mod history;
 mod import;
 mod inspection;
+mod job_queue;
 mod machine_claim;
 mod memory;
 mod overview;

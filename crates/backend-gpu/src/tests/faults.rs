@@ -255,3 +255,22 @@ fn stored_id_selects_no_other_device() {
     let status = GpuDevice::new("vulkan:1".parse().unwrap()).get_status();
     assert!(status.gpu_name.is_none() && status.fallback.unwrap().contains("there is no GPU vulkan:0"));
 }
+
+#[test]
+fn add_only_the_matrices_of_a_restricted_weight_tape() {
+    let (device, config) = (GpuDevice::open(get_test_adapter()).unwrap(), create_irregular_config());
+    let (state, rows) = (create_state(&config, 2), ExampleRows::new(&config, 37, 0));
+    let layout = state.get_weights().get_layout();
+    let (all_indices, matrix_indices) = (0..layout.get_trainable_value_count(), layout.get_matrices()[2].get_range());
+    let [mut expected, actual] =
+        [all_indices.clone(), matrix_indices.start + 1..matrix_indices.start + 2].map(|indices| {
+            let mut sum = device.create_sum(&state, 0).unwrap();
+            let (.., mut tape) = device.compute_loss(&state, rows.get_input(&state), &rows.tokens, 1.0).unwrap();
+            device.restrict_weight_tape(&state, &mut tape, indices);
+            device.add_microbatch(&mut sum, tape).unwrap();
+            device.complete_values(&mut sum, all_indices.clone()).unwrap().as_slice().to_vec()
+        });
+    expected[..matrix_indices.start].fill(0.0);
+    expected[matrix_indices.end..].fill(0.0);
+    assert!(actual == expected && actual.iter().any(|value| *value != 0.0));
+}

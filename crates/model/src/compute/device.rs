@@ -90,6 +90,9 @@ pub trait Device: Send + Sync {
 
     fn add_microbatch(&self, sum: &mut Self::GradientSum, tape: Self::WeightTape) -> Result<(), JobError>;
 
+    /// May drop the products of `tape` for the matrices outside `value_indices`, so that adding it takes less time.
+    fn restrict_weight_tape(&self, _state: &Self::State, _tape: &mut Self::WeightTape, _value_indices: Range<usize>) {}
+
     /// Returns the values of `sum` at `value_indices` in host memory. Other values may be incomplete or absent.
     fn complete_values<'a>(
         &self,

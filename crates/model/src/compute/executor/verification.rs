@@ -149,16 +149,22 @@ impl<D: Device> Executor<D> {
         Ok(mean_squares.get(mean_squares.len() / 2).map_or(0.0, |mean_square| mean_square.sqrt()))
     }
 
-    /// Adds the weight gradient of `microbatch` to `sum`, and returns the sketch of `sum`.
+    /// Adds the weight gradient of `microbatch` to `sum`, and returns the sketch of `sum`. Unless `needs_all_values`,
+    /// only the projected values of `sum` are complete.
     fn extend_sketched_sum(
         &self,
         config: StageConfig,
         (state, sum): (&D::State, &mut D::GradientSum),
         microbatch: &MicrobatchInputs,
         ShardProjection { blocks, seed }: &ShardProjection,
+        needs_all_values: bool,
     ) -> Result<Sketch, JobError> {
         let codec = config.create_gradient_codec();
-        self.device.add_microbatch(sum, self.recompute_backward(config, state, microbatch)?.1)?;
+        let (_, mut tape) = self.recompute_backward(config, state, microbatch)?;
+        if !needs_all_values {
+            self.device.restrict_weight_tape(state, &mut tape, codec.get_value_indices(blocks.clone()));
+        }
+        self.device.add_microbatch(sum, tape)?;
         let gradient = self.device.complete_values(sum, codec.get_value_indices(blocks.clone()))?;
         Ok(Sketch::from_values(&codec.read_values(gradient, blocks.clone()), *seed))
     }
@@ -166,7 +172,7 @@ impl<D: Device> Executor<D> {
     pub(super) fn execute_sketch(&self, config: StageConfig, job: &SketchJob) -> Result<Sketch, JobError> {
         let state = self.get_pass_state(config, &job.state)?;
         let mut sum = self.resources.take_optional(&job.sum)?.map_or_else(|| self.device.create_sum(&state, 0), Ok)?;
-        let sketch = self.extend_sketched_sum(config, (&state, &mut sum), &job.microbatch, &job.projection)?;
+        let sketch = self.extend_sketched_sum(config, (&state, &mut sum), &job.microbatch, &job.projection, false)?;
         self.resources.put_transient(&job.sum, sum);
         Ok(self.fault_injector.alter_sketch(sketch))
     }
@@ -247,7 +253,7 @@ impl<D: Device> Executor<D> {
                 let (layout, term_noise) = (D::get_host_state(&state).get_weights().get_layout(), Cell::new(0.0));
                 let recompute_term = |state: &D::State| {
                     let sum = &mut self.device.create_sum(state, 0)?;
-                    let term = self.extend_sketched_sum(config, (state, sum), microbatch, projection)?;
+                    let term = self.extend_sketched_sum(config, (state, sum), microbatch, projection, true)?;
                     let typical_norm = self.compute_typical_value(layout, sum)? * (values.len() as f64).sqrt();
                     term_noise.set(GRADIENT_NOISE_FACTOR * get_rounding_errors(config.model).tolerance * typical_norm);
                     let sum_error = CANCELLATION_TOLERANCE * sketches.iter().map(Sketch::compute_norm).sum::<f64>();
