@@ -119,10 +119,7 @@ def summarize_run(arguments: argparse.Namespace) -> dict[str, Any]:
     step_seconds = (saves[steps[-1]] - saves[steps[0] - 1]) / len(steps)
     rate = estimate["saved_tokens_per_second"] * estimate["step_seconds"] / step_seconds
 
-    # The busiest stage's uplinks would be full at the limit. Its bytes are the expected payload and 5% for headers.
-    max_upload = max(stage["upload_bits_per_second"] for stage in estimate["stages"])
-    uplink = read_uplink_bits_per_second(arguments.scenario)
-    link_limit = estimate["saved_tokens_per_second"] * uplink / max_upload
+    uplink, link_limit = read_uplink_bits_per_second(arguments.scenario), estimate["link_limit_tokens_per_second"]
     stage_steps = [(step, stage["stage_index"]) for step in steps for stage in estimate["stages"]]
     phases = [(times[*key, "contributed"], times[*key, "gathered"]) for key in stage_steps]
     waits = [max(gathered) - start for contributed, gathered in phases for start in contributed]

@@ -48,6 +48,8 @@ pub struct StageEstimate {
 #[derive(Serialize)]
 pub struct RunEstimate {
     pub saved_tokens_per_second: f64,
+    /// The rate at which all links of the slowest stage would be full.
+    pub link_limit_tokens_per_second: f64,
     pub step_seconds: f64,
     pub training_seconds: f64,
     /// The fraction of all stages' passes that run on stale weights.
@@ -64,6 +66,14 @@ fn get_thread_count(profile: &NodeProfile) -> usize {
 
 fn count_replica_microbatches(config: &RunConfig, stage_index: usize) -> f64 {
     f64::from(config.get_microbatch_count()) / config.placement.get_formation_size(stage_index) as f64
+}
+
+/// Returns the payload that all replicas of a stage upload in one step.
+fn count_stage_upload_bytes(config: &RunConfig, stage_index: usize) -> f64 {
+    let (sizes, replica_count) =
+        (UploadSizes::new(config, stage_index), config.placement.get_formation_size(stage_index));
+    let tensor_bytes = f64::from(config.get_microbatch_count()) * (sizes.forward_bytes + sizes.backward_bytes);
+    tensor_bytes + 2.0 * (replica_count - 1) as f64 * sizes.gradient_bytes
 }
 
 fn estimate_speed(
@@ -135,10 +145,8 @@ fn estimate_stage(
             available_bytes / 1_000_000
         );
     }
-    let (sizes, microbatch_count) =
-        (UploadSizes::new(config, stage_index), count_replica_microbatches(config, stage_index));
-    let reduction_bytes = 2.0 * (1.0 - 1.0 / profiles.len() as f64) * sizes.gradient_bytes;
-    let upload_bytes = microbatch_count * (sizes.forward_bytes + sizes.backward_bytes) + reduction_bytes;
+    let microbatch_count = count_replica_microbatches(config, stage_index);
+    let upload_bytes = count_stage_upload_bytes(config, stage_index) / profiles.len() as f64;
     let durations = profiles.iter().map(|profile| estimate_speed(config, stage_index, profile, 1.0).microbatch_seconds);
     Ok(StageEstimate {
         stage_index,
@@ -177,6 +185,12 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<R
         all_stale_config.training.stale_microbatch_fraction = None;
         step_seconds = step_seconds.max(project_seconds(&all_stale_config, SHARED_DOWNLINK_EFFICIENCY));
     }
+    let link_durations = stages.iter().enumerate().map(|(index, profiles)| {
+        let rates = profiles.iter().map(|profile| estimate_speed(config, index, profile, 1.0).uplink_bytes_per_second);
+        count_stage_upload_bytes(config, index) / rates.sum::<f64>()
+    });
+    let link_limit_tokens_per_second =
+        config.training.batch_tokens as f64 / link_durations.fold(f64::EPSILON, f64::max);
     let stages =
         stages.iter().enumerate().map(|(index, profiles)| estimate_stage(config, index, profiles, step_seconds));
     let stale_stage_indices = (0..config.model.stage_count).filter(|index| config.get_max_lag(*index) > 0);
@@ -188,6 +202,7 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<R
     Ok(RunEstimate {
         stale_microbatch_fraction,
         saved_tokens_per_second,
+        link_limit_tokens_per_second,
         equivalent_tokens_per_second: share * saved_tokens_per_second,
         share_factors,
         step_seconds,
