@@ -283,8 +283,10 @@ pub enum JobLane {
     Pipeline,
     /// Inference and validation, which must not wait for a long pass.
     Inference,
-    /// Reductions, updates, folds and snapshots.
+    /// Updates, folds and snapshots.
     State,
+    /// Sums and checks the shards of a striped gradient, which peers must not wait for while a matrix is updated.
+    Reduction,
     /// Snapshots and spooled files for learners, which must not wait for a long update.
     Transfer,
     /// Reads, compresses and verifies the chunks of a transfer, on one thread.
@@ -303,7 +305,7 @@ pub enum JobPriority {
         is_deferred: bool,
     },
     Deferred,
-    /// No step waits for the job, so its age is no sign of a straggler.
+    /// No step waits for the job, so its age is no sign of a straggler. It does not start in a short gap between other jobs.
     Idle,
 }
 

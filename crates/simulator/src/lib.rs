@@ -104,6 +104,8 @@ pub struct Statistics {
     pub false_evidence_count: u64,
     /// Transfer files that failed their check at the source.
     pub corruption_count: u64,
+    /// The messages with a sum whose owner has delegated its broadcast.
+    pub delegated_sum_count: u64,
     /// Runs whose minorities kept running behind cut links.
     pub partial_partition_count: u64,
     /// Restarts of a voter that needed a quorum of witnesses.
@@ -144,6 +146,7 @@ impl Statistics {
         self.false_offer_count += other.false_offer_count;
         self.false_evidence_count += other.false_evidence_count;
         self.corruption_count += other.corruption_count;
+        self.delegated_sum_count += other.delegated_sum_count;
         self.partial_partition_count += other.partial_partition_count;
         self.witnessed_restart_count += other.witnessed_restart_count;
         self.rejected_message_count += other.rejected_message_count;

@@ -36,6 +36,7 @@ fn keep_every_promise_with_overlapped_steps() {
     let (totals, failures) = simulate_seeds(0..450, options);
     assert_eq!(failures, [], "replay with the example `simulate --overlap-steps --trace --first-seed N`");
     assert!(totals.overlapped_rotation_count > 500 && totals.catch_up_count > 300, "too little happened: {totals:?}");
+    assert!(totals.delegated_sum_count > 1000, "too few sums were delegated: {totals:?}");
     assert!(totals.unreported_loss_count < 25, "too many seeds skipped the liveness phase: {totals:?}");
     let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(PlantedBug::AcceptOldEpoch), ..options });
     let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Consistency).count();

@@ -310,7 +310,7 @@ impl Context<'_> {
 
     fn schedule_job(&mut self, mut job: ScheduledJob) {
         let environment = &mut *self.environment;
-        let is_timed = matches!(job.lane, JobLane::Pipeline | JobLane::Inference | JobLane::State)
+        let is_timed = matches!(job.lane, JobLane::Pipeline | JobLane::Inference | JobLane::State | JobLane::Reduction)
             && job.priority != JobPriority::Idle;
         job.id = is_timed.then(|| environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1));
         environment.job_submission_times.extend(job.id.map(|id| (id, self.now)));

@@ -29,7 +29,7 @@ pub use self::monitoring::{PassCounts, StageMetrics};
 pub use self::recovery::{Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal};
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
-pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
+pub use self::step::{Delegation, GradientPart, StepBody, StepMessage, StepTag, TensorKind};
 pub use self::transfer::{CheckpointMessage, OperationOffer, TransferMessage};
 pub(crate) use self::transfer::{MAX_OFFER_COUNT, PUSH_CREDIT_BYTES};
 pub use self::verification::{Challenge, ResultId, ResultItem, VerificationMessage};
@@ -181,16 +181,17 @@ impl Message {
     }
 
     /// Orders messages within a priority. The oldest step goes first, because all later ones depend on its update.
-    /// Within a step, the message with the most hops ahead of it goes first (`journal/full-links.md`).
+    /// Within a step, the message with the most hops ahead of it goes first (`journal/full-links.md`). A stripe's sums
+    /// precede the contributions to later stripes, so that the update overlaps the whole reduction.
     pub fn get_rank(&self) -> u64 {
         let Self::Step(StepMessage { tag, body, .. }) = self else { return 0 };
         let phase_index = match body {
             StepBody::Tensor { kind: TensorKind::Activation | TensorKind::Targets, .. } => 0,
             StepBody::Tensor { kind: TensorKind::Gradient, .. } => 1,
-            StepBody::Contribution(_) | StepBody::Shard(_) => 2,
+            StepBody::Contribution(part) | StepBody::Shard(part) => 2 + u64::from(part.stripe_index),
             StepBody::TensorRequest { .. } | StepBody::ReductionRequest { .. } => return 0,
         };
-        tag.position.step.saturating_mul(3).saturating_add(phase_index)
+        tag.position.step.saturating_mul(2 << u16::BITS).saturating_add(phase_index)
     }
 
     /// The stages that may receive this message, or `None` if it contains nothing derived from weights or seeds.

@@ -6,7 +6,8 @@ pub use shapeshift_model::compute::TensorKind;
 
 use super::{ResultItem, VersionChecksums};
 use crate::encoding::is_default;
-use crate::ledger::Ledger;
+use crate::identity::Signature;
+use crate::ledger::{Ledger, MemberId};
 use crate::version::{Digest, Position};
 
 /// What a message belongs to. All of it must match the receiver's ledger.
@@ -40,6 +41,20 @@ pub struct GradientPart {
     pub checksum: Option<u32>,
     /// The shard's encoded blocks, or a shorter Zstandard frame of them.
     pub bytes: Bytes,
+    /// Determines only the order of sending.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stripe_index: u16,
+    /// Present in a sum that another replica than its owner broadcasts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delegation: Option<Box<Delegation>>,
+}
+
+/// The signature with which `owner` lets `delegate` broadcast one sum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delegation {
+    pub owner: MemberId,
+    pub delegate: MemberId,
+    pub signature: Signature,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +70,7 @@ pub enum StepBody {
     TensorRequest { kind: TensorKind, microbatch_indices: Vec<u32> },
     /// One replica's sum, sent to the shard's owner.
     Contribution(GradientPart),
-    /// The stage's sum, broadcast by the shard's owner.
+    /// The stage's sum, broadcast by the shard's owner or its delegate.
     Shard(GradientPart),
     /// Asks for parts that have not arrived, and for the whole update once the recipient has one.
     ReductionRequest { revision: u64, contribution_indices: Vec<usize>, shard_indices: Vec<usize> },

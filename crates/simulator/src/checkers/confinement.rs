@@ -40,6 +40,9 @@ impl World {
 
     pub(crate) fn check_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: &Message) {
         self.record_attested_index(sender, message);
+        if let Message::Step(StepMessage { body: StepBody::Shard(part), .. }) = message {
+            self.statistics.delegated_sum_count += u64::from(part.delegation.is_some());
+        }
         let Some(sender_stage) = self.machines[sender].stage_index else { return };
         let find_stage = |ledger: &Ledger| {
             ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id))

@@ -11,6 +11,7 @@ mod control_bytes;
 mod control_timing;
 mod coordinator_peers;
 mod credit;
+mod delegation;
 mod deletions;
 mod departures;
 mod durability;

@@ -2,6 +2,7 @@
 //!
 //! The rest of the replica accepts only a `CheckedMessage`, which nothing outside this file can construct.
 
+use super::delegation::is_delegation_valid;
 use super::routes::Routes;
 use crate::context::Context;
 use crate::ledger::MemberId;
@@ -12,6 +13,7 @@ const STEP_TOLERANCE: u64 = 2;
 
 /// A message whose step, epoch, attempt and sender match the ledger.
 pub(in crate::replica) struct CheckedMessage {
+    /// For a delegated sum, the owner that has signed it.
     sender: MemberId,
     message: StepMessage,
 }
@@ -42,6 +44,8 @@ pub(in crate::replica) enum Mismatch {
     Sender { stage_index: usize },
     #[error("the plan of revision {0} is unknown")]
     Revision(u64),
+    #[error("the sum of shard {0} lacks a valid delegation from a replica of this stage")]
+    Delegation(usize),
 }
 
 pub(in crate::replica) enum Verdict {
@@ -75,13 +79,24 @@ pub(in crate::replica) fn check_message(
     message: StepMessage,
     open_tag: Option<StepTag>,
 ) -> Verdict {
-    match find_mismatch(context, sender, &message, open_tag) {
-        None => Verdict::Accept(CheckedMessage { sender, message }),
-        Some(_) if message.ledger_index > context.ledger.index => Verdict::Defer(message),
-        Some(_) if message.get_payload().is_none() => Verdict::Discard,
-        Some(Mismatch::Step { step, saved_step }) if step <= saved_step => Verdict::Discard,
-        Some(mismatch) => Verdict::Reject(mismatch),
+    match find_mismatch(context, sender, &message, open_tag).map_or_else(|| find_author(context, sender, &message), Err)
+    {
+        Ok(sender) => Verdict::Accept(CheckedMessage { sender, message }),
+        Err(_) if message.ledger_index > context.ledger.index => Verdict::Defer(message),
+        Err(_) if message.get_payload().is_none() => Verdict::Discard,
+        Err(Mismatch::Step { step, saved_step }) if step <= saved_step => Verdict::Discard,
+        Err(mismatch) => Verdict::Reject(mismatch),
     }
+}
+
+/// Returns the owner of a delegated sum, and otherwise `sender`.
+fn find_author(context: &Context, sender: MemberId, message: &StepMessage) -> Result<MemberId, Mismatch> {
+    let StepBody::Shard(part) = &message.body else { return Ok(sender) };
+    let Some(delegation) = &part.delegation else { return Ok(sender) };
+    let is_valid = [delegation.owner, delegation.delegate].contains(&sender)
+        && context.ledger.replicas[context.stage_index].contains(&delegation.owner)
+        && is_delegation_valid(context, message.tag, part, delegation);
+    is_valid.then_some(delegation.owner).ok_or(Mismatch::Delegation(part.shard_index))
 }
 
 fn find_mismatch(

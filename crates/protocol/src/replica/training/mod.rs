@@ -4,6 +4,7 @@ mod accumulation;
 mod awaited_result;
 mod checked_message;
 mod corpus;
+mod delegation;
 pub(super) mod partners;
 mod pass_weights;
 mod pipeline;

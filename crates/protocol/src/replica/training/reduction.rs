@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
@@ -19,6 +19,7 @@ use shapeshift_model::compute::{
 use shapeshift_model::{Layout, LossSum, ReductionCodec, Residual};
 
 use super::awaited_result::AwaitedInput;
+use super::delegation::{DelegateSelector, sign_delegation};
 use super::record::ReductionRecord;
 use super::step::{StepJobOutput, StepScope};
 use crate::config::RunConfig;
@@ -114,6 +115,7 @@ pub(super) struct Reduction {
     has_started: bool,
     /// The stripes that this node has neither encoded nor started to encode.
     pending_stripes: BTreeSet<usize>,
+    delegates: DelegateSelector,
 }
 
 impl Reduction {
@@ -140,6 +142,11 @@ impl Reduction {
         let microbatch_owners = scope.routes.get_owners(context.stage_index).to_vec();
         let mut record = ReductionRecord::new(plan.revision, ranges.clone(), microbatch_owners);
         record.has_error_feedback = matches!(codec, ReductionCodec::Whitened(_));
+        let contributors = BTreeSet::from_iter(record.microbatch_owners.iter().copied());
+        let owners = BTreeSet::from_iter(ranges.iter().map(|(owner, _)| *owner));
+        let peers = owners.intersection(&contributors).copied().filter(|id| *id != context.member_id);
+        let owned_shard_count = ranges.iter().filter(|(owner, _)| *owner == context.member_id).count();
+        let delegates = DelegateSelector::new(peers, owned_shard_count);
         let shards = ranges.into_iter().map(|(owner, blocks)| Shard {
             owner,
             blocks,
@@ -159,7 +166,8 @@ impl Reduction {
             record,
             codec,
             residual: Residual::default(),
-            contributors: scope.routes.get_owners(context.stage_index).iter().copied().collect(),
+            contributors,
+            delegates,
             shards: shards.collect(),
             stripes,
             matrix_ends,
@@ -213,7 +221,9 @@ impl Reduction {
     pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: ReductionJobOutput) {
         let Some(parent_digest) = scope.get_parent_digest() else { return };
         let revision = self.revision;
-        let build_part = |shard_index, SumMetadata { loss, checksum }, bytes| GradientPart {
+        let build_part = |stripe_index: usize, shard_index, SumMetadata { loss, checksum }, bytes| GradientPart {
+            stripe_index: stripe_index.try_into().unwrap_or(u16::MAX),
+            delegation: None,
             revision,
             parent_digest,
             shard_index,
@@ -237,7 +247,7 @@ impl Reduction {
                 {
                     self.residual.add_residual(residual);
                     self.record.add_contribution(context.member_id, shard_index, bytes.clone());
-                    let part = build_part(shard_index, metadata, bytes);
+                    let part = build_part(stripe_index, shard_index, metadata, bytes);
                     scope.send(context, shard.owner, StepBody::Contribution(part.clone()));
                     shard.own_contribution = Some((part, context.now));
                 }
@@ -248,12 +258,8 @@ impl Reduction {
                     self.record.add_contribution(contributor, shard_index, part.bytes);
                 }
                 self.record.add_sum(context.member_id, shard_index, bytes.clone());
-                let mut recipients = self.get_participants();
-                recipients.extend(context.ledger.get_update_recipients(context.stage_index));
-                let part = build_part(shard_index, metadata, bytes);
-                for recipient in recipients {
-                    scope.send(context, recipient, StepBody::Shard(part.clone()));
-                }
+                let stripe_index = self.stripes.partition_point(|stripe| stripe.end <= shard_index);
+                self.send_own_sum(context, scope, build_part(stripe_index, shard_index, metadata, bytes));
             }
             ReductionJobOutput::Reduced { shard_index, result: Err(error), .. } => {
                 let shard = &mut self.shards[shard_index];
@@ -270,6 +276,31 @@ impl Reduction {
                 }
             }
         }
+    }
+
+    fn broadcast_sum(&self, context: &mut Context, scope: &StepScope, part: &GradientPart, excluded: &[MemberId]) {
+        let mut recipients = self.get_participants();
+        recipients.extend(context.ledger.get_update_recipients(context.stage_index));
+        for recipient in recipients.into_iter().filter(|id| !excluded.contains(id)) {
+            scope.send(context, recipient, StepBody::Shard(part.clone()));
+        }
+    }
+
+    fn send_own_sum(&mut self, context: &mut Context, scope: &StepScope, mut part: GradientPart) {
+        let compute_duration =
+            |rate: u64| Duration::from_secs_f64(self.codec.estimate_byte_count() / rate.max(1) as f64);
+        let upload_duration = context.environment.uplink_bytes_per_second.map(compute_duration);
+        let delegate =
+            self.delegates.select_delegate(upload_duration.unwrap_or_default(), context.member_id.0 as usize);
+        // The extra hop must take less time than the delegation saves.
+        let is_faster = |delegate: &MemberId| {
+            self.stripes.len() > 1
+                && upload_duration.is_none_or(|duration| duration > 2 * context.get_round_trip_time(*delegate))
+        };
+        let Some(delegate) = delegate.filter(is_faster) else { return self.broadcast_sum(context, scope, &part, &[]) };
+        scope.send(context, context.member_id, StepBody::Shard(part.clone()));
+        part.delegation = Some(Box::new(sign_delegation(context, scope.tag, &part, delegate)));
+        scope.send(context, delegate, StepBody::Shard(part));
     }
 
     /// Returns `part` if it names a shard of this reduction. One of another revision is merely obsolete.
@@ -308,7 +339,10 @@ impl Reduction {
         let shard_index = part.shard_index;
         let shard = &mut self.shards[shard_index];
         if shard.owner == context.member_id && !shard.is_reducing {
-            shard.contributions.insert(sender, part);
+            if shard.contributions.insert(sender, part).is_none() {
+                let is_first_shard = self.shards[..shard_index].iter().all(|shard| shard.owner != context.member_id);
+                self.delegates.record_contribution(context.now, sender, sender == context.member_id, is_first_shard);
+            }
             self.reduce_shard(context, scope, shard_index);
         }
     }
@@ -334,7 +368,8 @@ impl Reduction {
         let checksum = shard.contributions.values().try_fold(0_u32, |sum, part| Some(sum.wrapping_add(part.checksum?)));
 
         let metadata = SumMetadata { loss, checksum };
-        scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, job, move |result| {
+        let lane = if self.stripes.len() > 1 { JobLane::Reduction } else { JobLane::State };
+        scope.submit_job(context, lane, JobPriority::CriticalPath, job, move |result| {
             StepJobOutput::Reduction(revision, ReductionJobOutput::Reduced { shard_index, metadata, result })
         });
     }
@@ -354,7 +389,7 @@ impl Reduction {
         sender: MemberId,
         part: GradientPart,
     ) -> Option<VerifiedShard> {
-        let mut part = self.check_part(context, scope, sender, part)?;
+        let part = self.check_part(context, scope, sender, part)?;
         let shard = &mut self.shards[part.shard_index];
         if shard.owner != sender
             || shard.get_sum(Some(part.parent_digest)).is_some()
@@ -365,14 +400,14 @@ impl Reduction {
         let (codec, blocks, work_id) = (self.codec.clone(), shard.blocks.clone(), scope.work_id);
         let limits = context.ledger.get_config().containment.clone();
         let verify_part = move || {
-            let result = verify_shard(&codec, &limits, std::mem::take(&mut part.bytes), blocks);
+            let result = verify_shard(&codec, &limits, part.bytes.clone(), blocks);
             VerifiedShard { part, result }
         };
         if self.stripes.len() == 1 {
             return Some(verify_part());
         }
         let task = move || StepJobOutput::Verified(verify_part()).address_to(work_id);
-        context.submit_task(JobLane::State, JobPriority::CriticalPath, task);
+        context.submit_task(JobLane::Reduction, JobPriority::CriticalPath, task);
         None
     }
 
@@ -386,9 +421,14 @@ impl Reduction {
             return;
         };
         shard.is_verifying = false;
-        match result {
-            Ok(bytes) => (shard.sum, self.has_started) = (Some((GradientPart { bytes, ..part }, context.now)), true),
-            Err(error) => context.report_invalid_tensor(shard.owner, scope.tag.position.step, error),
+        let bytes = match result {
+            Ok(bytes) => bytes,
+            Err(error) => return context.report_invalid_tensor(shard.owner, scope.tag.position.step, error),
+        };
+        let is_first = shard.sum.replace((GradientPart { bytes, delegation: None, ..part }, context.now)).is_none();
+        self.has_started = true;
+        if let Some(delegation) = part.delegation.as_ref().filter(|it| is_first && it.delegate == context.member_id) {
+            self.broadcast_sum(context, scope, &part, &[delegation.owner, delegation.delegate]);
         }
     }
 
@@ -418,7 +458,7 @@ impl Reduction {
         let Some(end) = end.filter(|end| end >= next_end) else { return };
         let shards: Vec<_> = parts.iter().map(|part| part.bytes.clone()).collect();
         self.matrix_ends.retain(|matrix_end| *matrix_end > end);
-        // The job does nothing if this reduction is replaced meanwhile. Sums for the peers go first.
+        // The job does nothing if this reduction is replaced meanwhile.
         let (inputs, progress) = self.resume_update(context, scope, (*parent, state), shards);
         let job = PartialUpdateJob { inputs, progress: progress.downgrade() };
         scope.submit_job(context, JobLane::State, JobPriority::Deferred, job, |_| StepJobOutput::Prepared);
