@@ -280,7 +280,9 @@ impl Pipeline {
             return;
         }
         let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
-        let may_send = !is_last_stage || self.turnaround.is_released();
+        // In a partly stale run, the other stages would wait for the held gradients with idle links.
+        let is_partly_stale = context.ledger.get_config().training.stale_microbatch_fraction.is_some();
+        let may_send = !is_last_stage || is_partly_stale || self.turnaround.is_released();
         let (batch, weights) = (self.microbatches.entry(index).or_default(), scope.weights.find_weights(index));
         for kind in TensorKind::ALL.into_iter().filter(|_| may_send) {
             let (checksums, tensor) = (batch.derive_checksums(weights, kind), &mut batch.produced[kind as usize]);
