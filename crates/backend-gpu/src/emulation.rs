@@ -31,7 +31,7 @@ const DITHER_RMS: f32 = 0.7;
 const UPDATE_TRANSFER_BYTES_PER_VALUE: usize = 2 * (4 + 2) + 4 + 4;
 
 pub struct EmulatedGpu {
-    profile: GpuProfile,
+    pub profile: GpuProfile,
     /// Held while the GPU is busy.
     queue: Mutex<()>,
     /// Each tape that the GPU holds has a clone.

@@ -6,6 +6,11 @@ use crate::ElementType;
 use crate::context::Context;
 use crate::training::LOSS_CHUNK_ROW_COUNT;
 
+/// A weight tape counts from the decoding of its gradient, so with two, a slow CPU limits the backward passes
+/// (`journal/step-skew.md`). A card with `SPARE_MEMORY_FACTOR` times the memory that the stage needs has this many more.
+const SPARE_WEIGHT_TAPE_COUNT: usize = 2;
+const SPARE_MEMORY_FACTOR: f64 = 2.25;
+
 /// A stage, and how much of its work can be under way at once.
 #[derive(Clone, Copy)]
 pub struct DeviceWorkload<'a> {
@@ -23,14 +28,37 @@ impl DeviceWorkload<'_> {
         2_usize.div_ceil(step_count)
     }
 
+    /// Returns the weight tapes that all steps together may have beyond [`Self::count_weight_tapes`] on a card of
+    /// `device_bytes`.
+    pub fn count_spare_weight_tapes(&self, device_bytes: usize) -> usize {
+        let required_bytes =
+            Self { step_count: self.step_count.max(2), ..*self }.estimate_memory_bytes(ElementType::Bf16);
+        SPARE_WEIGHT_TAPE_COUNT * usize::from(device_bytes as f64 >= SPARE_MEMORY_FACTOR * required_bytes as f64)
+    }
+
+    /// Returns the bytes that the tapes of forward passes must leave free on a card of `device_bytes`.
+    pub(crate) fn estimate_reserved_bytes(&self, operand_type: ElementType, device_bytes: usize) -> usize {
+        let spare_bytes = self.count_spare_weight_tapes(device_bytes) * self.get_weight_tape_bytes(operand_type);
+        self.estimate_memory_bytes(operand_type) + spare_bytes
+    }
+
+    fn get_operand_size(&self, operand_type: ElementType) -> usize {
+        let is_f32 = self.model.training_precision == TrainingPrecision::F32;
+        if is_f32 { ElementType::F32 } else { operand_type }.get_byte_count()
+    }
+
+    fn get_weight_tape_bytes(&self, operand_type: ElementType) -> usize {
+        let sizes = StageSizes::new(self.model, self.stage_index, self.microbatch_tokens);
+        self.get_operand_size(operand_type) * sizes.weight_tape_value_count
+    }
+
     /// Returns the bytes on a device whose fastest operands have `operand_type`.
     pub fn estimate_memory_bytes(&self, operand_type: ElementType) -> usize {
         let Self { model, stage_index, microbatch_tokens, step_count } = *self;
         let (sizes, layout) = (StageSizes::new(model, stage_index, microbatch_tokens), Layout::new(model, stage_index));
-        let is_f32 = model.training_precision == TrainingPrecision::F32;
-        let operand_size = if is_f32 { ElementType::F32 } else { operand_type }.get_byte_count();
+        let operand_size = self.get_operand_size(operand_type);
         let weight_bytes = operand_size * sizes.operand_count + 4 * (sizes.parameter_count - sizes.operand_count);
-        let weight_tape_bytes = operand_size * sizes.weight_tape_value_count;
+        let weight_tape_bytes = self.get_weight_tape_bytes(operand_type);
         let step_bytes =
             weight_bytes + 4 * sizes.trainable_count + Self::count_weight_tapes(step_count) * weight_tape_bytes;
         let pass_bytes = match stage_index + 1 == model.stage_count {
@@ -54,6 +82,7 @@ impl Context {
     pub fn is_memory_scarce(&self, weights: &StageWeights, microbatch_tokens: usize) -> bool {
         let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
         let workload = DeviceWorkload { model, stage_index, microbatch_tokens, step_count: 2 };
-        self.count_available_bytes() < workload.estimate_memory_bytes(self.properties.get_operand_type())
+        self.count_available_bytes()
+            < workload.estimate_reserved_bytes(self.properties.get_operand_type(), self.properties.memory_bytes)
     }
 }

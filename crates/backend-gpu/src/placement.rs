@@ -105,9 +105,10 @@ impl GpuDevice {
     /// Does not wait for a running job.
     pub fn get_status(&self) -> DeviceStatus {
         match self.exceeded_limit.get() {
-            Some(reason) => {
-                DeviceStatus { gpu_name: None, fallback: Some(format!("the GPU cannot run this stage: {reason}")) }
-            }
+            Some(reason) => DeviceStatus {
+                fallback: Some(format!("the GPU cannot run this stage: {reason}")),
+                ..DeviceStatus::default()
+            },
             None => self.status.lock().clone(),
         }
     }

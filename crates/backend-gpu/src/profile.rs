@@ -38,8 +38,8 @@ impl GpuProfile {
     /// Returns how many tapes fit beside the memory that `workload` requires.
     pub fn count_fitting_tapes(&self, workload: DeviceWorkload) -> usize {
         let sizes = StageSizes::new(workload.model, workload.stage_index, workload.microbatch_tokens);
-        let free_bytes =
-            (self.memory_bytes as usize).saturating_sub(workload.estimate_memory_bytes(Self::OPERAND_TYPE));
+        let free_bytes = (self.memory_bytes as usize)
+            .saturating_sub(workload.estimate_reserved_bytes(Self::OPERAND_TYPE, self.memory_bytes as usize));
         free_bytes / (Self::OPERAND_TYPE.get_byte_count() * sizes.tape_value_count).max(1)
     }
 }

@@ -20,6 +20,8 @@ const STABLE_DURATION: Duration = Duration::from_secs(3600);
 pub struct DeviceStatus {
     /// The name and the API of the open GPU.
     pub gpu_name: Option<String>,
+    /// The memory that was available on that GPU when it was opened.
+    pub memory_bytes: usize,
     /// What does not run on the GPU or on its matrix units, and why.
     pub fallback: Option<String>,
 }
@@ -70,7 +72,9 @@ impl RecoveringSession {
                     // The driver has reported more free memory than it could allocate.
                     session.context.margin_bytes =
                         self.allocation_failure_count * (adapter.properties.memory_bytes / 8);
-                    self.status.lock().gpu_name = Some(format!("{name} ({api})"));
+                    let mut status = self.status.lock();
+                    status.gpu_name = Some(format!("{name} ({api})"));
+                    status.memory_bytes = session.context.count_available_bytes().min(adapter.properties.memory_bytes);
                     return Ok(session);
                 }
                 Err(error) => {
@@ -110,7 +114,7 @@ impl RecoveringSession {
             tracing::warn!(%error, retry_after = ?backoff, "the GPU failed; computing on the CPU");
             fallback = Some(format!("the CPU replaces the GPU for {backoff:?}: {error}"));
         }
-        *self.status.lock() = DeviceStatus { gpu_name: None, fallback };
+        *self.status.lock() = DeviceStatus { fallback, ..DeviceStatus::default() };
         self.opening_time = Instant::now() + backoff;
         self.failure_count += 1;
         self.allocation_failure_count += usize::from(matches!(error, DeviceError::Allocation { .. }));

@@ -20,7 +20,8 @@ impl NodeBackend for Executor<GpuDevice> {
 impl NodeBackend for Executor<EmulatedGpu> {
     fn get_device_status(&self) -> DeviceStatus {
         let fallback = Some("the passes are emulated, so the model does not learn".into());
-        DeviceStatus { gpu_name: Some("emulated GPU".into()), fallback }
+        let memory_bytes = self.get_device().profile.memory_bytes as usize;
+        DeviceStatus { gpu_name: Some("emulated GPU".into()), memory_bytes, fallback }
     }
 }
 

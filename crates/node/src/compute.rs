@@ -22,7 +22,7 @@ const INFERENCE_NICE_INCREMENT: i32 = 1;
 /// A GPU node's idle jobs get only the CPU time that its update leaves.
 const IDLE_NICE_INCREMENT: i32 = 19;
 /// The further workers of a GPU node's pipeline lane. With them, the CPU's codecs overlap the GPU's passes.
-const AUXILIARY_WORKER_COUNT: usize = 2;
+const AUXILIARY_WORKER_COUNT: usize = 3;
 
 /// Runs jobs off the event loop and feeds their results back to it. The protocol bounds the queued jobs.
 pub(crate) struct ComputePool {

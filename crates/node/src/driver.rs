@@ -358,8 +358,8 @@ impl Driver {
     }
 
     fn update_memory_limits(&mut self) {
-        let has_gpu = self.compute.backend.get_device_status().gpu_name.is_some();
-        if let Some(limits) = self.memory_budget.update_limits(has_gpu) {
+        let status = self.compute.backend.get_device_status();
+        if let Some(limits) = self.memory_budget.update_limits(status.gpu_name.is_some(), status.memory_bytes) {
             self.handle_input(Input::MemoryLimits(limits));
         }
     }

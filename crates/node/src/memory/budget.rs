@@ -83,7 +83,7 @@ impl MemoryBudget {
 
     /// After a change of the stage, of its settings, of the workload or of `has_gpu`, sets the budget of the allocator and
     /// of the buffer pools, and returns the new limits of the protocol.
-    pub fn update_limits(&mut self, has_gpu: bool) -> Option<MemoryLimits> {
+    pub fn update_limits(&mut self, has_gpu: bool, gpu_bytes: usize) -> Option<MemoryLimits> {
         let (genesis, stage_index) = self.stage.as_ref().filter(|_| self.has_gpu != Some(has_gpu))?;
         self.has_gpu = Some(has_gpu);
         let processor = Processor::describe_local(&genesis.config, &self.limits, has_gpu);
@@ -97,6 +97,7 @@ impl MemoryBudget {
         let budget_bytes =
             self.limits.memory_bytes.unwrap_or(default_bytes).min(get_cgroup_memory_limit().unwrap_or(u64::MAX));
         let mut limits = model.limit_tapes(model.select_limits(budget_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
+        limits.weight_tape_count += model.count_spare_weight_tapes(gpu_bytes);
         let token_count = genesis.config.get_microbatch_tokens();
         // Under the settings that admission has checked, a node trains even if its budget is below the estimate.
         limits.microbatch_token_count = if self.wait_reason.is_some() { 0 } else { token_count };

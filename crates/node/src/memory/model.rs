@@ -154,14 +154,22 @@ impl<'a> MemoryModel<'a> {
 
     /// Returns the memory that the stage needs on a GPU whose fastest operands have `operand_type`.
     pub fn estimate_gpu_bytes(&self, operand_type: ElementType) -> u64 {
+        self.describe_device_workload().estimate_memory_bytes(operand_type) as u64
+    }
+
+    /// Returns the further weight tapes of each step on a GPU of `gpu_bytes`.
+    pub(crate) fn count_spare_weight_tapes(&self, gpu_bytes: usize) -> usize {
+        self.describe_device_workload().count_spare_weight_tapes(gpu_bytes) / self.count_computing_steps()
+    }
+
+    fn describe_device_workload(&self) -> DeviceWorkload<'_> {
         let (model, microbatch_tokens) = (&self.config.model, self.config.get_microbatch_tokens());
-        let workload = DeviceWorkload {
+        DeviceWorkload {
             model,
             stage_index: self.stage_index,
             microbatch_tokens,
             step_count: self.count_computing_steps(),
-        };
-        workload.estimate_memory_bytes(operand_type) as u64
+        }
     }
 
     /// Returns the memory for reading a snapshot and a full log, and for replaying the log.
