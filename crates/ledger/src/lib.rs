@@ -52,7 +52,7 @@ pub use self::entry::{Entry, extend_history};
 pub use self::genesis::{Genesis, GenesisContents};
 pub use self::lineage::{DeliveredHistory, Lineage};
 pub use self::overlap::StaleSource;
-pub use self::plan::{Plan, Share, StageLoad, StagePlan};
+pub use self::plan::{Interleaving, Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
 pub use self::verdicts::{Offense, Verdict};

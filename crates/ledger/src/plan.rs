@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU8;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ pub struct Plan {
     pub stages: Vec<StagePlan>,
 }
 
-/// One stage's manifest. Shares cover the batch in order, so a replica exchanges tensors with few neighbors.
+/// One stage's manifest. Without `interleaving`, shares cover the batch in order, so a replica has few neighbors.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StagePlan {
     /// The ledger index of the last change. A reduction combines only messages of one revision.
@@ -27,6 +28,31 @@ pub struct StagePlan {
     /// The relative capacity of each member of `shares`, in order of member ID. Empty if it is that of their shares.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub takeover_weights: Vec<u8>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub interleaving: Option<Interleaving>,
+}
+
+/// Spreads each share over the batch, so that a replica exchanges tensors with about `round_count` neighbors on each side.
+/// All of those then resend the tensors of a failed replica (`journal/interleaved-shares.md`).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Interleaving {
+    pub round_count: NonZeroU8,
+    /// Round `i` is rotated by `i * rotation / round_count` of its length. Neighboring stages differ by 1.
+    pub rotation: u8,
+}
+
+impl Interleaving {
+    /// Each round is a range of microbatches, and takes every `round_count`th element of `owners`.
+    fn reorder_owners(self, owners: &[MemberId]) -> Vec<MemberId> {
+        let round_count = usize::from(self.round_count.get());
+        let rounds = (0..round_count).flat_map(|round_index| {
+            let mut round = Vec::from_iter(owners.iter().copied().skip(round_index).step_by(round_count));
+            let shift = round_index * usize::from(self.rotation) % round_count * round.len() / round_count;
+            round.rotate_left(shift);
+            round
+        });
+        rounds.collect()
+    }
 }
 
 /// The predicted work of a stage's busiest replica in one step. The largest one is the run's bottleneck.
@@ -46,6 +72,14 @@ pub struct Share {
     pub shard_weight: u16,
     /// False once the replica has failed. The active shares then take over its microbatches.
     pub is_active: bool,
+}
+
+/// A member of a stage's plan, with its weight for the microbatches of failed replicas.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Substitute {
+    member_id: MemberId,
+    weight: u32,
+    is_active: bool,
 }
 
 impl Plan {
@@ -75,28 +109,56 @@ impl StagePlan {
     /// The owner of each microbatch, or an empty list if no share is active.
     ///
     /// An inactive share's microbatches are spread by weighted rendezvous hashing, so that a further failure moves
-    /// only the failed replica's microbatches and nobody has to discard a partial sum.
+    /// only the failed replica's microbatches and nobody has to discard a partial sum. Hashing gives the busiest
+    /// substitute about twice the mean, so an interleaved plan first divides them exactly.
     pub fn get_microbatch_owners(&self) -> Vec<MemberId> {
-        let (mut owners, substitutes) = (Vec::new(), LazyCell::new(|| self.list_substitutes()));
+        let (mut owners, members) = (Vec::new(), LazyCell::new(|| self.list_members()));
+        let mut successors = BTreeMap::new();
         for share in &self.shares {
             for _ in 0..share.microbatch_count {
-                let index = owners.len();
-                let get_score =
-                    |(member_id, weight): &&(MemberId, u32)| get_rendezvous_score(*member_id, *weight, index);
-                let substitute = || substitutes.iter().max_by_key(get_score).map(|(member_id, _)| *member_id);
-                let Some(owner) = share.is_active.then_some(share.member_id).or_else(substitute) else {
+                if share.is_active {
+                    owners.push(share.member_id);
+                    continue;
+                }
+                let list_successors = || self.list_successors(share.member_id, &members).into_iter();
+                let successor = successors.entry(share.member_id).or_insert_with(list_successors).next();
+                let get_score = |it: &&Substitute| get_rendezvous_score(it.member_id, it.weight, owners.len());
+                let find_substitute = || members.iter().filter(|it| it.is_active).max_by_key(get_score);
+                let Some(owner) = successor.filter(|it| it.is_active).or_else(find_substitute) else {
                     return Vec::new();
                 };
-                owners.push(owner);
+                owners.push(owner.member_id);
             }
         }
-        owners
+        self.interleave_owners(owners)
     }
 
     /// The owner of each microbatch before any failure.
     fn get_planned_owners(&self) -> Vec<MemberId> {
         let repeat_owner = |share: &Share| std::iter::repeat_n(share.member_id, share.microbatch_count as usize);
-        self.shares.iter().flat_map(repeat_owner).collect()
+        self.interleave_owners(self.shares.iter().flat_map(repeat_owner).collect())
+    }
+
+    fn interleave_owners(&self, owners: Vec<MemberId>) -> Vec<MemberId> {
+        match self.interleaving {
+            Some(interleaving) => interleaving.reorder_owners(&owners),
+            None => owners,
+        }
+    }
+
+    /// Divides the microbatches of `member_id` among the other `members` by weight, whether or not they are active.
+    /// The result is empty without `interleaving`.
+    fn list_successors<'a>(&self, member_id: MemberId, members: &'a BTreeSet<Substitute>) -> Vec<&'a Substitute> {
+        let shares = self.shares.iter().filter(|share| share.member_id == member_id && self.interleaving.is_some());
+        let microbatch_count: u64 = shares.map(|share| u64::from(share.microbatch_count)).sum();
+        let others = members.iter().filter(|other| other.member_id != member_id);
+        let total_weight: u64 = others.clone().map(|other| u64::from(other.weight)).sum();
+        let (mut successors, mut cumulative_weight) = (Vec::new(), 0);
+        for other in others {
+            cumulative_weight += u64::from(other.weight);
+            successors.resize((microbatch_count * cumulative_weight / total_weight.max(1)) as usize, other);
+        }
+        successors
     }
 
     /// Returns each run of microbatches of `step` that one member computes, with its number of tokens. If no share is
@@ -121,13 +183,14 @@ impl StagePlan {
         owners.chunk_by(|a, b| a == b).map(count_tokens).collect()
     }
 
-    /// The active members with their weights in the rendezvous hashing.
-    fn list_substitutes(&self) -> BTreeSet<(MemberId, u32)> {
+    fn list_members(&self) -> BTreeSet<Substitute> {
         let members: BTreeSet<_> = self.shares.iter().map(|share| share.member_id).collect();
         let weights: BTreeMap<_, _> = members.into_iter().zip(&self.takeover_weights).collect();
-        let get_weight =
-            |share: &Share| weights.get(&share.member_id).map_or(share.microbatch_count, |weight| u32::from(**weight));
-        self.get_active_shares().map(|share| (share.member_id, get_weight(share))).collect()
+        let create_substitute = |&Share { member_id, microbatch_count, is_active, .. }| {
+            let weight = weights.get(&member_id).map_or(microbatch_count, |weight| u32::from(**weight));
+            Substitute { member_id, weight, is_active }
+        };
+        self.shares.iter().map(create_substitute).collect()
     }
 
     /// Divides `block_count` gradient blocks among the active shares, in ranges of at most `max_shard_blocks`.
@@ -158,4 +221,54 @@ fn get_rendezvous_score(member_id: MemberId, weight: u32, microbatch_index: usiz
 /// Returns the plan for `step` among `plans`, which are ordered by `first_step`.
 pub(crate) fn find_plan(plans: &[Plan], step: u64) -> Option<&Plan> {
     plans.iter().rev().find(|plan| plan.first_step <= step)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_plan(replica_count: u32, rotation: u8) -> StagePlan {
+        let create_share = |id| Share {
+            member_id: MemberId(id),
+            microbatch_count: 2048 * (id + 1) / replica_count - 2048 * id / replica_count,
+            shard_weight: 1,
+            is_active: true,
+        };
+        let interleaving = Some(Interleaving { round_count: NonZeroU8::new(8).unwrap(), rotation });
+        StagePlan { shares: (0..replica_count).map(create_share).collect(), interleaving, ..StagePlan::default() }
+    }
+
+    fn count_values<T: Ord>(values: impl IntoIterator<Item = T>) -> BTreeMap<T, u32> {
+        let mut counts = BTreeMap::new();
+        values.into_iter().for_each(|value| *counts.entry(value).or_default() += 1);
+        counts
+    }
+
+    #[test]
+    fn interleaving_keeps_the_shares_and_gives_no_neighbor_more_than_one_round() {
+        for (rotation, next_replica_count) in [(0, 20), (3, 21), (7, 13)] {
+            let plan = create_plan(20, rotation);
+            let owners = plan.get_microbatch_owners();
+            let expected = plan.shares.iter().map(|share| (share.member_id, share.microbatch_count)).collect();
+            assert_eq!(count_values(owners.clone()), expected);
+            let next_owners = create_plan(next_replica_count, (rotation + 1) % 8).get_microbatch_owners();
+            assert_eq!(count_values(owners.into_iter().zip(next_owners)).into_values().max(), Some(13));
+        }
+    }
+
+    #[test]
+    fn failure_adds_equal_work_to_all_replicas_and_moves_no_other_microbatch() {
+        let mut plan = create_plan(20, 3);
+        for (failure_index, failed_id) in [7, 8, 0, 19].map(MemberId).into_iter().enumerate() {
+            let previous_owners = plan.get_microbatch_owners();
+            plan.deactivate_member(failed_id, 1);
+            let owners = plan.get_microbatch_owners();
+            assert_eq!(owners.len(), 2048);
+            assert!(previous_owners.iter().zip(&owners).all(|(old, new)| (old == new) == (*old != failed_id)));
+            let max_count = count_values(owners).into_values().max().unwrap();
+            assert!(failure_index > 0 || max_count <= 109, "{max_count}");
+        }
+        (0..20).for_each(|id| plan.deactivate_member(MemberId(id), 2));
+        assert_eq!(plan.get_microbatch_owners(), []);
+    }
 }

@@ -1,13 +1,18 @@
 //! A plan in terms of the cost model's replica indices, and its conversion from and to the ledger's form.
 
+use std::num::NonZeroU8;
+
 use super::cost_model::{Assignment, CostModel, ReplicaCost, count_microbatches};
 use super::regional_routes::PreviousOwners;
 use super::steady_state::PeriodBounds;
 use super::{shards, simulation};
-use crate::ledger::{Plan, Share, StagePlan};
+use crate::ledger::{Interleaving, Plan, Share, StagePlan};
 
 /// The largest value that the ledger encodes in one byte.
 const MAX_TAKEOVER_WEIGHT: f64 = 127.0;
+/// Shares are interleaved if one takes this long to upload. In shorter steps, round trips and handshakes cost more.
+const MIN_INTERLEAVED_SHARE_SECONDS: f64 = 5.0;
+const MAX_ROUND_COUNT: usize = 8;
 
 #[derive(PartialEq)]
 pub(super) struct Candidate {
@@ -26,6 +31,15 @@ pub(super) fn list_previous_owners(model: &CostModel, plan: &Plan) -> PreviousOw
         owners.collect()
     });
     stages.collect()
+}
+
+/// Returns the number of rounds of an [`Interleaving`], if a failed replica's neighbors would resend for a long time.
+fn choose_round_count(model: &CostModel) -> Option<NonZeroU8> {
+    let has_long_shares = model.stages.iter().any(|stage| {
+        let microbatch_rate: f64 = stage.iter().map(|replica| 1.0 / replica.get_upload_seconds()).sum();
+        model.microbatch_count as f64 / microbatch_rate >= MIN_INTERLEAVED_SHARE_SECONDS
+    });
+    NonZeroU8::new(model.get_max_replica_count().min(MAX_ROUND_COUNT) as u8).filter(|_| has_long_shares)
 }
 
 impl Candidate {
@@ -73,6 +87,7 @@ impl Candidate {
     /// Encodes the assignment as runs. A replica without work gets an empty share, so that it can take over a failed
     /// one's.
     pub fn build_plan(self, model: &CostModel, first_step: u64) -> Plan {
+        let round_count = choose_round_count(model);
         let stages = self.assignment.iter().zip(self.shard_weights).enumerate();
         let stages = stages.map(|(stage_index, (owners, mut shard_weights))| {
             let stage = &model.stages[stage_index];
@@ -94,6 +109,10 @@ impl Candidate {
                 shares: shares.collect(),
                 load: model.predict_stage_load(stage_index, owners),
                 takeover_weights: stage.iter().map(get_weight).collect(),
+                interleaving: round_count.map(|round_count| Interleaving {
+                    round_count,
+                    rotation: (stage_index % usize::from(round_count.get())) as u8,
+                }),
             }
         });
         Plan { first_step, stages: stages.collect() }
