@@ -23,6 +23,9 @@ struct Arguments {
     /// Keeps two steps in flight.
     #[arg(long)]
     overlap_steps: bool,
+    /// Makes the planner interleave the shares.
+    #[arg(long)]
+    slow_uplinks: bool,
     /// Gives some operators several machines.
     #[arg(long)]
     operator_machines: bool,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         invalid_input,
         byzantine_member,
         overlap_steps,
+        slow_uplinks,
         operator_machines,
         rare_faults,
         recovery_crashes,
@@ -64,6 +68,7 @@ fn main() -> ExitCode {
             planted_bug,
             trace,
             overlaps_steps: overlap_steps,
+            reports_slow_uplinks: slow_uplinks,
             favors_rare_faults: rare_faults,
             crashes_recovery_voters: recovery_crashes,
             loses_unconfirmed_entries: unconfirmed_entries,

@@ -66,6 +66,8 @@ pub struct Options {
     pub trace: bool,
     /// Keeps two steps in flight.
     pub overlaps_steps: bool,
+    /// Makes all nodes measure uplinks on which the planner interleaves their shares.
+    pub reports_slow_uplinks: bool,
     /// Gives some operators several machines.
     pub adds_operator_machines: bool,
     /// Makes lasting partitions and restarts with old disks, which have exposed most rare failures, more frequent.
@@ -95,6 +97,7 @@ pub struct Statistics {
     pub saved_step_count: u64,
     /// Saved steps whose stale stages used weights that were folded into a new epoch.
     pub overlapped_rotation_count: u64,
+    pub interleaved_plan_count: u64,
     pub rotation_count: u64,
     pub abort_count: u64,
     pub fault_count: u64,
@@ -139,6 +142,7 @@ impl Statistics {
     fn add(&mut self, other: Self) {
         self.saved_step_count += other.saved_step_count;
         self.overlapped_rotation_count += other.overlapped_rotation_count;
+        self.interleaved_plan_count += other.interleaved_plan_count;
         self.rotation_count += other.rotation_count;
         self.abort_count += other.abort_count;
         self.fault_count += other.fault_count;

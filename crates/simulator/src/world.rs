@@ -288,7 +288,8 @@ impl World {
                 if !is_paused && self.rng.random_bool(0.2) {
                     let links = self.network.get_link_states(self.now, index);
                     let peers = links.map(|(peer, link)| (self.machines[peer].public_key, link)).collect();
-                    self.handle_input(index, Input::Links { peers, uplink_bytes_per_second: None });
+                    let uplink_bytes_per_second = self.options.reports_slow_uplinks.then_some(10);
+                    self.handle_input(index, Input::Links { peers, uplink_bytes_per_second });
                 }
                 if !is_paused {
                     self.handle_input(index, Input::Tick);

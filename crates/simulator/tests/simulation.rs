@@ -44,6 +44,18 @@ fn keep_every_promise_with_overlapped_steps() {
 }
 
 #[test]
+fn keep_every_promise_with_interleaved_shares() {
+    let options = Options { overlaps_steps: true, reports_slow_uplinks: true, ..Options::default() };
+    let (totals, failures) = simulate_seeds(0..60, options);
+    assert_eq!(
+        failures,
+        [],
+        "replay with the example `simulate --overlap-steps --slow-uplinks --trace --first-seed N`"
+    );
+    assert!(totals.interleaved_plan_count > 100 && totals.fault_count > 100, "too little happened: {totals:?}");
+}
+
+#[test]
 fn keep_every_promise_with_a_byzantine_member() {
     let (totals, failures) = simulate_byzantine_member(0..200, Options::default());
     assert_eq!(failures, [], "replay with the example `simulate --byzantine-member --trace --first-seed N`");

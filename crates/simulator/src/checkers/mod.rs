@@ -129,6 +129,9 @@ impl World {
             self.trace(0, format_args!("COMMIT {} {command:?}: {result:?}", self.consensus.ledger.index));
             match command {
                 Command::Abort { .. } if result.is_ok() => self.statistics.abort_count += 1,
+                Command::SetPlan(plan) if result.is_ok() => {
+                    self.statistics.interleaved_plan_count += u64::from(plan.stages[0].interleaving.is_some());
+                }
                 Command::Verdict(verdict) if result.is_ok() => {
                     self.report_violation(Promise::Consistency, format!("an honest member has {verdict:?}"))
                 }
