@@ -146,6 +146,23 @@ pub struct Performance {
     /// The member's event loop has stalled repeatedly in the last minutes, so no coordinator transfers its role to it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_recent_stalls: bool,
+    /// Of the newest long step to which the member has contributed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass_lag: Option<PassLag>,
+}
+
+/// The time from the arrival of a replica's last tensor of a step to the end of its last pass.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PassLag {
+    pub step: u64,
+    pub microbatch_count: u32,
+    pub milliseconds: u32,
+}
+
+impl PassLag {
+    pub fn get_seconds(self) -> f64 {
+        f64::from(self.milliseconds) / 1000.0
+    }
 }
 
 /// The first input that a replica lacks in a step.

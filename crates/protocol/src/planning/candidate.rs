@@ -1,8 +1,7 @@
 //! A plan in terms of the cost model's replica indices, and its conversion from and to the ledger's form.
 
-use std::num::NonZeroU8;
-
 use super::cost_model::{Assignment, CostModel, ReplicaCost, count_microbatches};
+use super::long_steps::choose_round_count;
 use super::regional_routes::PreviousOwners;
 use super::steady_state::PeriodBounds;
 use super::{shards, simulation};
@@ -10,9 +9,6 @@ use crate::ledger::{Interleaving, Plan, Share, StagePlan};
 
 /// The largest value that the ledger encodes in one byte.
 const MAX_TAKEOVER_WEIGHT: f64 = 127.0;
-/// Shares are interleaved if one takes this long to upload. In shorter steps, round trips and handshakes cost more.
-const MIN_INTERLEAVED_SHARE_SECONDS: f64 = 5.0;
-const MAX_ROUND_COUNT: usize = 8;
 
 #[derive(PartialEq)]
 pub(super) struct Candidate {
@@ -31,15 +27,6 @@ pub(super) fn list_previous_owners(model: &CostModel, plan: &Plan) -> PreviousOw
         owners.collect()
     });
     stages.collect()
-}
-
-/// Returns the number of rounds of an [`Interleaving`], if a failed replica's neighbors would resend for a long time.
-fn choose_round_count(model: &CostModel) -> Option<NonZeroU8> {
-    let has_long_shares = model.stages.iter().any(|stage| {
-        let microbatch_rate: f64 = stage.iter().map(|replica| 1.0 / replica.get_upload_seconds()).sum();
-        model.microbatch_count as f64 / microbatch_rate >= MIN_INTERLEAVED_SHARE_SECONDS
-    });
-    NonZeroU8::new(model.get_max_replica_count().min(MAX_ROUND_COUNT) as u8).filter(|_| has_long_shares)
 }
 
 impl Candidate {

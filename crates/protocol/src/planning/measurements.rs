@@ -4,6 +4,7 @@
 //! median for several steps.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
 use super::depth::{list_lags, list_stale_fractions};
@@ -23,6 +24,9 @@ const UNMEASURED_QUANTILE: f64 = 0.85;
 const PERSISTENCE_STEP_COUNT: usize = 6;
 const MIN_PERSISTENT_FACTOR: f64 = 1.15;
 const SMOOTHING_STEP_COUNT: usize = 4;
+/// The estimate of a busy uplink varies by a factor of two within a long step, so it is sampled for about a minute.
+const UPLINK_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+const UPLINK_SAMPLE_COUNT: usize = 32;
 /// If more than one in this many members is outside the dead band, the machines differ, and every value counts.
 const MAX_OUTLIER_SPACING: usize = 8;
 /// A replica whose uplink is this many times slower than the median gets no work merely to measure its processor.
@@ -113,6 +117,9 @@ fn is_within_factor(value: f64, typical: f64, factor: f64) -> bool {
 pub(super) struct MeasurementHistory {
     saved_step: u64,
     values: BTreeMap<(MemberId, Quantity), VecDeque<f64>>,
+    /// Only in long steps.
+    uplink_samples: BTreeMap<MemberId, VecDeque<f64>>,
+    sample_time: Option<Instant>,
 }
 
 impl MeasurementHistory {
@@ -126,24 +133,47 @@ impl MeasurementHistory {
             for quantity in [Quantity::MicrobatchSeconds, Quantity::UploadByteSeconds] {
                 let Some(value) = quantity.read_value(performance) else { continue };
                 let mut values = previous.remove(&(*member_id, quantity)).unwrap_or_default();
-                values.push_front(value);
+                let samples = self.get_uplink_samples(*member_id, quantity).into_iter().flatten();
+                values.push_front(find_quantile(samples.copied(), 0.5).unwrap_or(value));
                 values.truncate(PERSISTENCE_STEP_COUNT);
                 self.values.insert((*member_id, quantity), values);
             }
         }
     }
 
+    /// Adds a sample of each uplink if one is due. `performances` is `None` in short steps, which need none.
+    pub fn sample_uplinks(&mut self, now: Instant, performances: Option<&Performances>) {
+        if self.sample_time.is_some_and(|time| now - time < UPLINK_SAMPLE_INTERVAL) {
+            return;
+        }
+        self.sample_time = Some(now);
+        let mut previous = std::mem::take(&mut self.uplink_samples);
+        for (member_id, performance) in performances.into_iter().flatten() {
+            let mut samples = previous.remove(member_id).unwrap_or_default();
+            Quantity::UploadByteSeconds.read_value(performance).into_iter().for_each(|it| samples.push_front(it));
+            samples.truncate(UPLINK_SAMPLE_COUNT);
+            self.uplink_samples.insert(*member_id, samples);
+        }
+    }
+
+    fn get_uplink_samples(&self, member_id: MemberId, quantity: Quantity) -> Option<&VecDeque<f64>> {
+        self.uplink_samples.get(&member_id).filter(|_| quantity == Quantity::UploadByteSeconds)
+    }
+
     /// The median of a member's `newest` value and the previous ones, so that one bad report changes no plan.
     fn smooth_value(&self, member_id: MemberId, quantity: Quantity, newest: f64) -> f64 {
         let recent = self.values.get(&(member_id, quantity)).into_iter().flatten().take(SMOOTHING_STEP_COUNT);
-        find_quantile(recent.copied().chain([newest]), 0.5).unwrap_or(newest)
+        let samples = self.get_uplink_samples(member_id, quantity).into_iter().flatten();
+        find_quantile(recent.chain(samples).copied().chain([newest]), 0.5).unwrap_or(newest)
     }
 
     /// The median of a member's recent values, if all of them differ from `typical` in one direction.
     fn find_persistent_value(&self, member_id: MemberId, quantity: Quantity, typical: f64) -> Option<f64> {
         let values = self.values.get(&(member_id, quantity)).filter(|values| values.len() == PERSISTENCE_STEP_COUNT)?;
+        // An overloaded machine overestimates its uplink in long steps.
+        let may_be_faster = self.get_uplink_samples(member_id, quantity).is_none();
         let is_persistent = values.iter().all(|value| *value > typical * MIN_PERSISTENT_FACTOR)
-            || values.iter().all(|value| *value < typical / MIN_PERSISTENT_FACTOR);
+            || (may_be_faster && values.iter().all(|value| *value < typical / MIN_PERSISTENT_FACTOR));
         find_quantile(values.iter().copied(), 0.5).filter(|_| is_persistent)
     }
 

@@ -9,6 +9,7 @@ mod cost_model;
 mod depth;
 mod groups;
 mod link_survey;
+mod long_steps;
 mod measurements;
 mod period_search;
 mod projection;
@@ -30,7 +31,8 @@ use self::cost_model::CostModel;
 pub use self::cost_model::UploadSizes;
 use self::depth::{DepthSelector, find_sufficient_depth, list_lags};
 pub(crate) use self::link_survey::LinkSurvey;
-use self::measurements::MeasurementHistory;
+use self::long_steps::{Slowdowns, has_long_steps};
+use self::measurements::{MeasurementHistory, Performances};
 pub use self::projection::{MachineSpeed, project_step_seconds};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use self::steady_state::PeriodBounds;
@@ -62,6 +64,7 @@ pub(crate) struct Planner {
     /// When a review or a change of the replicas last produced a plan.
     plan_time: Option<Instant>,
     history: MeasurementHistory,
+    slowdowns: Slowdowns,
     /// Those of the newest plan, from a review that kept it until the next decision about the depth.
     reviewed_bounds: Option<PeriodBounds>,
     depth: DepthSelector,
@@ -89,6 +92,8 @@ impl Planner {
             return None;
         }
         self.history.record_step(ledger.get_saved_step(), performances);
+        let is_interleaved = ledger.plans.last().is_some_and(|plan| plan.stages[0].interleaving.is_some());
+        self.history.sample_uplinks(now, is_interleaved.then_some(performances));
         let routing = ledger.get_config().training.routing;
         let is_depleted = |plan: &Plan| {
             stage_indices().any(|index| {
@@ -103,7 +108,7 @@ impl Planner {
             let is_everyone_back = stage_indices().all(|index| get_available(index) == ledger.replicas[index]);
             let is_settled = now - *self.deficit_time.get_or_insert(now) >= SETTLING_TIME;
             return (is_everyone_back || is_settled).then(|| {
-                let model = self.history.build_cost_model(ledger, performances);
+                let model = self.build_cost_model(ledger, performances);
                 build_plan(&model, choose_candidate(&model, routing, None, rng), ledger.get_saved_step() + 1)
             });
         }
@@ -126,7 +131,7 @@ impl Planner {
             return None;
         }
         self.review_time = Some(now);
-        let model = self.history.build_cost_model(ledger, performances);
+        let model = self.build_cost_model(ledger, performances);
         let candidate = choose_candidate(&model, routing, Some(newest), rng);
         let is_young = self.plan_time.is_some_and(|time| now - time < MIN_PLAN_AGE);
         if !is_outdated
@@ -138,6 +143,14 @@ impl Planner {
         }
         self.plan_time = Some(now);
         Some(build_plan(&model, candidate, first_step))
+    }
+
+    fn build_cost_model(&mut self, ledger: &Ledger, performances: &Performances) -> CostModel {
+        let mut model = self.history.build_cost_model(ledger, performances);
+        if has_long_steps(&model) {
+            self.slowdowns.apply_lags(&mut model, performances);
+        }
+        model
     }
 
     /// Returns a new number of steps in flight. `step_duration` is the measured time between saves.
@@ -176,6 +189,10 @@ fn choose_candidate(model: &CostModel, routing: Routing, current: Option<&Plan>,
     if !model.has_compute_times || model.is_uniform() {
         return best;
     }
+    if has_long_steps(model) {
+        let balanced = long_steps::balance_stages(model);
+        return Candidate { assignment: routes::add_probes(model, balanced.assignment), ..balanced };
+    }
     let mut best_seconds = best.predict_step_seconds(model);
     let mut assignments = vec![routes::assign_proportional_ranges(model)];
     if model.overlaps_steps() {
@@ -208,6 +225,9 @@ fn should_replace_plan(
 ) -> bool {
     if current == candidate {
         return false;
+    }
+    if has_long_steps(model) {
+        return !is_young && long_steps::has_different_shares(model, current, candidate);
     }
     let current_seconds = current.predict_step_seconds(model);
     let gained_seconds = current_seconds - candidate.predict_step_seconds(model);

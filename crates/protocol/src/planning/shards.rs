@@ -73,8 +73,11 @@ fn list_owner_candidates(stage: &[ReplicaCost]) -> Vec<usize> {
 
 /// The weights with the shortest exchange: on fast uplinks that are near the other replicas.
 pub(super) fn choose_fastest_shard_weights(stage: &[ReplicaCost]) -> Vec<u16> {
-    let owners = list_owner_candidates(stage).into_iter();
-    let (total_weight, mut weights) = (MIN_TOTAL_WEIGHT.next_multiple_of(stage.len()), vec![0; stage.len()]);
+    divide_shard_weight(stage, MIN_TOTAL_WEIGHT.next_multiple_of(stage.len()))
+}
+
+pub(super) fn divide_shard_weight(stage: &[ReplicaCost], total_weight: usize) -> Vec<u16> {
+    let (owners, mut weights) = (list_owner_candidates(stage).into_iter(), vec![0; stage.len()]);
     for _ in 0..total_weight {
         let get_seconds =
             |index: usize| get_exchange_seconds(stage, index, f64::from(weights[index] + 1) / total_weight as f64);

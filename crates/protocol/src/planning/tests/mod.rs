@@ -1,5 +1,6 @@
 //! The planner's predictions, and its choices on uniform and uneven clusters.
 
+mod long_steps;
 mod overlap;
 mod pipeline_simulation;
 

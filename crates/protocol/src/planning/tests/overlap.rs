@@ -5,7 +5,7 @@ use shapeshift_model::compute_stage_lag;
 use super::pipeline_simulation::simulate_period_seconds;
 use super::*;
 
-fn set_depth(model: CostModel, depth: u64) -> CostModel {
+pub(super) fn set_depth(model: CostModel, depth: u64) -> CostModel {
     let stage_count = model.stages.len();
     CostModel {
         lags: (0..stage_count).map(|index| compute_stage_lag(depth, stage_count / 2 + 1, index)).collect(),

@@ -315,6 +315,9 @@ impl StepWork {
         match (body, &mut self.reduction) {
             (StepBody::Tensor { kind, microbatch_index, checksums, bytes }, _) => {
                 self.progress_time = context.now;
+                if !self.pipeline.has_received(kind, microbatch_index) {
+                    self.progress.record_tensor(context.now);
+                }
                 self.pipeline.receive_tensor(context, scope, sender, kind, microbatch_index, (bytes, checksums));
             }
             (StepBody::TensorRequest { kind, microbatch_indices }, _) => {
@@ -395,6 +398,7 @@ impl StepWork {
             && let Some((sum, metadata)) = self.pipeline.get_finished_sum(&self.scope)
         {
             reduction.contribute(context, &self.scope, sum, metadata);
+            self.progress.record_contribution(self.scope.tag.position.step, self.scope.routes.owned_indices.len());
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use crate::message::PassCounts;
+use crate::message::{PassCounts, PassLag};
 
 /// The saved step shows the progress of shorter steps well enough.
 const MIN_COUNTED_STEP_AGE: Duration = Duration::from_secs(2);
@@ -24,18 +24,46 @@ pub(in crate::replica) struct StepProgress {
     start_time: Instant,
     advance_time: Instant,
     finished_items: BTreeSet<WorkItem>,
+    /// When the last new tensor arrived, and when the last backward pass ended.
+    tensor_time: Instant,
+    backward_time: Instant,
+    lag: Option<PassLag>,
 }
 
 impl StepProgress {
     pub fn new(now: Instant) -> Self {
-        Self { start_time: now, advance_time: now, finished_items: BTreeSet::new() }
+        Self {
+            start_time: now,
+            advance_time: now,
+            finished_items: BTreeSet::new(),
+            tensor_time: now,
+            backward_time: now,
+            lag: None,
+        }
     }
 
     /// Each item counts once, so that retries cannot postpone an abort.
     pub fn record_item(&mut self, now: Instant, item: WorkItem) {
+        let is_backward = matches!(item, WorkItem::Backward(_));
         if self.finished_items.insert(item) {
             self.advance_time = now;
+            self.backward_time = if is_backward { now } else { self.backward_time };
         }
+    }
+
+    pub fn record_tensor(&mut self, now: Instant) {
+        self.tensor_time = now;
+    }
+
+    /// Follows the last of the `microbatch_count` backward passes of `step`.
+    pub fn record_contribution(&mut self, step: u64, microbatch_count: usize) {
+        let milliseconds = (self.backward_time - self.tensor_time).as_millis() as u32;
+        let is_long = self.backward_time - self.start_time > MIN_REPORTED_STEP_AGE;
+        self.lag = is_long.then_some(PassLag { step, microbatch_count: microbatch_count as u32, milliseconds });
+    }
+
+    pub fn take_lag(&mut self) -> Option<PassLag> {
+        self.lag.take()
     }
 
     pub fn count_passes(&self, step: u64, now: Instant) -> Option<PassCounts> {

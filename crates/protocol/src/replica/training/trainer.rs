@@ -16,7 +16,7 @@ use super::token_reader::{ReadOutput, TokenReader};
 use super::verification::Verifier;
 use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{AwaitedResult, MissingInput, StepMessage, StepTag, VerificationMessage};
+use crate::message::{AwaitedResult, MissingInput, PassLag, StepMessage, StepTag, VerificationMessage};
 use crate::planning::{PassKind, SpeedEstimate};
 use crate::replica::chain::Chain;
 use crate::version::{Digest, Position, Version};
@@ -37,6 +37,7 @@ pub(in crate::replica) struct Trainer {
     deferred_byte_count: usize,
     successor_waiters: Vec<(MemberId, Version)>,
     pub speed: SpeedEstimate,
+    pub pass_lag: Option<PassLag>,
     pub verifier: Verifier,
 }
 
@@ -274,6 +275,7 @@ impl Trainer {
         if let Some(work) = self.steps.values_mut().find(|work| work.scope.work_id == result.work_id) {
             let has_new_shard = matches!(result.output, StepJobOutput::Verified(_));
             work.handle_job_output(context, result.output);
+            self.pass_lag = work.progress.take_lag().or(self.pass_lag);
             if has_new_shard {
                 work.apply_finished_update(context, chain);
             }

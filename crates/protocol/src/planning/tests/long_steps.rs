@@ -1,0 +1,77 @@
+//! Plans for shares that take about 30 s to upload.
+
+use super::overlap::set_depth;
+use super::*;
+use crate::message::PassLag;
+
+/// Returns three stages of 20 replicas with 2,048 microbatches. `get_megabits` gives the uplink by replica index.
+fn create_long_model(get_megabits: impl Fn(usize) -> f64) -> CostModel {
+    set_depth(create_model([3, 20, 2048], |index| (None, get_megabits(index), 100.0)), 2)
+}
+
+fn count_middle_shares(model: &CostModel) -> Vec<usize> {
+    count_microbatches(20, &choose_routes(model, Routing::Measured).assignment[1])
+}
+
+/// Returns the middle stage's shares after replica 0 has reported `lag_seconds` for `count` microbatches of `step`.
+fn plan_after_lag(slowdowns: &mut Slowdowns, step: u64, count: usize, lag_seconds: u32) -> Vec<usize> {
+    let create_report = |index| {
+        let (microbatch_count, milliseconds) = if index == 0 { (count as u32, 1000 * lag_seconds) } else { (103, 500) };
+        Performance { pass_lag: Some(PassLag { step, microbatch_count, milliseconds }), ..Default::default() }
+    };
+    let reports = Vec::from_iter((0..20).map(create_report));
+    let mut model = create_long_model(|_| 1.0);
+    model.stages.iter_mut().step_by(2).flatten().for_each(|replica| replica.member_id = MemberId(20));
+    slowdowns.apply_lags(&mut model, &(0..).map(MemberId).zip(&reports).collect());
+    count_middle_shares(&model)
+}
+
+#[test]
+fn divide_a_stage_to_within_one_microbatch_and_interleave_it() {
+    let model = create_long_model(|index| if index < 10 { 1.0 } else { 2.0 });
+    let counts = count_middle_shares(&model);
+    assert!(counts[..10].iter().all(|count| count.abs_diff(counts[0]) <= 1), "{counts:?}");
+    assert!((2 * counts[0]..=2 * counts[0] + 14).contains(&counts[19]), "{counts:?}");
+    let plan = build_plan(&model, choose_routes(&model, Routing::Measured), 1);
+    assert!(plan.stages.iter().all(|stage| stage.interleaving.is_some() && stage.shares.len() == 20));
+    let short_model = create_long_model(|_| 100.0);
+    assert_eq!(
+        build_plan(&short_model, choose_routes(&short_model, Routing::Measured), 1).stages[0].interleaving,
+        None
+    );
+}
+
+#[test]
+fn reduce_the_share_of_a_lagging_replica_once_and_restore_it_slowly() {
+    let slowdowns = &mut Slowdowns::default();
+    assert!(plan_after_lag(slowdowns, 1, 102, 2)[0] >= 102);
+    let reduced_count = plan_after_lag(slowdowns, 2, 102, 15)[0];
+    assert!((60..72).contains(&reduced_count), "{reduced_count}");
+    assert_eq!(plan_after_lag(slowdowns, 2, 102, 15)[0], reduced_count);
+    // Step 3 had started under the previous plan.
+    assert_eq!(plan_after_lag(slowdowns, 3, 102, 15)[0], reduced_count);
+    let restored_count = plan_after_lag(slowdowns, 4, reduced_count, 0)[0];
+    assert!((reduced_count + 1..reduced_count + 8).contains(&restored_count), "{restored_count}");
+    let successor_count = plan_after_lag(&mut Slowdowns::default(), 4, reduced_count, 0)[0];
+    assert!(successor_count.abs_diff(restored_count) <= 4, "{successor_count}");
+    let final_count = (5..20).fold(restored_count, |count, step| plan_after_lag(slowdowns, step, count, 0)[0]);
+    assert!(final_count >= 102, "{final_count}");
+}
+
+#[test]
+fn ignore_a_brief_or_slightly_high_estimate_of_an_uplink() {
+    let (mut history, start_time) = (MeasurementHistory::default(), Instant::now());
+    let members = Vec::from_iter((0..20).map(MemberId));
+    for second in 0..400 {
+        // Member 0 always overestimates, and member 1 underestimates around each save.
+        let rates = [1.6e7, if second % 50 < 10 { 2e6 } else { 1e7 }].into_iter().chain([1e7; 18]);
+        let reports =
+            Vec::from_iter(rates.map(|rate| Performance { uplink_bytes_per_second: Some(rate), ..Default::default() }));
+        let performances = members.iter().copied().zip(&reports).collect();
+        history.record_step(second / 50, &performances);
+        history.sample_uplinks(start_time + Duration::from_secs(second), Some(&performances));
+        let estimates = history.estimate_values(Quantity::UploadByteSeconds, &members, &performances);
+        let is_uniform = members.iter().all(|id| estimates.get_value(*id) == estimates.get_value(members[2]));
+        assert!(is_uniform || second < 30, "after {second} s");
+    }
+}
