@@ -15,6 +15,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Where a cluster's CPU time goes](cpu-cost.md)
 - [Rehearsal of the 8B model](rehearsal.md)
 - [The whole collective at the real size](whole-collective.md)
+- [Shares of long steps](interleaved-shares.md)
 - [The real shape](real-shape.md)
 - [The first end-to-end version](first-end-to-end.md)
 - [Component measurements of the first release](first-release-measurements.md)

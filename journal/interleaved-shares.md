@@ -1,0 +1,38 @@
+# Shares of long steps
+
+## Problem
+
+At 640 nodes, 15% churn an hour is 1.3 departures in each step of 50 s, and every step waits for the slowest of all replicas.
+[Four full stages](whole-collective.md) on separate machines showed three costs that the scaled rehearsals, with three equal replicas a stage, lack.
+
+| Cost | Evidence | Cause |
+| --- | --- | --- |
+| A crash | 70 and 75 s for the step of a crash, and 66 s for the next, against 50 | Equal ranges form lanes, so one neighbor on each side resends a whole share: 13 s and 11 s of uplinks that are already full |
+| The plan | Shares of 96, 112 and 128 microbatches where 102 and 114 are exact; once 48 and 176 among equal machines | The route search moves groups of 16. It also believed single estimates of the uplink, which ranged from 13 to 240 Mbit/s on links of 100, and were highest on the machine that lost most CPU time to its hypervisor |
+| Slow machines | The last replica contributed 6 to 31 s after its stage's median | The planner uses the lower quartile of a job's duration, which hides a processor that other programs use |
+
+## Design
+
+It applies to overlapped steps in which a share takes at least 5 s to upload. Shorter steps keep the route search, because round trips bind there.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Who resends | Each share is spread over eight rounds, and neighboring stages rotate the rounds differently. No neighbor has more than an eighth of a share | All 20 neighbors: 24 more connections a node would save 1 s a crash. Listing the rounds as shares would make a plan eight times as large; a permutation takes two bytes |
+| Who takes over | A failed replica's microbatches are divided exactly by weight. Rendezvous hashing remains for those whose substitute has failed too | Hashing alone gave the busiest substitute 11 microbatches, where the mean is 5.4. Plans without rounds keep it, because stored entries must give the same credit |
+| Shares | Each microbatch goes to the replica that is least busy with it, and shard weights have 16 times the resolution | The search, which leaves a stage uneven wherever its model sees slack |
+| Uplinks | The median of a minute of samples. Among similar machines, none counts as faster than the median | One sample a step |
+| Slow machines | A replica reports the time from its last tensor to the end of its last pass. Beyond the stage's median and 8% of a share's duration, its share shrinks by that part, and then grows by 5% a step | Lateness against the stage's median, which also blames the slow replica's neighbors |
+
+A plan takes effect two steps after the lag, so the next report is of the old share. The factor is therefore derived from the share
+that the report names, not accumulated. That also lets a new coordinator recover it.
+
+Interleaved routes ignore regions. With the round trips of `commons` that adds an estimated 3 s to the pipeline's round trip; it was not measured.
+A slow downlink, or a slow update, is still not detected.
+
+## Wrong guess
+
+The first run with interleaved shares alone took 62 to 90 s a step, against 50 s for lanes beside it, so interleaving seemed to cost a quarter.
+The traces showed one machine that was 12 to 50 s late in every step, and the plans above. Without that machine's stage, the last replica was 2 to 4 s behind the median in
+steps with exact shares, against 6 to 13 s with lanes. In lanes, the late replica was usually waiting for another. With interleaving, it was the one that lagged behind its own inputs, which gave the signal above.
+
+The measurements are in [whole-collective.md](whole-collective.md).
