@@ -23,6 +23,7 @@ use crate::progress::print_line;
 
 /// Assumed for this machine's GPU, because measuring it would take minutes.
 const GPU_TERAFLOPS: f64 = 30.0;
+const DEFAULT_ROUND_TRIP_SECONDS: f64 = 0.08;
 const DAYS_PER_MONTH: f64 = 30.0;
 
 /// Pass the options with which the node would run. The command spends no invitation and writes no file. It exits with 1
@@ -193,13 +194,15 @@ impl Report {
         Ok(())
     }
 
-    /// Describes a run in which every volunteer has this machine. The join's own check covers the GPU's memory.
+    /// Describes a run in which every volunteer has this machine and its round trip. The join's own check covers the GPU's memory.
     fn create_scenario(&self, assessment: &MachineAssessment, has_gpu: bool) -> anyhow::Result<Scenario> {
         let MachineAssessment { thread_gigaflops, uplink_bits_per_second, .. } = assessment;
         let gpu =
             if has_gpu { format!("gpu = {{ teraflops = {GPU_TERAFLOPS:?}, memory = '1TB' }}") } else { String::new() };
+        let round_trip_seconds = self.network.as_ref().and_then(|network| network.max_round_trip_seconds);
+        let round_trip_milliseconds = (1e3 * round_trip_seconds.unwrap_or(DEFAULT_ROUND_TRIP_SECONDS)).ceil();
         Ok(toml::from_str(&format!(
-            "regions.round_trip_within = '80ms'\n[[links]]\nuplink = '{uplink_bits_per_second}bit'\n\
+            "regions.round_trip_within = '{round_trip_milliseconds}ms'\n[[links]]\nuplink = '{uplink_bits_per_second}bit'\n\
              [[compute]]\nthreads = {}\ngigaflops = {thread_gigaflops:?}\n{gpu}",
             self.thread_count
         ))?)
@@ -228,7 +231,7 @@ impl Report {
                     run.uplink_bits_per_second as f64 / 1e6
                 ),
                 format!(
-                    "Speed:     about {} tokens/s, in one of {} stages",
+                    "Speed:     about {} tokens/s, in one stage of {}",
                     run.tokens_per_second,
                     run.stage_indices.len()
                 ),

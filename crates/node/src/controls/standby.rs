@@ -48,6 +48,7 @@ impl Standby {
         let (mut reply, controls) = (self.stored_status.clone(), self.controls.get_state());
         reply.status.activity = controls.pause_reason.clone().unwrap_or_else(|| self.activity.lock().clone());
         reply.metrics.is_standby = controls.pause_reason.is_some();
+        reply.metrics.peak_memory_bytes = crate::get_peak_memory_bytes().unwrap_or_default();
         reply.metrics.controls = controls;
         reply
     }
