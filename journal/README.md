@@ -146,6 +146,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Crate layout and the send path](crate-layout.md)
 - [The node's runtime](node-runtime.md)
 - [A volunteer's controls](volunteer-controls.md)
+- [Windows and ARM](platforms.md)
 - [Supervising a local cluster](local-cluster.md)
 - [Command and endpoint timing](command-timing.md)
 - [The dashboard](dashboard.md)

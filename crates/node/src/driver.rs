@@ -390,7 +390,7 @@ impl Driver {
         status.warnings.extend(device.fallback.into_iter().chain(self.memory_budget.warning.clone()));
         let traffic = self.transport.network.get_traffic();
         let metrics = NodeMetrics {
-            pid: std::process::id(),
+            pid: shapeshift_platform::process::get_process_id(),
             uplink_bytes: traffic.wire_sent_bytes,
             downlink_bytes: traffic.wire_received_bytes,
             control_uplink_bytes: traffic.sent_bytes[Priority::Control as usize],

@@ -26,7 +26,7 @@ impl Standby {
     pub fn new(controls: Arc<Controls>) -> Arc<Self> {
         let handover_failure = std::fs::read_to_string(controls.directory.get_handover_failure_path()).ok();
         let (mut status, identity) = (Status::default(), controls.identity);
-        let mut metrics = NodeMetrics { pid: std::process::id(), ..NodeMetrics::default() };
+        let mut metrics = NodeMetrics { pid: shapeshift_platform::process::get_process_id(), ..NodeMetrics::default() };
         if let Ok(Some(node)) = StoppedNode::read(&controls.directory) {
             status = Status { stage_index: node.get_stage_index(&identity), ..Status::from_ledger(&node.ledger) };
             metrics.work = WorkSummary::from_ledger(&node.ledger, identity).map(WorkSummary::without_assignment);

@@ -32,6 +32,11 @@ impl Restarter {
     }
 }
 
+/// Returns the ID that this process's parent knows, which a restart keeps.
+pub fn get_process_id() -> u32 {
+    std::process::id()
+}
+
 /// Receives the requests to stop, from its creation on.
 pub struct StopSignalListener {
     interrupt: tokio::signal::unix::Signal,

@@ -18,7 +18,7 @@ use crate::Signal;
 
 pub const HAS_SIGNALS: bool = false;
 
-/// Marks the process that does the work.
+/// Marks the process that does the work, and holds the ID of the first one.
 const WORKER_VARIABLE: &str = "SHAPESHIFT_WORKER";
 const RESTART_EXIT_CODE: i32 = 75;
 /// What a Unix shell reports after SIGKILL.
@@ -39,7 +39,12 @@ impl Restarter {
         let (_job, executable_path) = (win32::enter_job()?, std::env::current_exe()?);
         let mut next_arguments = Vec::from_iter(std::env::args_os().skip(1));
         loop {
-            match Command::new(&executable_path).args(next_arguments).env(WORKER_VARIABLE, "1").status()?.code() {
+            match Command::new(&executable_path)
+                .args(next_arguments)
+                .env(WORKER_VARIABLE, std::process::id().to_string())
+                .status()?
+                .code()
+            {
                 Some(RESTART_EXIT_CODE) => next_arguments = arguments.iter().map(Into::into).collect(),
                 exit_code => std::process::exit(exit_code.unwrap_or(1)),
             }
@@ -49,6 +54,10 @@ impl Restarter {
     pub fn restart_process(self) -> io::Error {
         std::process::exit(RESTART_EXIT_CODE)
     }
+}
+
+pub fn get_process_id() -> u32 {
+    std::env::var(WORKER_VARIABLE).ok().and_then(|text| text.parse().ok()).unwrap_or(std::process::id())
 }
 
 /// After a closed console or a shutdown, Windows ends the process within about 5 s.

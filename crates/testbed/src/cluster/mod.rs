@@ -163,7 +163,8 @@ pub fn has_emulated_links(genesis: &Genesis) -> bool {
 pub fn choose_loopback_address() -> (Ipv4Addr, u16) {
     let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
     let host = Ipv4Addr::new(127, second, third, fourth);
-    let host = if UdpSocket::bind((host, 0)).is_ok() { host } else { Ipv4Addr::LOCALHOST };
+    // Under Wine the bind succeeds, but no handshake on such an address completes.
+    let host = if cfg!(unix) && UdpSocket::bind((host, 0)).is_ok() { host } else { Ipv4Addr::LOCALHOST };
     (host, rand::random_range(PORT_RANGE.start..PORT_RANGE.end - MAX_NODE_COUNT as u16))
 }
 
