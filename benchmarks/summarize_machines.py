@@ -31,7 +31,7 @@ def collect_first_times(events: list[Event], name: str, field: str) -> dict[int,
     return times
 
 
-def print_timing(events: list[Event]) -> None:
+def print_timing(events: list[Event], batch_tokens: int | None) -> None:
     saves = collect_first_times(events, "saved", "step")
     start_time = events[0]["time"]
     print(f"first event at {start_time:.1f}; initial weights saved {saves[0] - start_time:.1f} s later")
@@ -39,6 +39,9 @@ def print_timing(events: list[Event]) -> None:
     durations = [seconds for _, seconds in intervals.values()]
     print_distribution("save interval, s", durations)
     print_distribution("step 1, s", durations[:1])
+    if batch_tokens is not None and len(durations) > 1:
+        rates = [batch_tokens / statistics.fmean(values) for values in (durations, durations[1:])]
+        print(f"saved tokens/s: {rates[0]:.0f} over {len(durations)} steps; {rates[1]:.0f} without step 1")
     for step, (time, seconds) in intervals.items():
         if seconds > STALL_FACTOR * statistics.median(durations):
             print(f"  step {step}: {seconds:.1f} s, from {time:.1f} to {time + seconds:.1f}")
@@ -83,11 +86,13 @@ def print_resources(directory: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    directory = parser.parse_args().directory
+    parser.add_argument("--batch-tokens", type=int, help="also print the saved tokens a second")
+    arguments = parser.parse_args()
+    directory = arguments.directory
     events = sorted((event for history in read_histories(directory) for event in history), key=lambda it: it["time"])
     if not any(event["event"] == "saved" and event["position"]["step"] == 0 for event in events):
         raise SystemExit(f"{directory} has no history with the save of step 0")
-    print_timing(events)
+    print_timing(events, arguments.batch_tokens)
     print_resources(directory)
 
 
