@@ -6,6 +6,35 @@ A real stage takes 6 GB, so one machine holds at most 18 replicas, and the scale
 
 1. Do four full stages, on 71 machines with three cores and links shaped outside the product, reach the share of the link limit
    and the memory of the scaled rehearsals? Two cores would have 8 GiB, which is less than stage 0 demands.
-2. What do all 32 stages on 640 such machines save in a second, with joins, crashes and the loss of the coordinator?
-3. The first run showed a skew among replicas that the scaled rehearsals lack, and three replicas a stage cannot show what
+2. The first run showed a skew among replicas that the scaled rehearsals lack, and three replicas a stage cannot show what
    [interleaved shares](interleaved-shares.md) gain. What do the changes against both gain on four full stages, side by side?
+3. Does the planner that followed from those traces hold on such machines, before the large run relies on it?
+4. What do all 32 stages on 640 such machines save in a second, with joins, crashes and the loss of the coordinator?
+
+## Method
+
+[scripts/machines](../scripts/machines/README.md#the-8b-model), with emulated passes, so no run has a loss. Each VM had three vCPUs and 12 GB,
+100 Mbit/s in each direction, round trips of 80 ms and packets of 1,500 bytes. A user-space tunnel took about 0.4 cores.
+Processors differed, and the hypervisor took up to 1.2 cores of single machines. Its median share is listed, because it varied between runs.
+Rotation was due every 30 s. A crash is a SIGKILL, after which a new identity joins from the same machine. The link limit is 243,500 tokens/s, or 34.5 s a step.
+
+## Four stages
+
+`benchmarks/configs/rehearsal.toml`, one run each. Rows 2 and 3 ran at the same time on different machines. `check-history` passed on all.
+
+| Build | Stolen cores | Steps from 3 without a fault, s | Steps from the first planned crash, s | Tokens/s without step 1 |
+| --- | --- | --- | --- | --- |
+| 0ff5425a | 0.07 to 0.12 | 48, 54, 44, 61, 42, 50, 50, with one random crash in step 2 | 71, 55, 48: the coordinator | 159,500 |
+| With the changes to the [reduction](full-links.md) | 0.24 | 51, 50, 50, 50 | 71, 66, 75, 51, 75: two crashes | 142,500 |
+| Also interleaved shares | 0.25 | 62, 90, 66, 65 | 61, 52, 55: two crashes | 129,700 |
+| Also exact shares, smaller shares for late replicas, and a steadier estimate of the uplink | 0.32 | 53, 51, 67, 55 | 59, 57, 50, 55: two crashes | 146,800 |
+
+- **No run reached the required 90% of the link limit, and none beat 0.4.0's 169,100,** which had five cores, no faults and three times the stale passes.
+- With lanes, each crash cost 0.4 to 0.7 steps. With interleaved shares, the steps with crashes were no slower than the others, whose spread is
+  larger than a quarter of a step. So the cost of a crash is below what these runs resolve.
+- The runs do not show whether interleaving costs anything without faults: the machines differed more than the builds.
+- One or two machines in a stage of 20 set the pace. They encode their contribution in 10 s instead of 3.5, and finish the update 6 to 21 s after the last sum
+  instead of 2. A smaller share does not shorten either. Leaving out the slowest tenth would gain an estimated 5 s and cost 3.5, so it was not built.
+  The cure is to move the codecs and the rounding of the state to the GPU.
+- Peak memory was 5.1 to 6.1 GB in the middle stages, and up to 6.4 GB in stage 0. A node used 0.6 to 0.8 cores.
+- A joiner of the busy run was available 31 to 54 s after it registered. The two of the first run contributed after 116 and 166 s, which is 2.3 and 3.3 steps.
