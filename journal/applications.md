@@ -23,6 +23,9 @@ vetted. The limit of 16 a subnet makes a flood need 64 subnets; the founders the
 The marks use the address from which an applicant's packets arrived, because published addresses are the sender's choice.
 Members that never applied have only published ones.
 
+With 1,024 applications written into the files of three voters on loopback, `applications list` took 0.4 s, and each of two founders
+approved 637 in 3.3 and 3.6 s (one run, a development build on a loaded machine).
+
 ## Starting short
 
 `propose start` lowers only the threshold of the start. Lowering the formation sizes instead would turn later volunteers

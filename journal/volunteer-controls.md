@@ -18,7 +18,10 @@ systemd and `local` notice nothing. The cost is a return's: the stage is read fr
 only `--data-dir`, because the first command's options would undo `limit`. Only the holder of the directory's lock writes
 `node.json`: the node, or else the command.
 
-The upload rate changes in place. Threads, memory and disk restart the node, because thread pools, the allocator's budget and
+In one run of a small stage on a loaded machine, `pause` took 0.7 s and `resume` 0.4 s. The last holders of a stage paused after 30 s with a
+warning, and the run continued when they resumed.
+
+The upload rate changes in place: `--max-upload 1mbit` lowered it from 42.6 to 1.03 Mbit/s. Threads, memory and disk restart the node, because thread pools, the allocator's budget and
 the store read them once.
 
 ## The monthly cap
@@ -32,7 +35,13 @@ its share, so a low rate buys almost no work. The count is written every minute 
 The genesis does not say how fast the other volunteers are. A rule against the link alone would refuse laptops in every
 small CPU run, and a rule against the step's time alone would refuse every machine in a run with long steps. So both must
 hold: over 60 s for an equal share, and under a fifth of the tokens/s of 100 Mbit/s. A GPU is assumed to be fast enough.
-The thresholds are a judgement, not a measurement.
+The thresholds are a judgement. For the 8B model, 16 threads of this machine give an estimated 1,083 tokens/s against the link's 17,655,
+and 387 s a step.
+
+## `doctor`'s traffic
+
+It is `estimate`'s figure for a run in which everyone has this machine. The first version assumed round trips of 80 ms, and predicted 8 TB a month
+where a node on links of 20 ms sent at the rate of 28 TB. It now uses the contacts' round trip.
 
 ## Reachability
 

@@ -105,8 +105,9 @@ pub(crate) fn estimate_tokens_per_second(config: &RunConfig, settings: &NodeSett
 }
 
 /// Refuses a machine that is far too slow for the run, unless its owner has accepted that, or `local` has started it.
+/// A run without steps only serves.
 pub(crate) fn check_speed(config: &RunConfig, settings: &NodeSettings) -> Result<(), NodeError> {
-    if settings.allows_slow_machine || settings.supervision.is_some() {
+    if settings.allows_slow_machine || settings.supervision.is_some() || config.training.steps == 0 {
         return Ok(());
     }
     estimate_cpu_rate(config, settings).map_or(Ok(()), |rate| check_cpu_rate(config, rate))

@@ -176,3 +176,52 @@ impl Founders {
         Ok(None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use shapeshift_protocol::GenesisContents;
+    use shapeshift_protocol::metering::{KeyHash, Treasurer, TreasuryCommand};
+
+    use super::*;
+
+    #[test]
+    fn resealing_repairs_a_name_that_a_treasurer_has_made_unreadable() {
+        let [keys @ .., treasurer_key] = [1, 2, 3, 4].map(|byte| SecretKey::from_bytes([byte; 32]));
+        let (config, voters, dataset_digest, nonce) = Default::default();
+        let public_keys = keys.iter().map(SecretKey::get_public_key).collect();
+        let genesis = Genesis::new(GenesisContents { config, founders: public_keys, voters, dataset_digest, nonce });
+        let (founders, mut ledger) = (Founders { keys: keys.into() }, Ledger::new(genesis.clone().into()));
+        let execute_action = |ledger: &mut Ledger, action| {
+            ledger
+                .execute_proposal(&founders.create_proposal(&genesis, action, None, Duration::ZERO).unwrap(), 0)
+                .unwrap()
+        };
+        execute_action(
+            &mut ledger,
+            founders.create_treasurer_action(&genesis, treasurer_key.get_public_key(), 1).unwrap(),
+        );
+
+        let treasurer = Treasurer::open(&genesis, &ledger.metering, &treasurer_key).unwrap();
+        let command = treasurer.create_key_command("mallory", KeyHash([1; 32])).unwrap();
+        let mut command = serde_json::to_value(command).unwrap();
+        let first_byte = &mut command["AddKey"]["name"]["ciphertext"][0];
+        *first_byte = (first_byte.as_u64().unwrap() ^ 1).into();
+        let command: TreasuryCommand = serde_json::from_value(command).unwrap();
+        ledger
+            .execute_proposal(&Proposal::create_treasury_command(&genesis, &treasurer_key, command, [0; 16], 0), 0)
+            .unwrap();
+        let update = AccountUpdate { member: "alice".into(), new_key: Some(KeyHash([2; 32])), ..Default::default() };
+        let error = founders.create_account_action(&genesis, Some(&ledger), &update).unwrap_err();
+        assert!(error.to_string().contains("reseal-names"), "{error}");
+
+        for action in founders.create_resealing_actions(&ledger).unwrap() {
+            execute_action(&mut ledger, action);
+        }
+        let names = founders.decrypt_names(&ledger).unwrap();
+        assert!(names.len() == 1 && names.iter().all(|(account_id, name)| account_id == name), "{names:?}");
+        let action = founders.create_account_action(&genesis, Some(&ledger), &update).unwrap();
+        execute_action(&mut ledger, action);
+    }
+}
