@@ -7,6 +7,8 @@ use std::str::FromStr;
 use shapeshift_node::{ControlChange, ControlState, DailySchedule, Limits, NodeSettings};
 use shapeshift_testbed::units::{BitRate, ByteCount};
 
+const MAX_THREAD_COUNT: usize = 1024;
+
 /// A limit, or `none`.
 #[derive(Clone)]
 struct LimitValue<T>(Option<T>);
@@ -19,11 +21,17 @@ impl<T: FromStr> FromStr for LimitValue<T> {
     }
 }
 
+fn parse_thread_count(text: &str) -> anyhow::Result<LimitValue<NonZeroUsize>> {
+    let value: LimitValue<NonZeroUsize> = text.parse()?;
+    anyhow::ensure!(value.0.is_none_or(|count| count.get() <= MAX_THREAD_COUNT), "must be at most {MAX_THREAD_COUNT}");
+    Ok(value)
+}
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Limits (`none` removes one)")]
 pub struct LimitOptions {
     /// The threads for one computation. [default: all cores]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = parse_thread_count)]
     threads: Option<LimitValue<NonZeroUsize>>,
     /// The upload rate, such as 20mbit. [default: unlimited]
     #[arg(long, value_name = "RATE")]

@@ -2,8 +2,9 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
+use shapeshift_protocol::Event;
 
-use crate::harness::{Process, Workspace, send_signal, snapshot_directory};
+use crate::harness::{Process, Workspace, send_signal, snapshot_directory, wait_for, wait_until};
 
 const VOLUNTEER: &str = "--data-dir volunteer";
 
@@ -121,12 +122,35 @@ fn local_cluster_finishes_while_one_of_its_voters_is_paused() {
 }
 
 #[test]
+fn paused_node_exports_the_stage_that_it_held() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--steps 2 --stages 2 --keep-running --rotation-interval 1h");
+    local.wait_for_step(2);
+    let holder = workspace.read_stage_nodes(1).remove(0);
+    let directory = &holder.data_dir;
+    let export_stage = |name: &str| {
+        let output = workspace.run_command(&format!("export-stage --data-dir {directory} --output {name}"));
+        output.stdout.starts_with(b"Wrote step 2 ").then(|| std::fs::read(workspace.get_path(name)).unwrap())
+    };
+    wait_until("a durable step", || {
+        holder
+            .read_events()
+            .iter()
+            .any(|it| matches!(it, Event::VersionDurable { version } if version.position.step == 2))
+    });
+    let expected_bytes = wait_for("the running node's export", || export_stage("running"));
+    workspace.run_successfully(&format!("pause --data-dir {directory}"));
+    assert_eq!(export_stage("paused"), Some(expected_bytes));
+}
+
+#[test]
 fn refuses_invalid_values_and_directories_without_writing() {
     let workspace = Workspace::new();
     let files = snapshot_directory(&workspace.get_path("."));
     for (arguments, expected_text) in [
         ("pause --data-dir missing", "--data-dir missing is not one node's directory"),
         ("limit --data-dir . --threads 1", "is not one node's directory"),
+        ("limit --data-dir . --threads 100000", "must be at most 1024"),
         ("pause --data-dir . --for 0s", "from 1s to 366 days"),
         ("pause --data-dir . --for 99999years", "from 1s to 366 days"),
         ("limit --data-dir . --schedule 25:00-07:00", "`25:00-07:00` is not an interval"),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shapeshift_network::LinkConditions;
 
 pub use self::client::ControlClient;
-pub(crate) use self::server::{serve_control, write_reply};
+pub(crate) use self::server::{serve_control, write_export, write_reply};
 pub use self::socket::{Connection, Listener};
 
 /// One connection carries one request. The node answers with frames of `Result<T, String>`.

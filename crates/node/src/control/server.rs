@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use shapeshift_protocol::ledger::admission::Proposal;
 use shapeshift_protocol::status::LedgerQueryResult;
+use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Input, Ledger};
 
 use super::{Connection, ControlRequest, Listener};
@@ -69,7 +70,7 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inferen
             write_reply(connection, reply.await).await
         }
         ControlRequest::QueryLedgers => write_reply(connection, query_ledgers(handle).await).await,
-        ControlRequest::ExportStage => export_stage(connection, handle).await,
+        ControlRequest::ExportStage => write_export(connection, export_stage(handle).await).await,
         ControlRequest::GetLedger => send_ledger(connection, handle).await,
         ControlRequest::SubmitProposal(text) => {
             let proposal = text.parse::<Proposal>().map_err(|error| NodeError::Refused(error.to_string()));
@@ -129,13 +130,19 @@ async fn send_ledger(connection: &mut Connection, handle: &NodeHandle) -> io::Re
     }
 }
 
-async fn export_stage(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
-    let saved = handle.call_driver(|driver| driver.get_saved_state()).await;
+async fn export_stage(handle: &NodeHandle) -> Result<(Position, Vec<u8>), NodeError> {
+    let saved = handle.call_driver(|driver| driver.get_saved_state()).await?;
     let missing = || NodeError::Refused("the node does not hold the saved version of its stage yet".into());
-    match saved.and_then(|saved| saved.ok_or_else(missing)) {
-        Ok((version, state)) => {
-            let position = version.position;
-            let bytes = run_blocking(move || state.merge_bases().to_safetensors(position.step, position.epoch)).await;
+    let (position, state) = saved.map(|(version, state)| (version.position, state)).ok_or_else(missing)?;
+    Ok((position, run_blocking(move || state.merge_bases().to_safetensors(position.step, position.epoch)).await))
+}
+
+pub(crate) async fn write_export(
+    connection: &mut Connection,
+    export: Result<(Position, Vec<u8>), NodeError>,
+) -> io::Result<()> {
+    match export {
+        Ok((position, bytes)) => {
             write_reply(connection, Ok((position, bytes.len()))).await?;
             connection.write_bytes(&bytes).await
         }

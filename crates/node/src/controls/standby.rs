@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shapeshift_protocol::status::Status;
+use shapeshift_protocol::version::Position;
 
 use super::Controls;
-use crate::control::{Connection, ControlRequest, Listener, write_reply};
+use crate::control::{Connection, ControlRequest, Listener, write_export, write_reply};
+use crate::dataset::run_blocking;
 use crate::error::NodeError;
 use crate::handle::{NodeMetrics, NodeStatus};
 use crate::stopped::StoppedNode;
@@ -20,6 +22,8 @@ pub struct Standby {
     stored_status: NodeStatus,
     /// What the node does apart from a pause.
     activity: Mutex<String>,
+    /// An export locks the store, so the node must not start during one.
+    export_lock: tokio::sync::Mutex<()>,
 }
 
 impl Standby {
@@ -41,7 +45,12 @@ impl Standby {
             ..status
         };
         let stored_status = NodeStatus { identity, addresses: Vec::new(), status, metrics };
-        Arc::new(Self { controls, stored_status, activity: Mutex::new("starting".into()) })
+        Arc::new(Self {
+            controls,
+            stored_status,
+            activity: Mutex::new("starting".into()),
+            export_lock: Default::default(),
+        })
     }
 
     pub fn get_status(&self) -> NodeStatus {
@@ -62,6 +71,18 @@ impl Standby {
         while self.controls.get_state().pause_reason.is_some() {
             self.controls.wait_for_poll().await;
         }
+        drop(self.export_lock.lock().await);
+    }
+
+    async fn export_stage(&self) -> Result<(Position, Vec<u8>), NodeError> {
+        let (_guard, controls) = (self.export_lock.lock().await, self.controls.clone());
+        run_blocking(move || {
+            let node = controls.get_state().pause_reason.map(|_| StoppedNode::read(&controls.directory)).transpose()?;
+            node.flatten()
+                .ok_or_else(|| NodeError::NoSavedStage(controls.directory.0.clone()))?
+                .export_stage(&controls.identity)
+        })
+        .await
     }
 
     /// Serves the control socket until the future is dropped. Returns only a failure.
@@ -83,6 +104,7 @@ impl Standby {
             ControlRequest::ChangeControls(changes) => {
                 write_reply(&mut connection, self.controls.clone().apply_changes(changes).await).await
             }
+            ControlRequest::ExportStage => write_export(&mut connection, self.export_stage().await).await,
             _ => {
                 let error = NodeError::Refused(format!("the node is {}", self.get_status().status.activity));
                 write_reply::<()>(&mut connection, Err(error)).await
