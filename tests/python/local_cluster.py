@@ -58,13 +58,15 @@ def run_cluster(
     serving_config: str = "",
     rotation_interval: str = "2s",
     expects_exit: bool = False,
+    batch_tokens: int = 1024,
 ) -> Iterator[LocalCluster]:
     """Starts three stages of a small model, and yields once a step is saved and the API key exists."""
     config_file = directory / "config.toml"
     # An imported model has its own shape.
     config = SMALL_MODEL_CONFIG.removeprefix(SMALL_MODEL_SHAPE if "--import" in options else "")
     config_file.write_text(config + serving_config)
-    arguments = ["--config", config_file, "--stages", 3, "--replicas", 3, "--steps", step_count, "--batch-tokens", 1024]
+    arguments = ["--config", config_file, "--stages", 3, "--replicas", 3, "--steps", step_count]
+    arguments += ["--batch-tokens", batch_tokens]
     arguments += ["--rotation-interval", rotation_interval, "--seed", 1, "--keep-running", *options]
     with ExitStack() as stack:
         cluster = LocalCluster(directory / "run", arguments, stack)

@@ -47,13 +47,14 @@ impl ChatMessage {
 pub(crate) fn render_chat(
     config: &TokenizerConfig,
     messages: &[ChatMessage],
+    tools: Option<&[serde_json::Value]>,
     add_generation_prompt: bool,
     options: RenderOptions,
 ) -> Result<String, DataError> {
     let convert_token = |token: &Option<String>| token.as_deref().map_or(Value::UNDEFINED, Value::from);
     let variables = context! {
         messages => Serde(messages),
-        tools => (),
+        tools => Serde(tools),
         documents => (),
         add_generation_prompt,
         bos_token => convert_token(&config.bos_token),

@@ -7,7 +7,7 @@ use crate::chat::ChatMessage;
 use crate::tokenizer::Tokenizer;
 use crate::tool_call::ToolCall;
 
-/// A message in the OpenAI format. Deserialize it from JSON text, because a [`Value`] sorts the keys of tool calls.
+/// A message in the OpenAI format. Deserialize it from JSON text, because a [`Value`] rounds the large integers of tool calls.
 #[derive(Deserialize)]
 pub struct MessageFields {
     role: String,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tokenizers::decoders::Decoder;
@@ -9,6 +10,7 @@ use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::chat::{self, ChatMessage};
 use crate::error::{DataError, WithPath};
+use crate::grammar::{GrammarError, GrammarVocabulary};
 use crate::manifest::DatasetManifest;
 use crate::reader::starts_with_punctuation;
 use crate::template_environment::RenderOptions;
@@ -46,6 +48,7 @@ pub struct Tokenizer {
     config: TokenizerConfig,
     vocabulary_size: usize,
     render_options: RenderOptions,
+    grammar_vocabulary: Arc<OnceLock<Result<Arc<GrammarVocabulary>, GrammarError>>>,
 }
 
 impl Tokenizer {
@@ -57,6 +60,7 @@ impl Tokenizer {
             config: TokenizerConfig::default(),
             vocabulary_size: 256,
             render_options: RenderOptions::default(),
+            grammar_vocabulary: Arc::default(),
         }
     }
 
@@ -95,7 +99,8 @@ impl Tokenizer {
             if rules != Rules::Current {
                 return Ok((tokenizers::from_bytes(definition)?, InputAdapter::default()));
             }
-            let mut parsed = serde_json::from_slice(definition)?;
+            let mut parsed: serde_json::Value = serde_json::from_slice(definition)?;
+            parsed.sort_all_objects();
             tokenizers::canonicalize_value(&mut parsed)?;
             let input_adapter = InputAdapter::new(&mut parsed, config.split_special_tokens);
             Ok((tokenizers::from_json(&serialize_with_source_scores(parsed, definition)?)?, input_adapter))
@@ -109,6 +114,7 @@ impl Tokenizer {
             config,
             vocabulary_size,
             render_options: RenderOptions::default(),
+            grammar_vocabulary: Arc::default(),
         })
     }
 
@@ -134,6 +140,10 @@ impl Tokenizer {
         let vocabulary: BTreeMap<_, _> = self.model.as_ref()?.get_vocab(false).collect();
         let json = serde_json::to_vec(&vocabulary).expect("a vocabulary has only string keys");
         Some(blake3::derive_key("shapeshift vocabulary", &json))
+    }
+
+    pub(crate) fn get_grammar_vocabulary(&self) -> Result<Arc<GrammarVocabulary>, GrammarError> {
+        self.grammar_vocabulary.get_or_init(|| GrammarVocabulary::new(self).map(Arc::new)).clone()
     }
 
     /// Returns whether each token is one byte.
@@ -225,12 +235,21 @@ impl Tokenizer {
         self.encode_rendered_chat(&self.render_chat(messages, true)?)
     }
 
+    /// Like [`Self::encode_chat`], with the template's variable `tools`.
+    pub fn encode_chat_with_tools(
+        &self,
+        messages: &[ChatMessage],
+        tools: &[serde_json::Value],
+    ) -> Result<Vec<u32>, DataError> {
+        self.encode_rendered_chat(&chat::render_chat(&self.config, messages, Some(tools), true, self.render_options)?)
+    }
+
     pub(crate) fn render_chat(
         &self,
         messages: &[ChatMessage],
         add_generation_prompt: bool,
     ) -> Result<String, DataError> {
-        chat::render_chat(&self.config, messages, add_generation_prompt, self.render_options)
+        chat::render_chat(&self.config, messages, None, add_generation_prompt, self.render_options)
     }
 
     pub(crate) fn encode_rendered_chat(&self, text: &str) -> Result<Vec<u32>, DataError> {

@@ -167,6 +167,8 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         special_tokens,
         split_special_tokens: settings["split_special_tokens"] == true && rules == Rules::Current,
     };
+    // The text is part of the dataset's digest.
+    definition.sort_all_objects();
     let definition = if class.is_some_and(TokenizerClass::is_unigram) {
         scale_scores(&mut definition, &text).map(|()| definition.to_string())
     } else if definition == original {
@@ -361,5 +363,7 @@ fn read_optional_object(path: &Path) -> Result<Value, DataError> {
 
 fn parse_object(path: &Path, text: &str) -> Result<Value, DataError> {
     let object = serde_json::from_str::<Map<String, Value>>(text);
-    object.map(Value::Object).map_err(|error| DataError::from_invalid_file(path, error))
+    let mut object = Value::Object(object.map_err(|error| DataError::from_invalid_file(path, error))?);
+    object.sort_all_objects();
+    Ok(object)
 }

@@ -40,6 +40,30 @@ impl<'de> Deserialize<'de> for ToolCall {
     }
 }
 
+impl ToolCall {
+    /// Returns the function's name and the JSON text of its arguments.
+    pub fn get_function(&self) -> (String, String) {
+        let get_field = |name| self.0.get_attr("function").and_then(|it| it.get_attr(name)).unwrap_or_default();
+        let arguments = get_field("arguments");
+        let json =
+            arguments.as_str().map_or_else(|| serde_json::to_string(&arguments).unwrap_or_default(), str::to_owned);
+        (get_field("name").to_string(), json)
+    }
+
+    /// Returns the call with its arguments as an object, as templates expect them, if their text is one.
+    pub fn parse_arguments(&self) -> Self {
+        let (name, json) = self.get_function();
+        // Parsing into a `serde_json::Value` bounds the nesting depth.
+        let is_object = serde_json::from_str::<serde_json::Value>(&json).is_ok_and(|value| value.is_object());
+        let arguments =
+            RawValue::from_string(json).ok().filter(|_| is_object).and_then(|json| convert_json(&json).ok());
+        let Some(arguments) = arguments else { return self.clone() };
+        let function = Value::from_pairs([("name", Value::from(name)), ("arguments", arguments)]);
+        let fields = ["id", "type"].map(|key| (key, self.0.get_attr(key).unwrap_or_default()));
+        Self(Value::from_pairs(fields.into_iter().filter(|(_, it)| !it.is_undefined()).chain([("function", function)])))
+    }
+}
+
 /// Converts the entries of a JSON object, in the order of its text.
 fn convert_entries(json: &RawValue) -> serde_json::Result<Vec<(String, Value)>> {
     let mut entries = Vec::from_iter(serde_json::from_str::<BTreeMap<String, &RawValue>>(json.get())?);

@@ -22,6 +22,7 @@ struct Model<Vocabulary> {
 
 /// Serializes `definition`, which was parsed from `source`, with the score literals of `source`.
 pub(crate) fn serialize_with_source_scores(mut definition: Value, source: &[u8]) -> Result<String, Error> {
+    definition.sort_all_objects();
     if !definition["model"]["vocab"].is_array() {
         return Ok(definition.to_string());
     }

@@ -36,7 +36,9 @@ struct TextPart {
 
 /// Returns the JSON text of a message without unknown fields, and with the keys of its tool calls in a fixed order.
 pub(crate) fn normalize_message(json: &RawValue) -> serde_json::Result<String> {
-    serde_json::to_string(&Message::deserialize(serde_json::from_str::<Value>(json.get())?)?)
+    let mut message: Value = serde_json::from_str(json.get())?;
+    message.sort_all_objects();
+    serde_json::to_string(&Message::deserialize(message)?)
 }
 
 /// Treats everything after the tokens that the answered chat shares with its prompt as the reply.

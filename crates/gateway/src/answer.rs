@@ -15,6 +15,7 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
 use crate::stop::StopMatcher;
+use crate::tool_calls::{CallParser, FunctionCall, ParsedText};
 
 /// The result of one token.
 pub(crate) struct Delta {
@@ -23,9 +24,11 @@ pub(crate) struct Delta {
     pub(crate) token: Arc<GeneratedToken>,
     /// The text to send. It lags the tokens while a character or a possible stop string is incomplete.
     pub(crate) text: String,
+    /// The tool calls that this token completes.
+    pub(crate) calls: Vec<FunctionCall>,
     /// The number of characters that earlier tokens produced.
     pub(crate) text_offset: usize,
-    /// `stop` or `length` on the last token.
+    /// `stop`, `tool_calls` or `length` on the last token.
     pub(crate) finish_reason: Option<&'static str>,
     /// The generation's outcome if this is the last delta that is written to the client.
     pub(crate) outcome: Outcome,
@@ -42,6 +45,7 @@ pub(crate) struct Answer {
     stop_tokens: Vec<u32>,
     decoder: StreamDecoder,
     stop_matcher: StopMatcher,
+    call_parser: Option<CallParser>,
     /// The step and epoch of the first token.
     version: Option<(u64, u64)>,
     token_count: usize,
@@ -76,6 +80,7 @@ impl Answer {
             decoder: StreamDecoder::new(Arc::clone(&tokenizer), context),
             tokenizer,
             stop_matcher: StopMatcher::new(request.stop_strings.clone()),
+            call_parser: request.create_call_parser(),
             version: None,
             token_count: 0,
             character_count: 0,
@@ -156,30 +161,40 @@ impl Answer {
         if has_stop_string {
             self.delivery.stop_generation();
         }
-        let finish_reason = if is_stop_token || has_stop_string { Some("stop") } else { is_last.then_some("length") };
+        let ParsedText { content: text, calls, character_count } = match &mut self.call_parser {
+            Some(parser) => parser.push_text(&text, is_last || has_stop_string),
+            None => ParsedText { character_count: text.chars().count(), content: text, calls: Vec::new() },
+        };
+        let has_calls = self.call_parser.as_ref().is_some_and(|parser| parser.call_count > 0);
+        let finish_reason = match is_stop_token || has_stop_string || token.completes_grammar {
+            true => Some(if has_calls { "tool_calls" } else { "stop" }),
+            false => is_last.then_some("length"),
+        };
         let outcome = match finish_reason {
             Some(_) => Outcome::Completed { token_count: self.token_count },
             // The log-probabilities name every token, even one whose text is withheld.
             None if self.includes_log_probabilities => Outcome::Cancelled { token_count: self.token_count },
-            None => Outcome::Cancelled { token_count: self.count_released_tokens(&decoded, &text) },
+            None => Outcome::Cancelled { token_count: self.count_released_tokens(&decoded, character_count) },
         };
         Ok(Delta {
             choice_index: self.choice_index,
             is_first: self.token_count == 1,
             token,
             text,
+            calls,
             text_offset,
             finish_reason,
             outcome,
         })
     }
 
-    /// Updates and returns `released_token_count` after a token that produced `decoded_text` and `released_text`.
-    fn count_released_tokens(&mut self, decoded_text: &str, released_text: &str) -> usize {
+    /// Updates and returns `released_token_count` after a token that produced `decoded_text` and released `character_count`
+    /// characters.
+    fn count_released_tokens(&mut self, decoded_text: &str, character_count: usize) -> usize {
         if !decoded_text.is_empty() {
             self.withheld_tokens.push_back((self.token_count, self.character_count));
         }
-        self.released_character_count += released_text.chars().count();
+        self.released_character_count += character_count;
         while let Some((token_count, _)) =
             self.withheld_tokens.pop_front_if(|(_, character_count)| *character_count <= self.released_character_count)
         {

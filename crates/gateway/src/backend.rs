@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
 use serde::Serialize;
-use shapeshift_data::Tokenizer;
+use shapeshift_data::{Grammar, Tokenizer};
 
 /// The pending result of [`Backend::authenticate`].
 pub type Authentication<'a> = BoxFuture<'a, Result<(), Refusal>>;
@@ -144,6 +144,8 @@ pub struct GenerationRequest {
     /// The nucleus probability, in `0..=1`. The most likely token is always eligible.
     pub top_p: f32,
     pub options: GenerationOptions,
+    /// Restricts the answer to JSON or to tool calls.
+    pub grammar: Option<Grammar>,
     /// The sampling seed: the client's, or else derived from `request_id`, so that a retry samples the same tokens.
     pub seed: u64,
     /// Tokens that end the answer. The backend sends the stop token too.
@@ -163,6 +165,8 @@ pub struct GeneratedToken {
     pub epoch: u64,
     /// Whether the answer ends here. That is before `max_token_count` if the account's funds have run out.
     pub is_last: bool,
+    /// Whether it ends here because the grammar allows no further token.
+    pub completes_grammar: bool,
     /// The answer's prompt tokens that a prefix cache has supplied.
     pub cached_token_count: usize,
     /// The most probable tokens at this index, with their log-probabilities.

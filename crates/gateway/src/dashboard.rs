@@ -95,7 +95,10 @@ impl Dashboard {
     }
 
     pub(crate) fn create_router(self: &Arc<Self>) -> Router {
-        let mut router = Router::new().route("/overview.json", get(get_overview)).route("/metrics", get(get_metrics));
+        let mut router = Router::new()
+            .route("/overview.json", get(get_overview))
+            .route("/metrics", get(get_metrics))
+            .route("/health", get(get_health));
         for (path, content_type, contents) in ASSETS {
             let headers = [
                 (header::CONTENT_TYPE, content_type),
@@ -125,6 +128,16 @@ async fn get_overview(State(dashboard): State<Arc<Dashboard>>, headers: HeaderMa
         Pseudonyms::new(&overview, &dashboard.pseudonym_secret).replace_identities(&mut data);
     }
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(data)).into_response())
+}
+
+/// Tells a load balancer, which has no API key, whether this gateway can answer.
+async fn get_health(State(dashboard): State<Arc<Dashboard>>) -> Result<Response, ApiError> {
+    let overview = dashboard.overview.borrow();
+    match (overview.context_length, &overview.serving_error) {
+        (None, _) => Err(ApiError::from_unavailable("this node is no gateway, or has yet to open its dataset")),
+        (_, Some(error)) => Err(ApiError::from_unavailable(error)),
+        _ => Ok(([(header::CACHE_CONTROL, "no-store")], Json(serde_json::json!({"status": "ok"}))).into_response()),
+    }
 }
 
 async fn get_metrics(State(dashboard): State<Arc<Dashboard>>) -> Result<Response, ApiError> {

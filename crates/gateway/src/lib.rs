@@ -17,6 +17,7 @@ mod history;
 mod log_probabilities;
 mod messages;
 mod metrics;
+mod output_format;
 pub mod overview;
 mod parameters;
 mod pseudonyms;
@@ -25,6 +26,8 @@ mod response;
 mod routes;
 mod server;
 mod stop;
+mod tool_calls;
+mod tools;
 
 pub use backend::{
     AccountLookup, AccountStatus, Authentication, Backend, GeneratedToken, GenerationEvent, GenerationOptions,

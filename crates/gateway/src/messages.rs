@@ -4,11 +4,13 @@ use shapeshift_data::{MessageError, MessageFields, Tokenizer, ToolCall, check_re
 
 use crate::error::ApiError;
 use crate::parameters::Parameters;
+use crate::tools::Tools;
 
 /// Returns the prompt, and the tool calls as the template receives them.
 pub(crate) fn take_messages(
     parameters: &mut Parameters,
     tokenizer: &Tokenizer,
+    tools: Option<&Tools>,
 ) -> Result<(Vec<u32>, Vec<ToolCall>), ApiError> {
     let expected = "an array of objects with a role, and text content or function tool_calls";
     let messages: Vec<MessageFields> = parameters.take_messages(expected)?;
@@ -17,9 +19,17 @@ pub(crate) fn take_messages(
     }
     let messages = messages.into_iter().enumerate().map(|(index, fields)| fields.into_message(index));
     let messages = messages.collect::<Result<Vec<_>, _>>().map_err(convert_message_error)?;
-    let prompt = tokenizer.encode_chat(&messages).map_err(|error| ApiError::for_invalid_value("messages", error))?;
+    let tool_calls = messages.iter().flat_map(|message| message.tool_calls.clone()).collect();
+    let (prompt, messages) = match tools {
+        None => (tokenizer.encode_chat(&messages), messages),
+        Some(tools) => {
+            let messages = tools.convert_messages(tokenizer, messages);
+            (tools.encode_chat(tokenizer, &messages), messages)
+        }
+    };
+    let prompt = prompt.map_err(|error| ApiError::for_invalid_value("messages", error))?;
     check_rendered_fields(tokenizer, &messages, true).map_err(convert_message_error)?;
-    Ok((prompt, messages.into_iter().flat_map(|message| message.tool_calls).collect()))
+    Ok((prompt, tool_calls))
 }
 
 fn convert_message_error(MessageError { index, field, reason, is_unsupported }: MessageError) -> ApiError {
@@ -43,7 +53,8 @@ mod tests {
         let body = r#"{"messages": [{"role": "assistant", "tool_calls": [
             {"function": {"name": "f", "arguments": {"b": 12345678901234567890123, "a": {"d": 1e-7, "c": null}}}}]}]}"#;
         let tokenizer = Tokenizer::for_bytes();
-        let (prompt, _) = take_messages(&mut Parameters::parse_body(body.as_bytes()).unwrap(), &tokenizer).unwrap();
+        let (prompt, _) =
+            take_messages(&mut Parameters::parse_body(body.as_bytes()).unwrap(), &tokenizer, None).unwrap();
         let expected = "Assistant: f({'b': 12345678901234567890123, 'a': {'d': 1e-07, 'c': None}})\nAssistant:";
         assert_eq!(tokenizer.decode(&prompt).unwrap(), expected);
     }
@@ -65,7 +76,7 @@ mod tests {
             (json!({"role": "assistant", "tool_calls": [call]}), Err(json!("messages[0].tool_calls"))),
         ] {
             let mut parameters = Parameters::parse_body(json!({"messages": [message]}).to_string().as_bytes()).unwrap();
-            let result = take_messages(&mut parameters, &tokenizer).map(|(prompt, _)| prompt);
+            let result = take_messages(&mut parameters, &tokenizer, None).map(|(prompt, _)| prompt);
             assert_eq!(result.map_err(|error| error.to_json()["error"]["param"].take()), expected);
         }
     }

@@ -12,6 +12,9 @@ pub struct Overview {
     pub identity: String,
     /// The limit on prompt tokens plus generated tokens, or `None` if this node cannot serve the API.
     pub context_length: Option<usize>,
+    /// Why the run cannot answer through this node, if it has a `context_length`.
+    #[serde(skip)]
+    pub serving_error: Option<String>,
     /// What this node is doing or waiting for.
     pub activity: String,
     /// Why the run is not making progress. Empty when all is well.

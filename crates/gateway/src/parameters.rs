@@ -13,7 +13,7 @@ use crate::error::ApiError;
 
 /// Parameters that describe the caller and never change an answer, and `model`, which `read_model_name` reads.
 const IGNORED_NAMES: [&str; 7] =
-    ["model", "user", "metadata", "safety_identifier", "prompt_cache_key", "service_tier", "parallel_tool_calls"];
+    ["model", "user", "metadata", "safety_identifier", "prompt_cache_key", "prompt_cache_retention", "service_tier"];
 
 /// Returns the `model` of a body, without parsing the values of its other parameters.
 pub(crate) fn read_model_name(body: &[u8]) -> Option<String> {
@@ -25,8 +25,10 @@ pub(crate) fn read_model_name(body: &[u8]) -> Option<String> {
 /// The parameters that have not been taken yet. A null parameter counts as absent.
 pub(crate) struct Parameters {
     values: Map<String, Value>,
-    /// The text of `messages`, because a [`Value`] sorts keys and rounds large integers.
+    /// The text of `messages`, because a [`Value`] rounds large integers.
     messages_json: String,
+    /// `parallel_tool_calls`, which the digests of earlier releases omit.
+    pub(crate) allows_parallel_calls: bool,
 }
 
 impl Parameters {
@@ -35,17 +37,19 @@ impl Parameters {
             ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", format!("the body is not a JSON object: {error}"))
         })?;
         parameters.retain(|name, value| !value.is_null() && !IGNORED_NAMES.contains(&name.as_str()));
+        let allows_parallel_calls = parameters.remove("parallel_tool_calls") != Some(Value::Bool(false));
         parameters.sort_keys();
         let raw_values: BTreeMap<String, &RawValue> = serde_json::from_slice(body).unwrap_or_default();
         let messages_json = raw_values.get("messages").map_or("null", |json| json.get()).to_owned();
-        Ok(Self { values: parameters, messages_json })
+        Ok(Self { values: parameters, messages_json, allows_parallel_calls })
     }
 
     /// Hashes the parameters that determine the answer, regardless of their order and spacing, as release 0.3.0 does.
     /// It omits the key order and the large integers of tool calls.
     pub(crate) fn compute_digest(&self) -> [u8; 32] {
-        let entries: Vec<_> = self.values.iter().filter(|(name, _)| !name.starts_with("stream")).collect();
-        blake3::derive_key("shapeshift request body", json!(entries).to_string().as_bytes())
+        let mut entries = json!(Vec::from_iter(self.values.iter().filter(|(name, _)| !name.starts_with("stream"))));
+        entries.sort_all_objects();
+        blake3::derive_key("shapeshift request body", entries.to_string().as_bytes())
     }
 
     /// Takes an optional parameter. `expected` describes its type for the error message.
@@ -54,7 +58,7 @@ impl Parameters {
         name: &str,
         expected: &str,
     ) -> Result<Option<T>, ApiError> {
-        let Some(value) = self.values.remove(name) else { return Ok(None) };
+        let Some(value) = self.values.shift_remove(name) else { return Ok(None) };
         T::deserialize(&value).map(Some).map_err(|_| describe_invalid_value(name, &value, expected))
     }
 
@@ -93,14 +97,17 @@ impl Parameters {
     pub(crate) fn refuse_remaining(self) -> Result<(), ApiError> {
         for (name, value) in self.values {
             let neutral_value = match name.as_str() {
-                "best_of" => json!(1),
-                "top_logprobs" => json!(0),
-                "echo" | "store" => json!(false),
-                "logit_bias" => json!({}),
+                "best_of" | "repetition_penalty" | "length_penalty" | "typical_p" => json!(1),
+                "top_logprobs" | "min_p" | "top_a" | "min_tokens" => json!(0),
+                "echo" | "store" | "ignore_eos" | "use_beam_search" | "include_stop_str_in_output" => json!(false),
+                "skip_special_tokens" | "add_generation_prompt" => json!(true),
+                "logit_bias" | "chat_template_kwargs" => json!({}),
                 "suffix" => json!(""),
-                "tools" | "functions" => json!([]),
-                "tool_choice" | "function_call" => json!("none"),
-                "response_format" => json!({"type": "text"}),
+                "tools" | "functions" | "stop_token_ids" | "bad_words" => json!([]),
+                // Without tools, the model has none to choose.
+                "tool_choice" | "function_call" if value == "auto" => continue,
+                "tool_choice" | "function_call" | "reasoning_effort" => json!("none"),
+                "verbosity" => json!("medium"),
                 "modalities" => json!(["text"]),
                 _ => Value::Null,
             };

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use serde::Deserialize;
-use shapeshift_data::Tokenizer;
+use shapeshift_data::{Grammar, Tokenizer};
 
 use crate::backend::{GenerationOptions, ServedModel};
 use crate::echo::Echo;
 use crate::error::ApiError;
 use crate::messages::take_messages;
+use crate::output_format::{compile_grammar, take_response_format};
 use crate::parameters::Parameters;
+use crate::tool_calls::CallParser;
+use crate::tools::{ToolChoice, Tools};
 
 /// OpenAI's default for `/v1/completions`. A chat's default is the rest of the context.
 const DEFAULT_COMPLETION_TOKEN_COUNT: usize = 16;
@@ -34,6 +37,9 @@ pub(crate) struct CompletionRequest {
     /// `n` for each prompt.
     pub(crate) choices: Vec<Choice>,
     pub(crate) options: GenerationOptions,
+    pub(crate) grammar: Option<Grammar>,
+    /// Present if the answer may call tools: whether free text may precede the calls.
+    allows_text_before_calls: Option<bool>,
     pub(crate) echoes_prompt: bool,
     pub(crate) temperature: f32,
     pub(crate) top_p: f32,
@@ -103,6 +109,14 @@ impl CompletionRequest {
             digest = blake3::keyed_hash(&digest, model.name.as_bytes()).into();
         }
         let mut stop_strings = take_stop_strings(&mut parameters)?;
+        let tools = if endpoint == Endpoint::Chat { Tools::take(&mut parameters)? } else { None };
+        let format = take_response_format(&mut parameters)?;
+        let (grammar, source) = compile_grammar(&model.tokenizer, tools.as_ref(), format.as_deref())?.unzip();
+        if tools.is_some() || source.is_some() {
+            // The order of their keys changes the prompt and the grammar.
+            let json = serde_json::json!([tools.as_ref().map(|tools| &tools.definitions), source]).to_string();
+            digest = blake3::keyed_hash(&digest, json.as_bytes()).into();
+        }
         let (prompt_name, prompts, top_count, echoes_prompt) = match endpoint {
             Endpoint::Completion => (
                 "prompt",
@@ -116,7 +130,7 @@ impl CompletionRequest {
                 if parameters.take_flag("logprobs")? {
                     top_count = parameters.take_number("top_logprobs", 0..=MAX_TOP_COUNT)?.or(Some(0));
                 }
-                let (prompt, tool_calls) = take_messages(&mut parameters, &model.tokenizer)?;
+                let (prompt, tool_calls) = take_messages(&mut parameters, &model.tokenizer, tools.as_ref())?;
                 if !tool_calls.is_empty() {
                     let json = serde_json::to_vec(&tool_calls).map_err(ApiError::from_internal)?;
                     (digest, released_digest) = (blake3::keyed_hash(&digest, &json).into(), Some(digest));
@@ -144,6 +158,8 @@ impl CompletionRequest {
                 top_count: top_count.unwrap_or(0),
                 scores_prompt: echoes_prompt && top_count.is_some(),
             },
+            grammar,
+            allows_text_before_calls: tools.filter(|tools| tools.choice != ToolChoice::None).map(|_| format.is_none()),
             echoes_prompt,
             temperature: parameters.take_number("temperature", 0.0..=2.0)?.unwrap_or(1.0),
             top_p: parameters.take_number("top_p", 0.0..=1.0)?.unwrap_or(1.0),
@@ -158,6 +174,10 @@ impl CompletionRequest {
         };
         parameters.refuse_remaining()?;
         Ok(request)
+    }
+
+    pub(crate) fn create_call_parser(&self) -> Option<CallParser> {
+        self.allows_text_before_calls.map(CallParser::new)
     }
 }
 

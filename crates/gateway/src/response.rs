@@ -19,6 +19,7 @@ use crate::delivery::Delivery;
 use crate::error::ApiError;
 use crate::log_probabilities::TokenEntries;
 use crate::request::{CompletionRequest, Endpoint};
+use crate::tool_calls::FunctionCall;
 
 /// Formats the responses to one request.
 pub(crate) struct Responder {
@@ -209,26 +210,50 @@ impl Responder {
             (choice["step"], choice["epoch"]) = (first_delta.token.step.into(), first_delta.token.epoch.into());
         }
         let (name, prefix, suffix) = match request.endpoint {
-            Endpoint::Completion => ("text", r#"""#, r#"""#),
-            Endpoint::Chat if !first_delta.is_first => ("delta", r#"{"content":""#, r#""}"#),
-            Endpoint::Chat if request.is_streaming => ("delta", r#"{"role":"assistant","content":""#, r#""}"#),
-            Endpoint::Chat => ("message", r#"{"role":"assistant","refusal":null,"content":""#, r#""}"#),
+            Endpoint::Completion => ("text", "", ""),
+            Endpoint::Chat if !first_delta.is_first => ("delta", r#"{"content":"#, "}"),
+            Endpoint::Chat if request.is_streaming => ("delta", r#"{"role":"assistant","content":"#, "}"),
+            Endpoint::Chat => ("message", r#"{"role":"assistant","refusal":null,"content":"#, "}"),
         };
         frame.open_member(&choice, name);
-        frame.text += prefix;
+        // The outcome of a delta with a call, and of the later ones, takes effect with that call.
+        let (text_deltas, call_deltas) = deltas.split_at(deltas.iter().take_while(|it| it.calls.is_empty()).count());
+        let has_content = call_deltas.is_empty() || deltas.iter().any(|delta| !delta.text.is_empty());
+        frame.text.extend([prefix, if has_content { "\"" } else { "null" }]);
         if let Some(echo) =
             request.choices[first_delta.choice_index].prompt.echo.as_ref().filter(|_| first_delta.is_first)
         {
             frame.append_escaped_text(&echo.text);
         }
-        for delta in deltas {
+        for delta in text_deltas {
             frame.append_escaped_text(&delta.text);
             frame.outcomes.push((frame.text.len(), delta.outcome));
         }
+        call_deltas.iter().for_each(|delta| frame.append_escaped_text(&delta.text));
+        frame.text += if has_content { "\"" } else { "" };
+        self.append_calls(frame, call_deltas);
         let entries =
             request.includes_log_probabilities.then(|| TokenEntries::new(&self.model.tokenizer, request, deltas));
         frame.text.extend([suffix, r#","logprobs":"#, &serde_json::to_string(&entries)?, "}"]);
         Ok(())
+    }
+
+    /// `deltas` are empty, or start with the first one that has a call.
+    fn append_calls(&self, frame: &mut JsonFrame, deltas: &[Delta]) {
+        let mut separator = r#","tool_calls":["#;
+        for delta in deltas {
+            for FunctionCall { index, name, arguments } in &delta.calls {
+                let id = format!("call_{}_{}_{index}", hex::encode(&self.request_id[..8]), delta.choice_index);
+                let mut call =
+                    json!({"id": id, "type": "function", "function": {"name": name, "arguments": arguments}});
+                if self.request.is_streaming {
+                    call["index"] = json!(index);
+                }
+                frame.text.extend([std::mem::replace(&mut separator, ","), &call.to_string()]);
+            }
+            frame.outcomes.push((frame.text.len(), delta.outcome));
+        }
+        frame.text += if deltas.is_empty() { "" } else { "]" };
     }
 
     fn format_usage(&self, Usage { token_count, cached_token_count }: Usage) -> Value {

@@ -184,6 +184,7 @@ async fn create_completion(
         api_key: api_key.clone(),
         request_id: derive_choice_id(request_id, choice_index),
         options: request.options,
+        grammar: request.grammar.clone(),
         has_idempotency_key: idempotent_request_id.is_some(),
         request_digest: request.digest,
         released_digest: request.released_digest,

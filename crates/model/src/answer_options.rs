@@ -22,6 +22,13 @@ pub struct AnswerOptions {
     pub top_count: u8,
     /// Whether the log-probabilities of the prompt's tokens are reported.
     pub scores_prompt: bool,
+    /// Whether the gateway sends the tokens that may be sampled after each node of a draft tree.
+    pub has_masks: bool,
+}
+
+/// `mask` has one bit for each token, starting with the least significant bit of the first byte.
+pub fn is_allowed_token(mask: &[u8], token: u32) -> bool {
+    mask.get(token as usize / 8).is_some_and(|byte| byte >> (token % 8) & 1 == 1)
 }
 
 /// Returns the indices of the `count` largest `logits`, largest first. Of equal values, the lower index goes first.
@@ -46,9 +53,19 @@ impl AnswerOptions {
         self.frequency_penalty != 0.0 || self.presence_penalty != 0.0
     }
 
-    /// Returns the logits from which the token after `earlier_samples` is sampled.
-    pub(crate) fn adjust_logits(&self, logits: &[f32], earlier_samples: impl Iterator<Item = u32>) -> Vec<f32> {
+    /// Returns the logits from which the token after `earlier_samples` is sampled. `mask` has a bit for each
+    /// token that may be.
+    pub(crate) fn adjust_logits(
+        &self,
+        logits: &[f32],
+        earlier_samples: impl Iterator<Item = u32>,
+        mask: Option<&[u8]>,
+    ) -> Vec<f32> {
         let (mut logits, mut present_tokens) = (logits.to_vec(), BTreeSet::new());
+        if let Some(mask) = mask {
+            let masked = logits.iter_mut().zip(0..).filter(|(_, token)| !is_allowed_token(mask, *token));
+            masked.for_each(|(logit, _)| *logit = f32::NEG_INFINITY);
+        }
         for token in earlier_samples {
             if let Some(logit) = logits.get_mut(token as usize) {
                 *logit -=

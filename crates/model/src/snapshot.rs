@@ -141,7 +141,9 @@ impl StageState {
             header.insert(name.clone(), entry);
             offset += bytes.len();
         }
-        let mut header = serde_json::Value::Object(header).to_string().into_bytes();
+        let mut header = serde_json::Value::Object(header);
+        header.sort_all_objects();
+        let mut header = header.to_string().into_bytes();
         header.resize(header.len().next_multiple_of(8), b' ');
         let header = [&(header.len() as u64).to_le_bytes()[..], &header].concat().into();
         std::iter::once(header).chain(tensors.into_iter().map(|(.., bytes)| bytes)).collect()

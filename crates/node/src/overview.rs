@@ -48,6 +48,11 @@ impl OverviewState {
         let (mut overview, now) = (describe_run(status, ledger), Instant::now());
         (overview.saved_step, overview.saved_tokens) = (progress.step, progress.token_count);
         (overview.training_loss, overview.is_saved_step_unconfirmed) = (progress.training_loss, !is_confirmed);
+        overview.serving_error = match ledger.filter(|ledger| ledger.get_served_position().is_some()) {
+            None => Some("the run has no version that has passed a check".to_owned()),
+            Some(_) if overview.is_availability_unknown => Some("this node reaches no coordinator".to_owned()),
+            Some(ledger) => shapeshift_protocol::serving::check_stages(ledger, None).err().map(|it| it.to_string()),
+        };
         overview.time_limit_seconds = self.training_deadline.map(|deadline| (deadline - now).as_secs_f64());
         self.last_receipt.take_if(|(byte_count, _)| *byte_count != overview.node.downlink_bytes);
         let (_, receipt_time) = *self.last_receipt.get_or_insert((overview.node.downlink_bytes, now));
@@ -97,6 +102,7 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
     Overview {
         identity,
         context_length: None,
+        serving_error: None,
         is_availability_unknown: status.is_availability_unknown,
         is_initialized: status.is_initialized,
         saved_step: status.saved_step,

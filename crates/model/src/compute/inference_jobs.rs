@@ -68,6 +68,8 @@ pub struct InferenceItem {
     pub targets: Vec<u32>,
     /// At the last stage, the answer so far, if `output` has penalties.
     pub earlier_samples: Vec<u32>,
+    /// At the last stage, the tokens that may be sampled after each node, as bits, if `output` has masks.
+    pub masks: Vec<Bytes>,
 }
 
 /// The result of one [`InferenceItem`].

@@ -276,7 +276,9 @@ pub(super) fn convert_requests(
             presence_penalty: request.options.presence_penalty,
             top_count: request.options.top_count,
             scores_prompt: request.options.scores_prompt,
+            has_masks: false,
         },
+        grammar: request.grammar,
         max_draft_tokens: None,
         ngrams: Arc::clone(ngrams),
     };
@@ -301,12 +303,16 @@ pub(super) fn convert_tokens(
         step: position.step,
         epoch: position.epoch,
         is_last: false,
+        completes_grammar: false,
         cached_token_count: details.cached_token_count,
         alternatives: convert_alternatives(&alternatives),
         prompt_scores: details.prompt_scores.drain(..).map(convert_score).collect(),
     };
     let mut tokens = Vec::from_iter(samples.into_iter().zip(details.alternatives).map(convert_sample));
-    tokens.last_mut().into_iter().for_each(|token| token.is_last = is_final);
+    tokens
+        .last_mut()
+        .into_iter()
+        .for_each(|token| (token.is_last, token.completes_grammar) = (is_final, details.completes_grammar));
     tokens
 }
 

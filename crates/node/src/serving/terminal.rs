@@ -110,6 +110,7 @@ impl Inference {
             ngrams: run.get_ngrams(),
             options: Default::default(),
             uses_prefix_cache: false,
+            grammar: None,
             payer: None,
         }));
         Ok(Answer { pending, decoder, stop_tokens, stop_matcher })

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shapeshift_data::Grammar;
 use shapeshift_model::ModelConfig;
 pub use shapeshift_model::answer_options::{AnswerOptions, MAX_TOP_COUNT};
 pub use shapeshift_model::sampler::{SampledToken, Sampling, compute_log_probability};
@@ -74,6 +75,8 @@ pub struct TokenDetails {
     pub alternatives: Vec<Vec<SampledToken>>,
     /// The prompt tokens that a prefix cache has supplied.
     pub cached_token_count: usize,
+    /// Whether the last token ends the answer because its grammar allows no other after it.
+    pub completes_grammar: bool,
     /// `None` if the answer is not metered.
     pub charge_template: Option<ChargeTemplate>,
 }
@@ -159,6 +162,8 @@ pub struct GenerationRequest {
     pub stop_tokens: Vec<u32>,
     pub sampling: Sampling,
     pub options: AnswerOptions,
+    /// Restricts the sampled tokens.
+    pub grammar: Option<Grammar>,
     /// Lowers the run's `serving.max_draft_tokens`. The tokens do not depend on it.
     pub max_draft_tokens: Option<u8>,
     pub ngrams: Arc<NgramModel>,

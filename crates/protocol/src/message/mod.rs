@@ -209,7 +209,7 @@ impl Message {
             Self::Verification(message) => message.is_derived_from_weights().then_some(Audience::OwnStage),
             Self::Serving(ServingMessage::Batch(_)) => Some(Audience::NextStage),
             Self::Serving(ServingMessage::TokenBatch(_)) => Some(Audience::OwnStage),
-            Self::Serving(ServingMessage::Targets { .. }) => Some(Audience::LastStage),
+            Self::Serving(ServingMessage::Targets { .. } | ServingMessage::Masks { .. }) => Some(Audience::LastStage),
             Self::Serving(ServingMessage::Results { .. }) => Some(Audience::FirstStage),
             Self::Serving(_) => None,
             Self::Control(_)

@@ -64,6 +64,17 @@ pub enum ServingMessage {
     Charges(Box<FinalCharges>),
     /// To the next stage: after the given number of chunks, each stream is a prefix cache, which may be evicted.
     Suspend(Vec<(StreamId, u32)>),
+    /// From the last stage to the gateway, for a chunk whose masks have not arrived before it.
+    MasksRequest {
+        stream_number: u64,
+        index: u32,
+    },
+    /// The tokens that a grammar allows after each node of a chunk's draft tree. No other stage may see them.
+    Masks {
+        stream_number: u64,
+        index: u32,
+        masks: Vec<Bytes>,
+    },
 }
 
 /// Chunks of one version that take the same hop. An empty batch only asks for a receipt.
@@ -124,6 +135,11 @@ impl Chunk {
     /// Whether `payload`, which must hold activations, is finite.
     pub(crate) fn has_finite_activations(&self) -> bool {
         self.payload.as_chunks().0.iter().all(|bytes| f32::from_le_bytes(*bytes).is_finite())
+    }
+
+    /// Whether the last stage samples from this chunk under masks.
+    pub(crate) fn needs_masks(&self) -> bool {
+        matches!(self.output, OutputKind::Detailed { sampling: Some(_), options, .. } if options.has_masks)
     }
 
     pub(crate) fn get_penalty(&self, member_id: MemberId) -> u32 {

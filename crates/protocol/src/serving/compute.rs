@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use shapeshift_model::compute::{CacheId, InferenceItem, InferenceJob, InferenceOutput};
 
 use super::versions::Weights;
@@ -10,7 +11,7 @@ use crate::io::{JobLane, JobPriority, RoleOutput};
 use crate::message::Chunk;
 use crate::version::Position;
 
-/// An admitted chunk. `targets` and `earlier_samples` are filled in when it joins a job.
+/// An admitted chunk. `targets`, `earlier_samples` and `masks` are filled in when it joins a job.
 pub(super) struct BatchItem {
     pub chunk: Chunk,
     /// The index in the sequence of the chunk's first token.
@@ -21,6 +22,7 @@ pub(super) struct BatchItem {
     pub cache: CacheId,
     pub targets: Vec<u32>,
     pub earlier_samples: Vec<u32>,
+    pub masks: Vec<Bytes>,
 }
 
 pub(crate) struct BatchOutput {
@@ -40,6 +42,7 @@ pub(super) fn submit_batch(context: &mut Context, position: Position, weights: W
         output: item.chunk.output,
         targets: std::mem::take(&mut item.targets),
         earlier_samples: std::mem::take(&mut item.earlier_samples),
+        masks: std::mem::take(&mut item.masks),
     });
     let job = InferenceJob { state: weights.state, source: weights.source, items: job_items.collect() };
     context.submit_job(JobLane::Inference, JobPriority::CriticalPath, job, move |result| {

@@ -34,6 +34,19 @@ pub struct DraftLimits {
     pub depth: usize,
 }
 
+/// Restricts the tokens of a tree.
+pub(super) trait DraftFilter {
+    /// Changes the candidates for the children of `node`, and their probabilities.
+    fn adjust_predictions(&self, _node: usize, _predictions: &mut Vec<(u32, f32)>) {}
+
+    /// Returns whether `token` becomes the next node.
+    fn add_node(&mut self, _parent: usize, _token: u32) -> bool {
+        true
+    }
+}
+
+impl DraftFilter for () {}
+
 struct Frontier {
     probability: f32,
     parent: usize,
@@ -43,6 +56,16 @@ struct Frontier {
 impl DraftTree {
     /// Returns the continuations of the non-empty `sequence` that the model is most likely to accept.
     pub fn build(sequence: &[u32], sampling: &Sampling, ngrams: &NgramModel, limits: DraftLimits) -> Self {
+        Self::build_filtered(sequence, sampling, ngrams, limits, &mut ())
+    }
+
+    pub(super) fn build_filtered(
+        sequence: &[u32],
+        sampling: &Sampling,
+        ngrams: &NgramModel,
+        limits: DraftLimits,
+        filter: &mut impl DraftFilter,
+    ) -> Self {
         let mut tree = Self { tokens: sequence.last().copied().into_iter().collect(), parents: Vec::new() };
         let window = &sequence[sequence.len().saturating_sub(MATCH_WINDOW_LENGTH)..];
         let mut context = window.to_vec();
@@ -54,7 +77,8 @@ impl DraftTree {
             if path.len() < limits.depth {
                 context.truncate(window.len());
                 context.extend(&path);
-                let predictions = predict_choices(&context, sequence.len() + path.len(), sampling, ngrams);
+                let mut predictions = predict_choices(&context, sequence.len() + path.len(), sampling, ngrams);
+                filter.adjust_predictions(parent, &mut predictions);
                 let children = predictions.into_iter().map(|(token, probability)| Frontier {
                     probability: probability * path_probability,
                     parent,
@@ -62,8 +86,14 @@ impl DraftTree {
                 });
                 frontier.extend(children.filter(|child| child.probability >= MIN_ACCEPTANCE_PROBABILITY));
             }
-            let best = (0..frontier.len()).max_by(|&a, &b| frontier[a].probability.total_cmp(&frontier[b].probability));
-            let Some(node) = best.map(|index| frontier.swap_remove(index)) else { break };
+            let take_best = || {
+                let best =
+                    (0..frontier.len()).max_by(|&a, &b| frontier[a].probability.total_cmp(&frontier[b].probability));
+                best.map(|index| frontier.swap_remove(index))
+            };
+            let Some(node) = std::iter::from_fn(take_best).find(|node| filter.add_node(node.parent, node.token)) else {
+                break;
+            };
             tree.tokens.push(node.token);
             tree.parents.push(node.parent as u16);
             path_probability = node.probability;

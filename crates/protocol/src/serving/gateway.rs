@@ -9,14 +9,14 @@ pub(crate) use self::final_charges::handle_final_charges;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use shapeshift_data::GrammarError;
+
 pub(super) use self::admission::Slot;
 use self::admission::{QUEUE_TIMEOUT_FACTOR, find_client_id, select_payer_identities};
 use super::authority::Authority;
 use super::charge_replication::ChargeSender;
-use super::lanes::{
-    LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, list_lane_replicas, list_model_replicas,
-    split_stream_number, verifies_answers,
-};
+use super::constraint::{DraftOutput, DraftState};
+use super::lanes::{LANE_NUMBER_STRIDE, check_stages, list_lane_replicas, split_stream_number};
 use super::lease::{LeaseHolder, find_refusal};
 use super::pacing::Pacing;
 use super::prefix_caches::PrefixCaches;
@@ -217,19 +217,7 @@ impl Gateway {
                 return Err(ServingError::NotGateway);
             }
             client_id = find_client_id(context, &reservation.key_hash)?;
-            let list_replicas = |stage_index: &usize| list_model_replicas(ledger, *stage_index, task.checkpoint);
-            let has_no_replica = |stage_index: &usize| list_replicas(stage_index).next().is_none();
-            if let Some(stage_index) = (0..ledger.get_stage_count()).find(has_no_replica) {
-                return Err(ServingError::MissingStage { stage_index });
-            }
-            let lacks_operators = |stage_index: &usize| {
-                let replicas = list_replicas(stage_index);
-                verifies_answers(ledger)
-                    && divide_replicas(ledger, replicas, REQUIRED_OPERATOR_COUNT, |_| 0).iter().any(Vec::is_empty)
-            };
-            if let Some(stage_index) = (0..ledger.get_stage_count()).find(lacks_operators) {
-                return Err(ServingError::UnverifiableStage { stage_index });
-            }
+            check_stages(ledger, task.checkpoint)?;
             let account = ledger.metering.find_account(&reservation.key_hash);
             let charged_tokens = account.map_or(0, |account| account.usage.get_total());
             let context_length = config.model.sequence_length as u64;
@@ -338,6 +326,32 @@ impl Gateway {
         if let Some(targets) = self.requests[&request_id].task.get_targets(stream_index) {
             send_message(context, recipient, ServingMessage::Targets { stream_number, targets: targets.to_vec() });
         }
+    }
+
+    /// Sends the masks of a chunk to a replica of the last stage.
+    pub fn send_masks(&self, context: &mut Context, recipient: MemberId, stream_number: u64, index: u32) {
+        let request = self.find_stream(stream_number).map(|(request_id, _)| &self.requests[&request_id]);
+        if let Some(masks) = request.and_then(|request| request.task.find_masks(index)) {
+            send_message(context, recipient, ServingMessage::Masks { stream_number, index, masks: masks.to_vec() });
+        }
+    }
+
+    pub fn handle_draft(&mut self, context: &mut Context, DraftOutput { request_id, result }: DraftOutput) {
+        let request = self.requests.get_mut(&request_id);
+        let request = request.filter(|request| !matches!(request.phase, Phase::AwaitingFinish | Phase::Settling(_)));
+        match (request.and_then(|request| request.task.constraint.as_mut()), result) {
+            (Some(constraint), Ok(tree)) => constraint.draft = DraftState::Ready(tree),
+            (Some(_), Err(error)) => self.fail_grammar(context, request_id, &error),
+            (None, _) => {}
+        }
+    }
+
+    /// The answer is free, but the account has caused the failure.
+    fn fail_grammar(&mut self, context: &mut Context, request_id: u64, error: &GrammarError) {
+        let Some(Request { slot, task, .. }) = self.requests.get(&request_id) else { return };
+        self.unpaid_work.record_tokens(slot.client_id, task.count_computed_tokens() as u64, context.now);
+        let error = ServingError::InvalidRequest(format!("the answer cannot continue under its schema: {error}"));
+        self.end_request(context, request_id, ServingResponse::Failed(error));
     }
 
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
@@ -484,6 +498,11 @@ impl Gateway {
         }
         let draft_limit =
             config.serving.get_draft_token_count(&config.model, answer_count, self.pacing.get_draft_scale());
+        for (&request_id, request) in &mut self.requests {
+            if request.task.constraint.is_some() && matches!(request.phase, Phase::Running(_)) {
+                request.task.prepare_draft(context, request_id, draft_limit);
+            }
+        }
         for location in decoding_streams {
             self.send_chunk(context, worker, location, draft_limit);
         }
@@ -540,6 +559,12 @@ impl Gateway {
             let routed_chunk = if is_routed { Some(chunk) } else { worker.submit_chunk(context, *position, chunk) };
             if let Some(chunk) = routed_chunk {
                 self.token_router.get_or_insert_with(Router::for_tokens).send_chunks(context, *position, vec![chunk]);
+            }
+        }
+        if let Some((masks, attempt)) = task.find_masks(chunk.index).zip(task.streams[0].attempt.as_ref()) {
+            for (stream_number, recipient) in attempt.list_last_replicas() {
+                let message = ServingMessage::Masks { stream_number, index: chunk.index, masks: masks.to_vec() };
+                send_message(context, recipient, message);
             }
         }
         (token_count, task.streams[stream_index].count_unsent_tokens(context.now) > 0)

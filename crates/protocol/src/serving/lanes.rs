@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::identity::PublicKey;
+use crate::inference::ServingError;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Chunk, StreamId};
 use crate::version::Position;
@@ -53,6 +54,19 @@ pub(super) fn list_model_replicas(
     checkpoint: Option<Position>,
 ) -> impl Iterator<Item = MemberId> + '_ {
     get_serving_replicas(ledger, stage_index).filter(move |member_id| may_hold_model(ledger, *member_id, checkpoint))
+}
+
+/// Checks that every stage has the operators for an answer of the published `checkpoint`, or of the default model.
+pub fn check_stages(ledger: &Ledger, checkpoint: Option<Position>) -> Result<(), ServingError> {
+    let list_replicas = |stage_index: &usize| list_model_replicas(ledger, *stage_index, checkpoint);
+    if let Some(stage_index) = (0..ledger.get_stage_count()).find(|index| list_replicas(index).next().is_none()) {
+        return Err(ServingError::MissingStage { stage_index });
+    }
+    let lacks_operators = |stage_index: &usize| {
+        divide_replicas(ledger, list_replicas(stage_index), REQUIRED_OPERATOR_COUNT, |_| 0).iter().any(Vec::is_empty)
+    };
+    let stage_index = (0..ledger.get_stage_count()).filter(|_| verifies_answers(ledger)).find(lacks_operators);
+    stage_index.map_or(Ok(()), |stage_index| Err(ServingError::UnverifiableStage { stage_index }))
 }
 
 /// Returns the number of an attempt's first lane, and the index of the lane with `stream_number`.

@@ -9,6 +9,7 @@ mod attestation;
 mod authority;
 mod charge_replication;
 mod compute;
+mod constraint;
 mod drafter;
 mod gateway;
 mod known_tokens;
@@ -40,10 +41,12 @@ pub use self::authority::AUTHORITY_DURATION;
 use self::charge_replication::PeerCharges;
 pub(crate) use self::charge_replication::read_peer_charges;
 use self::compute::BatchOutput;
+use self::constraint::DraftOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
 pub use self::gateway::PROGRESS_RESPONSE_INTERVAL;
 pub(crate) use self::gateway::handle_final_charges;
+pub use self::lanes::check_stages;
 use self::probe::RemoteProbes;
 pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
@@ -117,6 +120,12 @@ impl Serving {
             ServingMessage::TargetsRequest { stream_number } if is_from_last_stage => {
                 self.gateway.send_targets(context, sender, stream_number);
             }
+            ServingMessage::Masks { stream_number, index, masks } => {
+                self.worker.handle_masks(context, StreamId { gateway: sender, number: stream_number }, index, masks);
+            }
+            ServingMessage::MasksRequest { stream_number, index } if is_from_last_stage => {
+                self.gateway.send_masks(context, sender, stream_number, index);
+            }
             ServingMessage::Results { position, results } if is_from_last_stage => {
                 results.into_iter().for_each(|result| self.gateway.handle_result(context, sender, position, result));
                 self.advance_gateway(context);
@@ -160,6 +169,10 @@ impl Serving {
 
     pub fn handle_job_result(&mut self, context: &mut Context, output: Box<dyn Any>) {
         match output.downcast::<BatchOutput>() {
+            Err(output) if output.is::<DraftOutput>() => {
+                self.gateway.handle_draft(context, *output.downcast().expect("the type was checked"));
+                self.advance_gateway(context);
+            }
             Ok(output) => self.worker.handle_job_result(context, *output),
             Err(output) => {
                 let result = output.downcast().expect("every other job of serving reads a sample");

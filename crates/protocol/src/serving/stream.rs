@@ -94,6 +94,12 @@ impl Attempt {
             })
     }
 
+    /// Returns the stream number and the last replica of each lane that has returned a result.
+    pub fn list_last_replicas(&self) -> impl Iterator<Item = (u64, MemberId)> {
+        let lanes = self.list_lane_streams().zip(&self.lanes).filter(|(_, lane)| !lane.route.is_empty());
+        lanes.filter_map(|(stream, lane)| Some((stream.number, *lane.last_replicas.first()?)))
+    }
+
     /// Forgets the chunks in flight, whose results no answer needs. Returns the number of tokens in the caches, and
     /// each lane with the index of the chunk that would resume it.
     pub fn suspend_lanes(&mut self) -> (usize, Vec<(StreamId, u32)>) {

@@ -1,5 +1,10 @@
 //! What distinguishes scoring from generation: the streams that a request needs, and the meaning of their results.
 
+use bytes::Bytes;
+use shapeshift_data::GrammarError;
+use shapeshift_model::answer_options::is_allowed_token;
+
+use super::constraint::{Constraint, DraftState};
 use super::drafter::{DraftLimits, DraftTree};
 use super::stream::{SentChunk, Stream};
 use crate::config::RunConfig;
@@ -28,6 +33,7 @@ pub(super) struct Task {
     pub funded_token_count: usize,
     /// The prompt tokens that a prefix cache has supplied. It is final with the first generated token.
     pub cached_token_count: usize,
+    pub constraint: Option<Constraint>,
     /// The `TokenDetails::prompt_scores` that have arrived.
     prompt_scores: Vec<Vec<SampledToken>>,
 }
@@ -37,8 +43,12 @@ enum TaskKind {
     Generation(GenerationRequest),
 }
 
-/// The last stage returned something that no correct replica computes.
-pub(super) struct InvalidResult;
+pub(super) enum ResultError {
+    /// The last stage returned something that no correct replica computes.
+    Invalid,
+    /// The answer has exceeded the limits of its grammar's parser.
+    Grammar(GrammarError),
+}
 
 impl Task {
     pub fn from_scoring(mut request: ScoringRequest, config: &RunConfig) -> Result<Self, ServingError> {
@@ -65,6 +75,7 @@ impl Task {
             kind: TaskKind::Scoring { request, counted_indices, log_probabilities: vec![0.0; token_count] },
             checkpoint: None,
             funded_token_count: usize::MAX,
+            constraint: None,
             cached_token_count: 0,
             prompt_scores: Vec::new(),
         })
@@ -106,10 +117,13 @@ impl Task {
         let funded_token_count = request.payer.map_or(usize::MAX, |_| GROWTH_TOKEN_COUNT).min(*max_token_count);
         request.max_draft_tokens = Some(draft_limit);
         let checkpoint = publication.map(|publication| publication.checkpoint);
+        let constraint = request.grammar.take().map(|grammar| Constraint { grammar, draft: DraftState::Missing });
+        request.options.has_masks = constraint.is_some();
         Ok(Self {
             streams,
             kind: TaskKind::Generation(request),
             checkpoint,
+            constraint,
             funded_token_count,
             cached_token_count: 0,
             prompt_scores: Vec::new(),
@@ -158,10 +172,32 @@ impl Task {
         allowed_count.saturating_sub(self.count_generated_tokens())
     }
 
-    /// Whether the cache memory and the funds for the next chunk are reserved.
+    /// Whether the cache memory and the funds for the next chunk are reserved, and its masks are computed.
     pub fn can_send_chunks(&self) -> bool {
         !self.is_answer()
-            || (self.streams[0].capacity >= self.get_required_capacity() && self.count_allowed_tokens() > 0)
+            || (self.streams[0].capacity >= self.get_required_capacity()
+                && self.count_allowed_tokens() > 0
+                && self.constraint.as_ref().is_none_or(|constraint| constraint.get_tree().is_some()))
+    }
+
+    fn get_draft_limits(&self, draft_limit: usize) -> DraftLimits {
+        let request_limit = self.get_generation().and_then(|request| request.max_draft_tokens);
+        let depth = self.count_allowed_tokens().saturating_sub(1);
+        DraftLimits { token_count: draft_limit.min(request_limit.map_or(0, usize::from)), depth }
+    }
+
+    /// Starts to compute the next draft tree and its masks, if the answer has a grammar and lacks them.
+    pub fn prepare_draft(&mut self, context: &mut Context, request_id: u64, draft_limit: usize) {
+        let limits = self.get_draft_limits(draft_limit);
+        if let (TaskKind::Generation(request), Some(constraint)) = (&self.kind, &mut self.constraint) {
+            constraint.prepare_draft(context, (request_id, request), &self.streams[0].tokens, limits);
+        }
+    }
+
+    /// Returns the masks of the chunk with `index`, if that awaits its result.
+    pub fn find_masks(&self, index: u32) -> Option<&[Bytes]> {
+        self.streams[0].attempt.as_ref()?.sent_chunks.back().filter(|it| it.index == index && it.tree.is_some())?;
+        Some(&self.constraint.as_ref()?.get_tree()?.masks)
     }
 
     /// Returns the completion limit to which the reservation is to be raised, once half of the last raise is used.
@@ -254,7 +290,7 @@ impl Task {
         context: &Context,
         draft_limit: usize,
     ) -> Chunk {
-        let (generated_count, allowed_count) = (self.count_generated_tokens(), self.count_allowed_tokens());
+        let (generated_count, limits) = (self.count_generated_tokens(), self.get_draft_limits(draft_limit));
         let stream = &mut self.streams[stream_index];
         let unsent_count = stream.count_unsent_tokens(context.now);
         let token_count = unsent_count.min(get_message_row_count(&context.ledger.get_config().model));
@@ -264,11 +300,10 @@ impl Task {
                 (None, choose_output(request, generated_count, false))
             }
             TaskKind::Generation(request) => {
-                let limits = DraftLimits {
-                    token_count: draft_limit.min(request.max_draft_tokens.map_or(0, usize::from)),
-                    depth: allowed_count - 1,
+                let tree = match self.constraint.as_ref().and_then(Constraint::get_tree) {
+                    Some(masked) => masked.tree.clone(),
+                    None => DraftTree::build(&stream.tokens, &request.sampling, &request.ngrams, limits),
                 };
-                let tree = DraftTree::build(&stream.tokens, &request.sampling, &request.ngrams, limits);
                 (Some(tree), choose_output(request, generated_count, true))
             }
         };
@@ -290,7 +325,7 @@ impl Task {
         tokens: &[SampledToken],
         position: Position,
         config: &RunConfig,
-    ) -> Result<Option<ServingResponse>, InvalidResult> {
+    ) -> Result<Option<ServingResponse>, ResultError> {
         let (is_scored, row_length) = match &self.kind {
             TaskKind::Scoring { .. } => (true, 1),
             TaskKind::Generation(GenerationRequest { options, .. }) => {
@@ -303,7 +338,7 @@ impl Task {
             (sample.token as usize) < config.model.vocabulary_size && sample.log_probability.is_finite()
         };
         if tokens.len() != expected_count || !tokens.iter().all(is_valid) {
-            return Err(InvalidResult);
+            return Err(ResultError::Invalid);
         }
         if self.count_generated_tokens() == 0 {
             self.cached_token_count = self.streams[stream_index].attempt.as_ref().map_or(0, |it| it.cached_token_count);
@@ -332,12 +367,22 @@ impl Task {
                 let (Some(tree), rows) = (tree, Vec::from_iter(rows)) else { return Ok(None) };
                 let tokens = Vec::from_iter(rows.iter().map(|row| row[0]));
                 let path = tree.find_accepted_path(&tokens);
-                let mut accepted_tokens = Vec::new();
+                let masks = self.constraint.as_ref().and_then(Constraint::get_tree).map(|masked| &masked.masks);
+                if masks
+                    .is_some_and(|masks| path.iter().any(|node| !is_allowed_token(&masks[*node], tokens[*node].token)))
+                {
+                    return Err(ResultError::Invalid);
+                }
+                let (mut accepted_tokens, mut completes_grammar) = (Vec::new(), false);
                 for sample in path.iter().map(|node| tokens[*node]) {
                     accepted_tokens.push(sample);
                     stream.tokens.push(sample.token);
                     let is_longest = stream.tokens.len() == request.prompt.len() + request.max_token_count;
-                    stream.is_complete = is_longest || request.stop_tokens.contains(&sample.token);
+                    let is_stop_token = request.stop_tokens.contains(&sample.token);
+                    if let Some(constraint) = self.constraint.as_mut().filter(|_| !is_stop_token) {
+                        completes_grammar = constraint.accept_token(sample.token).map_err(ResultError::Grammar)?;
+                    }
+                    stream.is_complete = is_longest || is_stop_token || completes_grammar;
                     if stream.is_complete {
                         break;
                     }
@@ -348,6 +393,7 @@ impl Task {
                     prompt_scores: std::mem::take(&mut self.prompt_scores),
                     alternatives,
                     cached_token_count: self.cached_token_count,
+                    completes_grammar,
                     charge_template: None,
                 };
                 Ok(Some(ServingResponse::Tokens {

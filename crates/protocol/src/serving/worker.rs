@@ -8,6 +8,7 @@ use shapeshift_model::compute::{CacheId, InferenceOutput};
 
 use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
 use super::compute::{BatchItem, BatchOutput, submit_batch};
+use super::constraint::MAX_MASKED_DRAFT_COUNT;
 use super::known_tokens::KnownTokens;
 use super::lanes::get_excluded_stream;
 use super::router::{Router, STREAM_LOAD, report_failure};
@@ -70,10 +71,17 @@ struct StreamState {
     /// The numbers of consecutive tokens and of drafts in that chunk.
     chunk_shape: (u32, usize),
     known_tokens: KnownTokens,
+    /// In the last stage, by chunk index.
+    masks: BTreeMap<u32, Vec<Bytes>>,
     /// The chunks that were computed, and their activations.
     input_transcript: Transcript,
     output_transcript: Transcript,
     activity_time: Instant,
+}
+
+fn awaits_masks(context: &Context, stream: &StreamState, chunk: &Chunk) -> bool {
+    let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
+    is_last_stage && chunk.needs_masks() && !stream.masks.contains_key(&chunk.index)
 }
 
 impl Worker {
@@ -133,6 +141,19 @@ impl Worker {
             self.streams.get_mut(&stream_id).filter(|stream| targets.len() <= stream.capacity as usize)
         {
             stream.known_tokens.set_awaited_tokens(targets);
+            self.start_job(context);
+        }
+    }
+
+    pub fn handle_masks(&mut self, context: &mut Context, stream_id: StreamId, index: u32, masks: Vec<Bytes>) {
+        let max_bytes = context.ledger.get_config().model.vocabulary_size.div_ceil(8);
+        if let Some(stream) = self.streams.get_mut(&stream_id).filter(|_| masks.len() <= 1 + MAX_MASKED_DRAFT_COUNT) {
+            let copy_mask = |mask: &Bytes| Bytes::copy_from_slice(&mask[..mask.len().min(max_bytes)]);
+            stream.masks.insert(index, masks.iter().map(copy_mask).collect());
+            // The last chunk of a stopped answer can precede the first of the next answer on its stream.
+            if stream.masks.len() > 2 {
+                stream.masks.pop_first();
+            }
             self.start_job(context);
         }
     }
@@ -311,6 +332,10 @@ impl Worker {
             self.suspended_streams.remove(&chunk.stream);
         }
         (stream.sender, stream.activity_time) = (sender, context.now);
+        if awaits_masks(context, stream, &chunk) {
+            let request = ServingMessage::MasksRequest { stream_number: chunk.stream.number, index: chunk.index };
+            send_message(context, chunk.stream.gateway, request);
+        }
         self.queued_bytes += chunk.payload.len();
         let arrival_time = context.now;
         self.queue.push_back(BatchItem {
@@ -321,6 +346,7 @@ impl Worker {
             cache: stream.cache.clone(),
             targets: Vec::new(),
             earlier_samples: Vec::new(),
+            masks: Vec::new(),
         });
         Ok(())
     }
@@ -346,6 +372,7 @@ impl Worker {
             token_count: 0,
             chunk_shape: (0, 0),
             known_tokens,
+            masks: BTreeMap::new(),
             input_transcript: Transcript::default(),
             output_transcript: Transcript::default(),
             activity_time: context.now,
@@ -376,6 +403,7 @@ impl Worker {
             let Some(weights) = self.versions.find_weights(stream.version) else { continue };
             if !visited_streams.insert(queued.chunk.stream)
                 || stream.known_tokens.awaits_gateway()
+                || awaits_masks(context, stream, &queued.chunk)
                 || version.get_or_insert((stream.version, weights)).0 != stream.version
             {
                 continue;
@@ -385,6 +413,7 @@ impl Worker {
             row_count += item.chunk.get_row_count();
             self.queued_bytes -= item.chunk.payload.len();
             (item.targets, item.earlier_samples) = stream.known_tokens.advance_to_chunk(&item.chunk, item.start_index);
+            item.masks = stream.masks.remove(&item.chunk.index).unwrap_or_default();
             items.push(item);
         }
         if let Some((version, weights)) = version {

@@ -64,6 +64,7 @@ impl World {
                 ngrams: Arc::new(NgramModel::default()),
                 options: Default::default(),
                 uses_prefix_cache: false,
+                grammar: None,
                 payer: None,
             })
         };

@@ -119,7 +119,8 @@ fn convert_output(config: StageConfig, item: &InferenceItem, values: &[f32]) -> 
         OutputKind::Samples(sampling) => (Some(sampling), AnswerOptions::default(), 0),
         OutputKind::Detailed { sampling, options, earlier_sample_count } => (sampling, options, earlier_sample_count),
     };
-    if item.earlier_samples.len() != earlier_sample_count as usize {
+    let mask_count = if options.has_masks && sampling.is_some() { 1 + item.draft_parents.len() } else { 0 };
+    if item.earlier_samples.len() != earlier_sample_count as usize || item.masks.len() != mask_count {
         return None;
     }
     let scored_row_count = rows.len().checked_sub(sampling.map_or(0, |_| 1 + item.draft_parents.len()))?;
@@ -149,7 +150,9 @@ fn sample_tree<'a>(
         if options == AnswerOptions::default() {
             tokens.push(sampling.sample_token(logits, next_index));
         } else {
-            let adjusted_logits = options.adjust_logits(logits, item.earlier_samples.iter().chain(&path).copied());
+            let mask = item.masks.get(paths.len()).map(|mask| &mask[..]);
+            let adjusted_logits =
+                options.adjust_logits(logits, item.earlier_samples.iter().chain(&path).copied(), mask);
             tokens.extend(options.describe_token(logits, sampling.sample_token(&adjusted_logits, next_index).token));
         }
         path.push(tokens[first_index].token);

@@ -10,7 +10,7 @@ use crate::message::ChunkResult;
 use crate::serving::lanes::split_stream_number;
 use crate::serving::request::Phase;
 use crate::serving::send_response;
-use crate::serving::task::InvalidResult;
+use crate::serving::task::ResultError;
 use crate::serving::verification::{AcceptedResult, check_route_members};
 use crate::version::Position;
 
@@ -93,7 +93,8 @@ impl Gateway {
             match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
             {
                 Ok(response) => response,
-                Err(InvalidResult) => {
+                Err(ResultError::Grammar(error)) => return self.fail_grammar(context, request_id, &error),
+                Err(ResultError::Invalid) => {
                     let failure = Failure::InvalidResult { stage_index: stage_count - 1, suspects: [sender; 2] };
                     return self.handle_failure(context, stream_number, failure);
                 }

@@ -3,6 +3,7 @@
 mod charges;
 mod faulty_replicas;
 mod fixture;
+mod grammars;
 mod growth;
 mod options;
 mod prefix_caches;
@@ -44,6 +45,7 @@ pub fn create_generation(max_token_count: usize) -> GenerationRequest {
         ngrams: Arc::default(),
         options: AnswerOptions::default(),
         uses_prefix_cache: false,
+        grammar: None,
         payer: None,
     }
 }

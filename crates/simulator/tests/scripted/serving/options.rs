@@ -7,8 +7,14 @@ fn apply_options_across_prompt_chunks_drafts_and_failover() {
     let mut cluster = Cluster::new(ServingConfig::default());
     let model = cluster.ledger.get_config().model.clone();
     let prompt = Vec::from_iter((0..get_message_row_count(&model) as u32 + 5).map(|index| index % 5));
-    let options =
-        AnswerOptions { top_k: 3, frequency_penalty: 0.25, presence_penalty: 1.0, top_count: 2, scores_prompt: true };
+    let options = AnswerOptions {
+        top_k: 3,
+        frequency_penalty: 0.25,
+        presence_penalty: 1.0,
+        top_count: 2,
+        scores_prompt: true,
+        has_masks: false,
+    };
     let request = GenerationRequest { prompt: prompt.clone(), options, ..create_generation(60) };
     let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
     cluster.run_until(|cluster| cluster.responses[&request_id].len() == 5);
