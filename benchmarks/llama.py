@@ -70,7 +70,13 @@ def apply_block(
 ) -> Tensor:
     head_width = config.get("head_width", config["width"] // config["head_count"])
     projections = project_rows(normalize_rows(residual, config), weights, prefix, "query", "key", "value")
+    if config.get("qkv_bias"):
+        biases = (weights[f"{prefix}{name}_bias"] for name in ["query", "key", "value"])
+        projections = tuple(rows + bias for rows, bias in zip(projections, biases, strict=True))
     queries, keys, values = (torch.unflatten(rows, -1, (-1, head_width)).transpose(1, 2) for rows in projections)
+    if config.get("qk_gain"):
+        queries = normalize_rows(queries, config) * weights[prefix + "query_gain"]
+        keys = normalize_rows(keys, config) * weights[prefix + "key_gain"]
     queries, keys = apply_rope(queries, config), apply_rope(keys, config)
     if config.get("key_shift") and mask is not None:
         keys = torch.where(

@@ -32,11 +32,16 @@ def update_json(path: Path, **fields: object) -> None:
     path.write_text(json.dumps((json.loads(path.read_text()) if path.exists() else {}) | fields))
 
 
-def save_model(directory: Path, **settings: object) -> Any:
+def save_model(directory: Path, model_type: str = "llama", **settings: object) -> Any:
     torch.manual_seed(0)
     shape = {"hidden_size": 32, "intermediate_size": 48, "num_attention_heads": 4, "num_key_value_heads": 2}
     defaults = {"vocab_size": 256, "num_hidden_layers": 3, "initializer_range": 0.2}
-    model = TRANSFORMERS.LlamaForCausalLM(TRANSFORMERS.LlamaConfig(**(shape | defaults | settings)))
+    config = TRANSFORMERS.AutoConfig.for_model(model_type, **(shape | defaults | settings))
+    model = TRANSFORMERS.AutoModelForCausalLM.from_config(config)
+    # Initially, these have no effect.
+    for name, parameter in model.named_parameters():
+        if name.endswith((".bias", "q_norm.weight", "k_norm.weight")):
+            parameter.data += 0.5 * torch.randn_like(parameter)
     model.save_pretrained(directory)
     return model
 

@@ -12,6 +12,7 @@ import torch
 from imported_models import (
     PARAGRAPH,
     TRANSFORMERS,
+    save_byte_level_tokenizer,
     save_llama_tokenizer,
     save_model,
     update_json,
@@ -113,6 +114,47 @@ def test_rope_scaling_and_head_dim_match_transformers(tmp_path: Path) -> None:
         assert reply.choices[0].logprobs.token_logprobs[1:-1] == pytest.approx(expected, abs=1e-4)
 
 
+@pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+@pytest.mark.parametrize(
+    ("model_type", "settings"),
+    [
+        ("qwen2", {"tie_word_embeddings": True}),
+        ("qwen3", {"head_dim": 16}),
+        ("mistral", {"sliding_window": 64}),
+    ],
+)
+def test_other_architectures_match_transformers_across_rotations_and_train(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, model_type: str, settings: dict[str, Any]
+) -> None:
+    monkeypatch.setattr("local_cluster.SMALL_MODEL_CONFIG", SMALL_MODEL_CONFIG + PRETRAINING_OPTIMIZER)
+    directory = tmp_path / "model"
+    # Like Qwen's, the embedding has more rows than the tokenizer has tokens.
+    model = save_model(directory, model_type, vocab_size=save_byte_level_tokenizer(directory) + 100, **settings)
+    tokens = torch.tensor(TRANSFORMERS.AutoTokenizer.from_pretrained(directory).encode(PROBE_TEXT.decode() * 3)[:56])
+    expected = model(tokens[None]).logits[0, :-1].log_softmax(-1).gather(1, tokens[1:, None]).flatten().tolist()
+    expected_tokens = model.generate(tokens[None], max_new_tokens=8, do_sample=False)[0, len(tokens) :].tolist()
+
+    options = ["--import", str(directory), "--context-length", "64"]
+    with run_cluster(tmp_path, 0, *options) as cluster:
+        client = openai.OpenAI(base_url=cluster.url + "/v1", api_key=cluster.read_api_key())
+        parameters: Any = {"model": "shapeshift", "logprobs": 0, "max_tokens": 8}
+        epochs = set()
+
+        def compare_answer() -> bool:
+            reply: Any = client.completions.create(prompt=tokens.tolist(), echo=True, temperature=0, **parameters)
+            assert reply.choices[0].logprobs.token_logprobs[1 : len(tokens)] == pytest.approx(expected, abs=1e-3)
+            assert reply.choices[0].logprobs.token_ids[len(tokens) :] == expected_tokens
+            epochs.add(reply.epoch)
+            return len(epochs) == 3
+
+        cluster.wait_until("answers from three epochs", compare_answer)
+        assert len(client.completions.create(prompt="A", temperature=2, n=8, **parameters).choices) == 8
+
+    run_command("local", "--data-dir", cluster.directory, *options, "--steps=20", f"--report={tmp_path}/report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["validation_loss"] < report["loss_curve"][0] - 1
+
+
 def test_import_writes_a_configuration_that_init_accepts(tmp_path: Path) -> None:
     save_model(tmp_path / "model")
     assert try_command("import", tmp_path / "model", "--stages", 4, "--output", tmp_path / "stages").returncode == 0
@@ -168,6 +210,8 @@ def test_chat_answers_equal_those_of_transformers(tmp_path: Path) -> None:
     [
         ("config.json", {"rope_parameters": {"type": "linear", "factor": 2}}, "rope_parameters.type"),
         ("config.json", {"is_causal": False}, "is_causal"),
+        ("config.json", {"model_type": "mistral", "sliding_window": 100}, "sliding_window"),
+        ("config.json", {"model_type": "qwen3"}, "k_norm.weight: missing"),
         ("config.json", {"max_position_embeddings": 64}, "max_position_embeddings"),
         ("tokenizer_config.json", {"chat_template": "{{ missing_function() }}"}, "cannot render a test chat"),
     ],

@@ -55,6 +55,8 @@ fn find_exceeded_limit(weights: &StageWeights) -> Option<String> {
         rope_scaling: _,
         norm_epsilon: _,
         qk_norm: _,
+        qkv_bias: _,
+        qk_gain: _,
         key_shift: _,
         document_separator: _,
         token_shift_count: _,

@@ -39,12 +39,20 @@ pub struct DeviceWeights {
 }
 
 impl DeviceWeights {
-    /// The embedding is not an operand of a product, and stays in f32.
+    /// The embedding and the biases are not operands of a product, and stay in f32. Gains become diagonal matrices.
     pub fn new(context: &Context, weights: &StageWeights, operand_type: ElementType) -> Self {
         let matrices = weights.get_layout().get_matrices().iter().enumerate().map(|(index, matrix)| {
-            let element_type = if matrix.role == MatrixRole::Embedding { ElementType::F32 } else { operand_type };
-            let tensor = context.upload_values(&weights.read_matrix(index), matrix.column_count, element_type);
-            if matrix.role == MatrixRole::Head { tensor.transpose() } else { tensor }
+            let (values, width) = (weights.read_matrix(index), matrix.column_count);
+            match matrix.role {
+                MatrixRole::Embedding | MatrixRole::Bias => context.upload_values(&values, width, ElementType::F32),
+                MatrixRole::Gain => {
+                    let mut diagonal = vec![0.0; width * width];
+                    diagonal.iter_mut().step_by(width + 1).zip(&*values).for_each(|(element, gain)| *element = *gain);
+                    context.upload_values(&diagonal, width, operand_type)
+                }
+                MatrixRole::Head => context.upload_values(&values, width, operand_type).transpose(),
+                _ => context.upload_values(&values, width, operand_type),
+            }
         });
         let rope_table = upload_rope_table(context, weights.get_rope_table(), weights.get_config().sequence_length);
         Self { matrices: matrices.collect(), rope_table }
@@ -128,6 +136,12 @@ impl<'a> Stage<'a> {
         self.change_basis(Side::Outgoing, Direction::ToBoundary, output).tensor
     }
 
+    /// Returns the RMSNorm of `rows` with one row for each head.
+    fn compute_head_norm(&self, rows: &Rows) -> NormalizedRows<Rows> {
+        let heads = rows.tensor.reshape(self.weights.get_config().get_head_width());
+        self.normalize_rows(&self.context.round_tensor(&heads, ElementType::F32).into())
+    }
+
     /// Multiplies with `matrix`, which is the one at `index` or its transpose. Results outside the blocks are f32.
     fn multiply_rows(&self, rows: &Rows, index: usize, matrix: &Tensor) -> Rows {
         let is_in_block = self.weights.get_layout().get_matrices()[index].block_index.is_some();
@@ -148,6 +162,26 @@ impl BlockKernels for Stage<'_> {
 
     fn apply_matrix(&self, index: usize, input: &Rows) -> Rows {
         self.multiply_rows(input, index, &self.tensors.matrices[index])
+    }
+
+    fn apply_biased_matrix(&self, index: usize, bias_index: usize, input: &Rows) -> Rows {
+        let row_indices = vec![0; input.tensor.row_count];
+        let mut output = self.context.gather_rows(&self.tensors.matrices[bias_index], &row_indices).into();
+        self.add_projection(&mut output, index, input);
+        self.get_operand(&output).into()
+    }
+
+    fn normalize_heads(&self, gain_index: usize, input: &Rows) -> Rows {
+        let heads = self.apply_matrix(gain_index, &self.compute_head_norm(input).values);
+        heads.tensor.reshape(input.tensor.column_count).into()
+    }
+
+    fn backpropagate_heads(&self, gain_index: usize, input: &Rows, output_gradient: &Rows) -> Rows {
+        let NormalizedRows { values, scales } = self.compute_head_norm(input);
+        let head_gradient = output_gradient.tensor.reshape(values.tensor.column_count).into();
+        let record = ProductRecord::new(gain_index, values, head_gradient);
+        let gradient = self.backpropagate_normalized(&record, &scales, None);
+        self.get_operand(&gradient).reshape(input.tensor.column_count).into()
     }
 
     fn add_projection(&self, residual: &mut Rows, index: usize, input: &Rows) {

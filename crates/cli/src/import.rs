@@ -50,7 +50,7 @@ pub fn import_model(
     let sequence_length = options.context_length.or(file_length).unwrap_or(DEFAULT_CONTEXT_LENGTH.min(max_length));
     ensure!(
         sequence_length <= max_length,
-        "--context-length is {sequence_length}, but max_position_embeddings of {source} is {max_length}"
+        "--context-length is {sequence_length}, but max_position_embeddings or sliding_window of {source} is {max_length}"
     );
     config.model = combine_model_configs(&model, &config.model);
     let conflicts = list_differences(&config, &run.apply_settings(&config)?)?;

@@ -1,4 +1,4 @@
-//! Import of Hugging Face Llama-architecture models as pipeline stages.
+//! Import of Hugging Face Llama, Mistral and Qwen models as pipeline stages.
 //!
 //! The importing process sees every stage, so it is outside the secrecy guarantee, as is any public base model.
 

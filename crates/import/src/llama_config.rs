@@ -1,4 +1,4 @@
-//! Translation of a Llama `config.json`.
+//! Translation of the `config.json` of Llama and its variants.
 
 use std::path::Path;
 
@@ -11,10 +11,16 @@ use crate::error::read_json;
 
 pub(crate) const CONFIG_FILE_NAME: &str = "config.json";
 const DEFAULT_CONTEXT_LENGTH: usize = 2048;
+const DEFAULT_SLIDING_WINDOW: usize = 4096;
+const MODEL_TYPES: [&str; 4] = ["llama", "mistral", "qwen2", "qwen3"];
 
 /// The fields of `config.json` that determine the shape.
 #[derive(Deserialize)]
 struct LlamaShape {
+    model_type: Option<String>,
+    #[serde(default = "get_default_sliding_window")]
+    sliding_window: Option<usize>,
+    use_sliding_window: Option<bool>,
     hidden_size: usize,
     intermediate_size: usize,
     num_hidden_layers: usize,
@@ -50,13 +56,24 @@ pub(crate) struct LlamaConfig {
     pub(crate) max_context_length: usize,
 }
 
+fn get_default_sliding_window() -> Option<usize> {
+    Some(DEFAULT_SLIDING_WINDOW)
+}
+
 impl LlamaShape {
+    fn get_model_type(&self) -> &str {
+        self.model_type.as_deref().unwrap_or("llama")
+    }
+
     fn get_max_context_length(&self) -> usize {
-        self.max_position_embeddings.unwrap_or(DEFAULT_CONTEXT_LENGTH)
+        let has_window = self.get_model_type() == "mistral" || self.use_sliding_window == Some(true);
+        let window = self.sliding_window.filter(|_| has_window).unwrap_or(usize::MAX);
+        self.max_position_embeddings.unwrap_or(DEFAULT_CONTEXT_LENGTH).min(window)
     }
 }
 
-/// Returns `max_position_embeddings` of `config.json` in `directory`.
+/// Returns `max_position_embeddings` of `config.json` in `directory`, or `sliding_window` if that is less. Up to that
+/// length, a sliding window equals full attention.
 pub fn read_max_context_length(directory: &Path) -> Result<usize, ImportError> {
     Ok(read_json::<LlamaShape>(&directory.join(CONFIG_FILE_NAME))?.get_max_context_length())
 }
@@ -74,17 +91,23 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
         }),
         _ => Ok(()),
     };
+    let model_type = &config["model_type"];
+    if !model_type.is_null() && MODEL_TYPES.iter().all(|name| model_type != name) {
+        let (parameter, expected) = ("model_type".into(), format!("one of {MODEL_TYPES:?}"));
+        return Err(ImportError::Unsupported { parameter, value: model_type.to_string(), expected });
+    }
+    if model_type.is_null() || model_type == "llama" {
+        check_setting("/sliding_window", Value::Null)?;
+    }
     for (pointer, expected) in [
-        ("/model_type", json!("llama")),
         ("/hidden_act", json!("silu")),
-        ("/attention_bias", json!(false)),
+        ("/attention_bias", json!(model_type == "qwen2")),
         ("/mlp_bias", json!(false)),
         ("/is_causal", json!(true)),
         ("/rope_interleaved", json!(false)),
         ("/partial_rotary_factor", json!(1.0)),
         ("/rope_parameters/partial_rotary_factor", json!(1.0)),
         ("/rope_scaling/partial_rotary_factor", json!(1.0)),
-        ("/sliding_window", Value::Null),
         ("/quantization_config", Value::Null),
     ] {
         check_setting(pointer, expected)?;
@@ -104,6 +127,8 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
         rope_theta,
         rope_scaling,
         norm_epsilon: shape.rms_norm_eps.unwrap_or(1e-6),
+        qkv_bias: model_type == "qwen2",
+        qk_gain: model_type == "qwen3",
         ..ModelConfig::default()
     };
     model.validate()?;

@@ -12,7 +12,7 @@ use crate::{ImportError, resolve_model_directory};
 const EMBEDDING_NAME: &str = "model.embed_tokens.weight";
 const HEAD_NAME: &str = "lm_head.weight";
 
-/// A Llama-architecture model on disk, divided into stages.
+/// A Llama, Mistral, Qwen2 or Qwen3 model on disk, divided into stages.
 pub struct ImportedModel {
     directory: PathBuf,
     config: ModelConfig,
@@ -61,7 +61,7 @@ impl ImportedModel {
         &self.config
     }
 
-    /// Returns `max_position_embeddings`, the number of positions on which the model was trained.
+    /// See [`crate::read_max_context_length`].
     pub fn get_max_context_length(&self) -> usize {
         self.max_context_length
     }
@@ -95,11 +95,18 @@ impl ImportedModel {
                 weight_name: if self.has_tied_embeddings { EMBEDDING_NAME } else { HEAD_NAME }.into(),
                 gain_name: Some("model.norm.weight".into()),
             },
+            MatrixRole::Bias | MatrixRole::Gain => {
+                // The names are `blocks.N.query_bias` and `model.layers.N.self_attn.q_proj.bias`, for example.
+                let (block_name, name) = matrix.name.strip_prefix("blocks.")?.split_once('.')?;
+                let suffix = if matrix.role == MatrixRole::Bias { "proj.bias" } else { "norm.weight" };
+                let weight_name = format!("model.layers.{block_name}.self_attn.{name:.1}_{suffix}");
+                MatrixSource { weight_name, gain_name: None }
+            }
             MatrixRole::Entry | MatrixRole::TokenEntry | MatrixRole::Exit => return None,
         })
     }
 
-    /// Refuses missing tensors, and extra ones such as biases, without which the outputs would silently differ.
+    /// Refuses missing tensors, and extra ones such as other biases, without which the outputs would silently differ.
     fn check_tensor_names(&self) -> Result<(), ImportError> {
         let whole_model = Layout::new(&ModelConfig { stage_count: 1, ..self.config.clone() }, 0);
         let sources = whole_model.get_matrices().iter().filter_map(|matrix| self.get_source(matrix));
@@ -112,7 +119,7 @@ impl ImportedModel {
             Some(name) if expected.contains(name) => {
                 Err(ImportError::from_tensor(name, "missing from the weight files"))
             }
-            Some(name) => Err(ImportError::from_tensor(name, "not part of the Llama architecture")),
+            Some(name) => Err(ImportError::from_tensor(name, "not part of the architecture of its model_type")),
         }
     }
 
@@ -122,6 +129,9 @@ impl ImportedModel {
         let Some(source) = self.get_source(matrix) else {
             return Ok(indices.map(|(row, column)| f32::from(row == column)).collect());
         };
+        if matches!(matrix.role, MatrixRole::Bias | MatrixRole::Gain) {
+            return self.checkpoint.read_tensor(&source.weight_name, &[column_count]);
+        }
         // PyTorch stores a linear layer as output x input; only the embedding and the head keep that order here.
         let is_transposed = matrix.block_index.is_some();
         let shape = if is_transposed { [column_count, row_count] } else { [row_count, column_count] };

@@ -110,7 +110,7 @@ fn refuse_unsupported_variants() {
 fn refuse_unused_tensor() {
     let mut shapes = create_shapes();
     shapes.insert("model.layers.0.self_attn.q_proj.bias".into(), vec![4]);
-    assert_refused(&write_model(&create_config(), &shapes), "q_proj.bias: not part of the Llama architecture");
+    assert_refused(&write_model(&create_config(), &shapes), "q_proj.bias: not part of the architecture");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use serde_json::json;
 use shapeshift_model::{
-    FoldKind, GradientSum, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights, WeightTape,
+    FoldKind, GradientSum, MatrixRole, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights, WeightTape,
 };
 
 const SEQUENCE_COUNT: usize = 2;
@@ -42,6 +42,17 @@ fn run_training_pass(
     Ok((loss / tokens.len() as f64, weight_tapes))
 }
 
+/// Returns an initial state whose biases and gains differ from channel to channel.
+fn create_state(config: &ModelConfig, stage_index: usize) -> Result<StageState, ModelError> {
+    let seed = Seed::derive_stage_seed(1, stage_index);
+    let state = StageState::initialize(config, stage_index, &seed);
+    let (mut values, matrices) = (state.get_weights().to_vec(), state.get_weights().get_layout().get_matrices());
+    for matrix in matrices.iter().filter(|matrix| matches!(matrix.role, MatrixRole::Bias | MatrixRole::Gain)) {
+        matrix.get_range().for_each(|index| values[index] += (index as f32).sin());
+    }
+    Ok(StageState::from_weights(StageWeights::new(config, stage_index, values)?, &seed))
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, config_json, output_directory] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("usage: export_passes MODEL_CONFIG_JSON OUTPUT_DIRECTORY".into());
@@ -52,7 +63,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut states = Vec::new();
     for stage_index in 0..config.stage_count {
         let [incoming, outgoing] = [0, 1].map(|offset| Seed::derive_stage_seed(2, stage_index + offset));
-        let state = StageState::initialize(&config, stage_index, &Seed::derive_stage_seed(1, stage_index));
+        let state = create_state(&config, stage_index)?;
         let state = state.fold(&incoming, (stage_index + 1 < config.stage_count).then_some(&outgoing), FoldKind::Full);
         std::fs::write(output_directory.join(format!("stage_{stage_index}.safetensors")), state.to_safetensors(0, 1))?;
         states.push(state);

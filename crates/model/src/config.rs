@@ -88,6 +88,12 @@ pub struct ModelConfig {
     /// lower the loss of scale models; turn it on if a run diverges (`journal/recipe.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub qk_norm: bool,
+    /// Adds frozen biases to the queries, keys and values, as Qwen2 does. Only an import makes them nonzero.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub qkv_bias: bool,
+    /// Applies RMSNorm with frozen gains to each head's queries and keys before RoPE, as Qwen3 does.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub qk_gain: bool,
     /// Takes half of each key's channels from the preceding position, so that one attention layer can find what
     /// followed an earlier occurrence of a token. Scale models need fewer tokens with it. It is off because small
     /// stages lose their fused kernels; turn it on for a wide model (`journal/recipe.md`).
@@ -143,6 +149,8 @@ impl Default for ModelConfig {
             rope_scaling: None,
             norm_epsilon: 1e-5,
             qk_norm: false,
+            qkv_bias: false,
+            qk_gain: false,
             key_shift: false,
             document_separator: None,
             boundary_width: None,

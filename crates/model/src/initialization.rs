@@ -26,6 +26,10 @@ pub(crate) fn create_initial_weights(config: &ModelConfig, layout: &Layout, seed
                 write_identity(matrix, &mut values[config.get_boundary_width()..]);
                 continue;
             }
+            MatrixRole::Bias | MatrixRole::Gain => {
+                values.fill(f32::from(matrix.role == MatrixRole::Gain));
+                continue;
+            }
             MatrixRole::Embedding => 1.0,
             MatrixRole::Head => 1.0 / matrix.column_count as f64,
             MatrixRole::AttentionOutput | MatrixRole::Down => {

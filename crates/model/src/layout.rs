@@ -40,6 +40,10 @@ pub enum MatrixRole {
     Head,
     /// `width x boundary_width`, at every stage but the last.
     Exit,
+    /// One frozen row that is added to a block's queries, keys or values. Biases and gains follow all other matrices.
+    Bias,
+    /// `1 x head_width` and frozen: the gains of the RMSNorm of a block's query heads or key heads.
+    Gain,
 }
 
 /// The vector space that indexes a matrix's rows or columns.
@@ -76,7 +80,7 @@ pub struct MatrixLayout {
     pub offset: usize,
     pub row_basis: Basis,
     pub column_basis: Basis,
-    /// False for entries and exits, except with [`BoundaryKind::Trained`].
+    /// False for biases and gains, and for entries and exits except with [`BoundaryKind::Trained`].
     pub is_trainable: bool,
 }
 
@@ -134,8 +138,11 @@ impl Layout {
                 offset: matrices.last().map_or(0, |matrix| matrix.get_range().end),
                 row_basis,
                 column_basis,
-                is_trainable: is_trained
-                    || !matches!(role, MatrixRole::Entry | MatrixRole::TokenEntry | MatrixRole::Exit),
+                is_trainable: match role {
+                    MatrixRole::Entry | MatrixRole::TokenEntry | MatrixRole::Exit => is_trained,
+                    MatrixRole::Bias | MatrixRole::Gain => false,
+                    _ => true,
+                },
             });
         };
         if stage_index == 0 {
@@ -172,6 +179,17 @@ impl Layout {
         }
         if let Some(output) = if is_last_stage { embedding } else { Some(outgoing) } {
             add_matrix("exit", MatrixRole::Exit, None, residual, output);
+        }
+        let key_value_width = config.get_key_value_width();
+        let biases =
+            [("query_bias", config.get_query_width()), ("key_bias", key_value_width), ("value_bias", key_value_width)];
+        for index in blocks {
+            for (name, width) in biases.into_iter().filter(|_| config.qkv_bias) {
+                add_matrix(name, MatrixRole::Bias, Some(index), fixed(1), fixed(width));
+            }
+            for name in ["query_gain", "key_gain"].into_iter().filter(|_| config.qk_gain) {
+                add_matrix(name, MatrixRole::Gain, Some(index), fixed(1), fixed(config.get_head_width()));
+            }
         }
         Self { matrices }
     }

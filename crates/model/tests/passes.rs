@@ -24,7 +24,7 @@ fn create_config() -> ModelConfig {
 
 fn create_shift_config() -> ModelConfig {
     let config = ModelConfig { qk_norm: true, key_shift: true, token_shift_count: 2, ..create_config() };
-    ModelConfig { boundary_width: Some(19), embedding_width: Some(24), ..config }
+    ModelConfig { boundary_width: Some(19), embedding_width: Some(24), qkv_bias: true, qk_gain: true, ..config }
 }
 
 fn generate_tokens(count: usize, salt: usize) -> Vec<u32> {

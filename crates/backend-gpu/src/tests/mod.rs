@@ -52,6 +52,7 @@ fn list_irregular_configs() -> Vec<ModelConfig> {
         ModelConfig { qk_norm: true, key_shift: true, document_separator: Some(3), ..create_irregular_config() };
     let options = ModelConfig { boundary_width: Some(5), embedding_width: Some(8), token_shift_count: 2, ..options };
     configs.push(ModelConfig { first_shifted_stage: 1, ..options });
+    configs.push(ModelConfig { qkv_bias: true, qk_gain: true, ..create_irregular_config() });
     let rope_scaling = Some(shapeshift_model::RopeScaling {
         factor: 8.0,
         low_frequency_factor: 1.0,

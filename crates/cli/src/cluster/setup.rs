@@ -40,7 +40,7 @@ pub struct ClusterOptions {
     pub run: RunOptions,
     #[command(flatten)]
     corpus: CorpusOptions,
-    /// Start from a Llama-architecture model: its name on Hugging Face, or its directory. It is only served unless
+    /// Start from a Llama, Mistral or Qwen model: its name on Hugging Face, or its directory. It is only served unless
     /// --steps is given.
     #[arg(long, value_name = "MODEL")]
     import: Option<String>,

@@ -7,7 +7,7 @@ use crate::run_config::RunOptions;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A Llama-architecture model: its name on Hugging Face, or its directory.
+    /// A Llama, Mistral or Qwen model: its name on Hugging Face, or its directory.
     model: String,
     /// The directory to create. Whoever can read it has the whole model.
     #[arg(long, value_name = "DIR")]

@@ -29,7 +29,7 @@ pub struct Arguments {
     run: RunOptions,
     #[command(flatten)]
     corpus: CorpusOptions,
-    /// Start from a Llama-architecture model: its name on Hugging Face, or its directory.
+    /// Start from a Llama, Mistral or Qwen model: its name on Hugging Face, or its directory.
     #[arg(long, value_name = "MODEL")]
     import: Option<String>,
     #[command(flatten)]

@@ -16,6 +16,10 @@ pub struct BlockIndices {
     pub entry: Option<usize>,
     /// The frozen matrix on the skip path around the feed-forward network, if the block's output is a narrow boundary.
     pub exit: Option<usize>,
+    /// The bias of the queries. Those of the keys and the values follow it.
+    pub query_bias: Option<usize>,
+    /// The gains of the query heads. Those of the key heads follow them.
+    pub query_gain: Option<usize>,
 }
 
 /// The output of an RMSNorm, and the factor that it applied to each row.
@@ -62,6 +66,15 @@ pub trait BlockKernels {
 
     fn apply_matrix(&self, index: usize, input: &Self::Rows) -> Self::Rows;
 
+    /// Like [`Self::apply_matrix`], and adds the bias at `bias_index` to each row.
+    fn apply_biased_matrix(&self, index: usize, bias_index: usize, input: &Self::Rows) -> Self::Rows;
+
+    /// Applies RMSNorm with the gains at `gain_index` to each head of `input`.
+    fn normalize_heads(&self, gain_index: usize, input: &Self::Rows) -> Self::Rows;
+
+    /// Returns the gradient of the `input` of [`Self::normalize_heads`].
+    fn backpropagate_heads(&self, gain_index: usize, input: &Self::Rows, output_gradient: &Self::Rows) -> Self::Rows;
+
     /// Adds the finished product to `residual`, whose rounding thereby stays out of the product's chain.
     fn add_projection(&self, residual: &mut Self::Rows, index: usize, input: &Self::Rows);
 
@@ -84,6 +97,14 @@ pub trait BlockKernels {
         residual_gradient: Option<&Self::Rows>,
     ) -> Self::Rows;
 
+    /// Returns the queries, the keys or the values for an `offset` of 0, 1 or 2, before their RMSNorm and RoPE.
+    fn project_heads(&self, block: BlockIndices, offset: usize, input: &Self::Rows) -> Self::Rows {
+        match block.query_bias {
+            Some(bias_index) => self.apply_biased_matrix(block.query + offset, bias_index + offset, input),
+            None => self.apply_matrix(block.query + offset, input),
+        }
+    }
+
     /// Adds one block's output to `residual`. `attend` returns the attention output for queries, keys and values,
     /// after it has applied key shift to them.
     fn apply_block(
@@ -94,8 +115,12 @@ pub trait BlockKernels {
         attend: impl FnOnce(&mut [Self::Rows; 3]) -> Self::Rows,
     ) -> BlockTape<Self::Rows> {
         let attention_input = self.normalize_rows(residual);
-        let mut projections =
-            [block.query, block.key, block.value].map(|index| self.apply_matrix(index, &attention_input.values));
+        let mut projections = [0, 1, 2].map(|offset| self.project_heads(block, offset, &attention_input.values));
+        if let Some(gain_index) = block.query_gain {
+            for (offset, rows) in projections[..2].iter_mut().enumerate() {
+                *rows = self.normalize_heads(gain_index + offset, rows);
+            }
+        }
         projections[..2].iter_mut().for_each(|rows| self.rotate_rows(rope_table, rows, false));
         let attention_output = attend(&mut projections);
         if let Some(entry) = block.entry {
@@ -137,6 +162,13 @@ pub trait BlockKernels {
         let attention_gradient = self.backpropagate_matrix(block.attention_output, &middle_gradient);
         let mut gradients = backpropagate_attention(projections, &attention_output, attention_gradient);
         gradients[..2].iter_mut().for_each(|rows| self.rotate_rows(rope_table, rows, true));
+        if let Some(gain_index) = block.query_gain {
+            // A gain can be 0, so the tape's projections do not determine the RMSNorm's input.
+            for (offset, gradient) in gradients[..2].iter_mut().enumerate() {
+                let input = self.project_heads(block, offset, &attention_input.values);
+                *gradient = self.backpropagate_heads(gain_index + offset, &input, gradient);
+            }
+        }
         let output_gradients = [block.query, block.key, block.value].into_iter().zip(gradients).collect();
         let record = ProductRecord { input: attention_input.values, output_gradients };
         let entry_gradient = block.entry.map(|entry| self.backpropagate_matrix(entry, &middle_gradient));

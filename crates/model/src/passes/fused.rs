@@ -21,6 +21,7 @@ impl Projector<'_> {
         let is_full_width = self.weights.list_blocks().all(|block| block.entry.or(block.exit).is_none());
         FusedBlock::new(shape, self.precision)
             .filter(|_| is_full_width && config.get_query_width() == config.width)
+            .filter(|_| !config.qkv_bias && !config.qk_gain)
             .filter(|_| !config.qk_norm && !self.weights.has_key_shift() && config.document_separator.is_none())
             .filter(|_| config.training_precision != TrainingPrecision::Int8)
     }

@@ -7,6 +7,20 @@ use shapeshift_kernels::{
 use super::block::{BlockKernels, NormalizedRows, ProductRecord};
 use super::projection::Projector;
 
+impl Projector<'_> {
+    /// Calls `update_value` with each of `values` and the element of the bias or gain at `index` in its channel.
+    fn apply_vector(&self, index: usize, values: &mut [f32], update_value: impl Fn(&mut f32, f32)) {
+        let vector = self.weights.read_matrix(index);
+        for row in values.chunks_exact_mut(vector.len()) {
+            row.iter_mut().zip(&*vector).for_each(|(value, element)| update_value(value, *element));
+        }
+    }
+
+    fn compute_head_norm(&self, input: &Buffer) -> NormalizedRows {
+        Projector { row_count: input.len() / self.weights.get_config().get_head_width(), ..*self }.normalize_rows(input)
+    }
+}
+
 impl BlockKernels for Projector<'_> {
     type Rows = Buffer;
     type RopeTable = RopeTable;
@@ -20,6 +34,25 @@ impl BlockKernels for Projector<'_> {
 
     fn apply_matrix(&self, index: usize, input: &Buffer) -> Buffer {
         self.project_rows(index, input)
+    }
+
+    fn apply_biased_matrix(&self, index: usize, bias_index: usize, input: &Buffer) -> Buffer {
+        let mut output = self.project_rows(index, input);
+        self.apply_vector(bias_index, &mut output, |value, bias| *value += bias);
+        output
+    }
+
+    fn normalize_heads(&self, gain_index: usize, input: &Buffer) -> Buffer {
+        let mut output = self.compute_head_norm(input).values;
+        self.apply_vector(gain_index, &mut output, |value, gain| *value *= gain);
+        output
+    }
+
+    fn backpropagate_heads(&self, gain_index: usize, input: &Buffer, output_gradient: &Buffer) -> Buffer {
+        let (norm, mut gradient) = (self.compute_head_norm(input), self.copy_values(output_gradient));
+        self.apply_vector(gain_index, &mut gradient, |value, gain| *value *= gain);
+        backpropagate_rms_norm(&mut gradient, &norm.values, &norm.scales, self.weights.get_config().get_head_width());
+        gradient
     }
 
     fn add_projection(&self, residual: &mut Buffer, index: usize, input: &Buffer) {

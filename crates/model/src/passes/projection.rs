@@ -56,7 +56,10 @@ impl StageWeights {
         self.get_rope_table();
         let projector = self.create_training_projector(0);
         let matrices = self.get_layout().get_matrices().iter().enumerate();
-        let is_unused = |role| role == MatrixRole::Embedding || (role == MatrixRole::Exit && self.has_identity_exit());
+        let is_unused = |role| {
+            matches!(role, MatrixRole::Embedding | MatrixRole::Bias | MatrixRole::Gain)
+                || (role == MatrixRole::Exit && self.has_identity_exit())
+        };
         for (index, matrix) in matrices.filter(|(_, matrix)| !is_unused(matrix.role)) {
             if projector.is_quantized(matrix) {
                 drop([false, true].map(|is_backward| projector.get_quantized_matrix(index, is_backward)));
@@ -147,7 +150,13 @@ impl StageWeights {
             let [query, key, value, attention_output, gate, up, down] = std::array::from_fn(|offset| query + offset);
             let entry = layout.find_matrix(MatrixRole::Entry).filter(|_| matrices[query].row_basis != Basis::Residual);
             let exit = layout.find_matrix(MatrixRole::Exit).filter(|_| matrices[down].column_basis != Basis::Residual);
-            BlockIndices { query, key, value, attention_output, gate, up, down, entry, exit }
+            let find_vector = |role| {
+                matrices
+                    .iter()
+                    .position(|matrix| (matrix.role, matrix.block_index) == (role, matrices[query].block_index))
+            };
+            let [query_bias, query_gain] = [MatrixRole::Bias, MatrixRole::Gain].map(find_vector);
+            BlockIndices { query, key, value, attention_output, gate, up, down, entry, exit, query_bias, query_gain }
         })
     }
 }
@@ -158,7 +167,7 @@ pub(super) struct Projector<'a> {
     pub weights: &'a StageWeights,
     pub row_count: usize,
     pub precision: Precision,
-    is_training: bool,
+    pub is_training: bool,
     pub allocate_buffer: Allocator,
 }
 
