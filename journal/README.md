@@ -117,6 +117,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Prefix caches, growing reservations and the queue](prefix-caches.md)
 - [Tool calls and JSON](tools-and-json.md)
 - [Importing Qwen and Mistral](qwen-and-mistral.md)
+- [Draft models](draft-models.md)
 - [Replicated charges, permanent statements and a gateway's authority](replicated-charges.md)
 - [Paying the hosts](revenue-split.md)
 - [Pinned versions, routes and metering](serving-versions.md)

@@ -65,3 +65,9 @@ def start_gateway(cluster: LocalCluster, entry: Any) -> Node:
 
     cluster.wait_until("an answer from the restarted gateway", is_serving)
     return node
+
+
+def compute_cost(usage: Any) -> int:
+    """Applies the default prices."""
+    cached_count = usage.prompt_tokens_details.cached_tokens
+    return int(usage.prompt_tokens - cached_count + (cached_count + 9) // 10 + 4 * usage.completion_tokens)

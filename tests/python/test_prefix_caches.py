@@ -1,6 +1,5 @@
 """Prefix caches, growing reservations and the queue, through the `openai` client on a run that trains and rotates."""
 
-import math
 import random
 import string
 from collections.abc import Iterator
@@ -9,7 +8,7 @@ from typing import Any
 
 import openai
 import pytest
-from gateways import create_account
+from gateways import compute_cost, create_account
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_cluster
 from running_cluster import run_command
 
@@ -41,11 +40,6 @@ def create_client(cluster: LocalCluster, name: str, deposit: int = 1_000_000) ->
 
 def fetch_balance(client: openai.OpenAI) -> Any:
     return client.get("/balance", cast_to=object)
-
-
-def compute_cost(usage: Any) -> int:
-    cached_count = usage.prompt_tokens_details.cached_tokens
-    return int(usage.prompt_tokens - cached_count + math.ceil(cached_count / 10) + 4 * usage.completion_tokens)
 
 
 def create_document(length: int) -> Any:

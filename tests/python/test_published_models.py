@@ -1,12 +1,19 @@
 """Published checkpoints answer through the `openai` client while the run trains, rotates, restarts and rolls back."""
 
+import itertools
+import os
+import random
+import signal
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
 import openai
 import pytest
+from gateways import compute_cost, create_account
 from local_cluster import LocalCluster, run_cluster
 from running_cluster import run_command, try_command
 
@@ -111,6 +118,66 @@ def test_refusals(run: PublishingRun) -> None:
     # The initial weights predate the private basis.
     assert "private basis" in run.get_refusal("publish", "other", "--step", 0)
     assert "private basis" in run.get_refusal("rollback", "--step", 0)
+
+
+def test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults(run: PublishingRun) -> None:
+    schema = {"type": "object", "properties": {"text": {"type": "string"}}, "required": ["text"]}
+    formats = [{"type": "text"}, {"type": "json_schema", "json_schema": {"name": "reply", "schema": schema}}]
+    prompts = ["One morning, the pipeline sent its activations to the next", "The stages rotate, and the stages rotate"]
+    requests = list(itertools.product(run.expected_answers, prompts, formats))
+
+    def complete_chat(client: openai.OpenAI, model: str, prompt: str, response_format: Any) -> Any:
+        options: Any = {"response_format": response_format, "max_tokens": 40, "temperature": 0, "logprobs": True}
+        return client.chat.completions.create(model=model, messages=[{"role": "user", "content": prompt}], **options)
+
+    expected_answers = [complete_chat(run.client, *request) for request in requests]
+    answers: list[Any] = []
+    has_finished = threading.Event()
+
+    def run_account(account_index: int, api_key: str) -> None:
+        client, generator = run.client.with_options(api_key=api_key, max_retries=0), random.Random(account_index)
+        sent_prompts, cost = set(), 0
+        while not has_finished.is_set():
+            request, expected = generator.choice(list(zip(requests, expected_answers, strict=True)))
+            may_hit = request[:2] in sent_prompts
+            sent_prompts.add(request[:2])
+            with suppress(openai.InternalServerError):
+                answer = complete_chat(client, *request)
+                assert may_hit or answer.usage.prompt_tokens_details.cached_tokens <= len("User: ")
+                assert answer.step == expected.step
+                tokens, expected_tokens = (it.choices[0].logprobs.content for it in (answer, expected))
+                # A rotation changes the rounding, which can reverse a tie.
+                for token, expected_token in itertools.zip_longest(tokens, expected_tokens):
+                    assert token.logprob == pytest.approx(expected_token.logprob, abs=1e-3)
+                    if token.token_id != expected_token.token_id:
+                        break
+                cost += compute_cost(answer.usage)
+                answers.append(answer)
+        balance: Any = client.get("/balance", cast_to=object)
+        assert balance["charged_amount"] == cost
+
+    api_keys = [create_account(run.cluster, f"account-{index}", 10**8).api_key for index in range(4)]
+    with ThreadPoolExecutor() as pool:
+        accounts = [pool.submit(run_account, *account) for account in enumerate(api_keys)]
+
+        def wait_for_answers() -> None:
+            count = len(answers) + 20
+            run.cluster.wait_until("20 answers", lambda: len(answers) >= count or any(it.done() for it in accounts))
+
+        try:
+            # The next test kills the nodes of stage 1 by their original process IDs.
+            for stage_index in [2, 0]:
+                wait_for_answers()
+                node = [node for node in run.cluster.read_nodes() if node["stage_index"] == stage_index][-1]
+                os.kill(node["pid"], signal.SIGKILL)
+                wait_for_answers()
+                run.cluster.restart_nodes([node])
+            wait_for_answers()
+        finally:
+            has_finished.set()
+        assert [account.result() for account in accounts] == [None] * len(accounts)
+    assert len({answer.epoch for answer in answers}) > 1
+    assert any(answer.usage.prompt_tokens_details.cached_tokens > len("User: ") for answer in answers)
 
 
 def test_published_models_survive_a_restarted_stage_and_a_rollback(run: PublishingRun) -> None:

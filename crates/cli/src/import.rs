@@ -31,6 +31,12 @@ pub struct ImportOptions {
     pub context_length: Option<usize>,
 }
 
+/// Returns the absolute directory of the `--draft-model` `source`, after downloading it if necessary.
+pub fn resolve_draft_model(source: &str) -> anyhow::Result<std::path::PathBuf> {
+    let model = ImportedModel::open(source, 1).with_context(|| format!("invalid --draft-model {source}"))?;
+    Ok(std::path::absolute(model.get_directory())?)
+}
+
 /// Writes the stages and the tokenizer of `source` into `output_directory`, and returns `config` with their model.
 ///
 /// The run only serves unless `--steps` or `training.steps` is given. `user_seed` fixes the data order of fine-tuning.

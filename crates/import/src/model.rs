@@ -31,7 +31,11 @@ struct MatrixSource {
 impl ImportedModel {
     /// Opens the directory or Hugging Face model named by `source` (see [`resolve_model_directory`]).
     pub fn open(source: &str, stage_count: usize) -> Result<Self, ImportError> {
-        let directory = resolve_model_directory(source)?;
+        Self::open_directory(resolve_model_directory(source)?, stage_count)
+    }
+
+    /// Like [`Self::open`], but never downloads.
+    pub fn open_directory(directory: PathBuf, stage_count: usize) -> Result<Self, ImportError> {
         let llama = read_llama_config(&directory)?;
         let config = ModelConfig { stage_count, ..llama.model };
         config.validate()?;

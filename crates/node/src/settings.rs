@@ -60,6 +60,9 @@ pub struct NodeSettings {
     pub s3_config_path: Option<PathBuf>,
     /// The output of `shapeshift import`, from which this node sends each member its stage.
     pub import_directory: Option<PathBuf>,
+    /// A Hugging Face model whose predictions are the drafts of this gateway's answers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub draft_model_directory: Option<PathBuf>,
     /// Where the node computes.
     #[serde(skip_serializing_if = "DeviceSelection::is_auto")]
     pub device: DeviceSelection,

@@ -114,6 +114,7 @@ impl StartedNode {
             unix_time: Duration::from_secs_f64(get_unix_seconds()),
         };
         let inference = Inference::new(handle.clone());
+        settings.draft_model_directory.iter().for_each(|path| inference.clone().load_draft_model(path.clone()));
         inference.open_delivery_log(&directory.get_deliveries_path(), settings.http.is_some(), &mut contents);
         let mut node = Node::new(node_options, contents, Instant::now())?;
         node.add_fallback_contacts(&contact_files.read_contacts());

@@ -283,6 +283,8 @@ pub enum JobLane {
     Pipeline,
     /// Inference and validation, which must not wait for a long pass.
     Inference,
+    /// The passes of a draft model, which must not delay those of the stage.
+    Draft,
     /// Updates, folds and snapshots.
     State,
     /// Sums and checks the shards of a striped gradient, which peers must not wait for while a matrix is updated.

@@ -58,6 +58,10 @@ pub struct ClusterOptions {
     /// Serve the API and the dashboard. DIR/api-key then holds a key.
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub http: Option<SocketAddr>,
+    /// A small public model with the run's tokenizer that drafts the first node's answers: its name on Hugging Face, or
+    /// its directory.
+    #[arg(long, value_name = "MODEL")]
+    draft_model: Option<String>,
     /// Write the run's losses, learning rates and gradient norms to this directory, for TensorBoard.
     #[arg(long, value_name = "DIR")]
     tensorboard: Option<PathBuf>,
@@ -90,6 +94,7 @@ impl ClusterOptions {
             link,
             seed,
             http,
+            draft_model: None,
             tensorboard,
             device,
             trained_model,
@@ -160,7 +165,8 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
         vetted_signer: None,
     });
     let tensorboard_directory = options.tensorboard.as_ref().map(std::path::absolute).transpose()?;
-    let outputs = ClusterOutputs { http: options.http, tensorboard_directory };
+    let draft_model_directory = options.draft_model.as_deref().map(crate::import::resolve_draft_model).transpose()?;
+    let outputs = ClusterOutputs { http: options.http, tensorboard_directory, draft_model_directory };
     Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, outputs, device, host)
 }
 

@@ -19,6 +19,7 @@ use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::device::DeviceOption;
 use crate::exit_code::InvalidOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
+use crate::import::resolve_draft_model;
 use crate::limit_options::LimitOptions;
 use crate::node_process::run_node;
 use crate::progress::print_error_line;
@@ -74,6 +75,10 @@ pub struct Arguments {
     /// Serve the dashboard and metrics, and on a node of stage 0 the API.
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     http: Option<SocketAddr>,
+    /// On a node of stage 0, a small public model with the run's tokenizer that drafts tokens: its name on Hugging Face,
+    /// or its directory. Answers do not depend on it. An empty value removes it.
+    #[arg(long, value_name = "MODEL")]
+    draft_model: Option<String>,
     /// Write the run's losses, learning rates and gradient norms to this directory, for TensorBoard.
     #[arg(long, value_name = "DIR")]
     tensorboard: Option<PathBuf>,
@@ -126,6 +131,9 @@ impl Arguments {
         settings.region = self.region.clone().or(settings.region.take());
         settings.uplink_bits_per_second = self.uplink.map(|rate| rate.0).or(settings.uplink_bits_per_second);
         settings.http = self.http.or(settings.http);
+        if let Some(source) = &self.draft_model {
+            settings.draft_model_directory = (!source.is_empty()).then(|| resolve_draft_model(source)).transpose()?;
+        }
         update_path(&mut settings.tensorboard_directory, &self.tensorboard)?;
         settings.device = self.device.check_selection()?.unwrap_or(settings.device);
         if !self.advertise.is_empty() {

@@ -11,8 +11,8 @@ const MESSAGE_BYTES: usize = 64 << 10;
 const MIN_MESSAGE_ROW_COUNT: usize = 16;
 /// More rows would make attention, not the link, the cost of a narrow model's hop.
 const MAX_MESSAGE_ROW_COUNT: usize = 128;
-/// Activations of one draft tree: 2.6 ms a hop at 100 Mbit/s.
-const TREE_BYTES: usize = 32 << 10;
+/// Activations of one draft tree: 5.2 ms a hop at 100 Mbit/s.
+const TREE_BYTES: usize = 64 << 10;
 /// Activations of all the draft trees of one gateway: half a second of a 100 Mbit/s uplink in each traversal.
 const TOTAL_TREE_BYTES: usize = 6 << 20;
 /// The first drafts are accepted so often that they are kept even for a wide model or a congested pipeline.

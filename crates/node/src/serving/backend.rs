@@ -261,6 +261,7 @@ impl Backend for ClusterBackend {
 pub(super) fn convert_requests(
     requests: Vec<NewChoice>,
     ngrams: &Arc<NgramModel>,
+    draft_model: Option<&Arc<shapeshift_model::StageWeights>>,
 ) -> Vec<inference::GenerationRequest> {
     let convert_request = |(request, payer): NewChoice| inference::GenerationRequest {
         payer: Some(payer),
@@ -281,6 +282,7 @@ pub(super) fn convert_requests(
         grammar: request.grammar,
         max_draft_tokens: None,
         ngrams: Arc::clone(ngrams),
+        draft_model: draft_model.cloned(),
     };
     requests.into_iter().map(convert_request).collect()
 }

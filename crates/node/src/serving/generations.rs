@@ -270,7 +270,7 @@ impl Inference {
     /// Submits choices of one HTTP request and runs them until their settlement.
     async fn run_generations(self: Arc<Self>, requests: Vec<NewChoice>, producers: Vec<Producer>) {
         let Ok(run) = self.get_run() else { return };
-        let requests = convert_requests(requests, &run.get_ngrams());
+        let requests = convert_requests(requests, &run.get_ngrams(), self.draft_model.get());
         let pending_requests = self.submit_requests(requests.len(), ServingRequest::GenerateChoices(requests));
         let generations = pending_requests.into_iter().zip(producers);
         join_all(generations.map(|(pending, producer)| self.run_generation(pending, producer))).await;

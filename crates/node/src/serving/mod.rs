@@ -11,6 +11,7 @@ mod terminal;
 mod validation;
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,6 +19,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shapeshift_data::{Dataset, Tokenizer};
 use shapeshift_gateway::ServedModel;
+use shapeshift_import::ImportedModel;
+use shapeshift_model::{Seed, StageWeights};
 use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::inference::{NgramModel, Scores, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::io::Input;
@@ -47,6 +50,7 @@ pub(crate) struct Inference {
     /// A channel holds at most one response per requested token, and two a second that report progress.
     subscribers: Mutex<HashMap<u64, mpsc::UnboundedSender<ServingResponse>>>,
     run: OnceLock<Run>,
+    draft_model: OnceLock<Arc<StageWeights>>,
     /// Each uncommitted charge holds a read guard.
     settlement_lock: RwLock<()>,
     read_barrier: ReadBarrier,
@@ -111,6 +115,7 @@ impl Inference {
             next_request_id: AtomicU64::new(0),
             subscribers: Mutex::default(),
             run: OnceLock::new(),
+            draft_model: OnceLock::new(),
             settlement_lock: RwLock::default(),
             read_barrier: ReadBarrier::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
@@ -124,6 +129,20 @@ impl Inference {
             publications: Mutex::default(),
             progress_timeout: ServingConfig::default().progress_timeout.into(),
         })
+    }
+
+    /// Loads the model in `directory` on another thread. Until then, and after a failure, the drafter uses n-grams.
+    pub fn load_draft_model(self: Arc<Self>, directory: PathBuf) {
+        std::thread::spawn(move || {
+            let model = ImportedModel::open_directory(directory.clone(), 1);
+            match model.and_then(|model| model.load_stage(0, &Seed::from_bytes([0; 32]))) {
+                Ok(state) => {
+                    self.draft_model.get_or_init(|| Arc::new(state.get_weights().clone()));
+                    tracing::info!(?directory, "loaded the draft model");
+                }
+                Err(error) => tracing::warn!(?directory, %error, "cannot load --draft-model"),
+            }
+        });
     }
 
     /// Enables requests, and measures the validation loss at the configured interval until the node stops.

@@ -108,6 +108,7 @@ impl Inference {
             sampling: request.sampling,
             max_draft_tokens: request.max_draft_tokens,
             ngrams: run.get_ngrams(),
+            draft_model: self.draft_model.get().cloned(),
             options: Default::default(),
             uses_prefix_cache: false,
             grammar: None,

@@ -167,6 +167,8 @@ pub struct GenerationRequest {
     /// Lowers the run's `serving.max_draft_tokens`. The tokens do not depend on it.
     pub max_draft_tokens: Option<u8>,
     pub ngrams: Arc<NgramModel>,
+    /// A whole model with the same tokenizer, in one stage. The tokens do not depend on it.
+    pub draft_model: Option<Arc<shapeshift_model::StageWeights>>,
     /// Whether a metered answer may continue a prefix cache of its account, at that cache's version, and leave one.
     pub uses_prefix_cache: bool,
     /// `None` for a request of the node's own operator, which is not metered.

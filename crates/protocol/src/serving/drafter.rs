@@ -1,6 +1,6 @@
 //! Builds the tree of draft tokens that one traversal of the pipeline verifies.
 //!
-//! The drafter holds no model weights. It mixes corpus n-grams with repetitions inside the request's own tokens. Its
+//! Without a draft model, the drafter mixes corpus n-grams with repetitions inside the request's own tokens. Its
 //! predictions affect only speed: a draft token is accepted only if the model samples the same token.
 
 use crate::inference::{Candidates, NgramModel, SampledToken, Sampling};
@@ -23,7 +23,14 @@ pub struct DraftTree {
     pub tokens: Vec<u32>,
     /// The parent of node `index + 1`.
     pub parents: Vec<u16>,
+    /// The estimated probability that the model accepts each node.
+    pub probabilities: Vec<f32>,
 }
+
+/// Tokens, each with the estimated probability that the model chooses it.
+pub(super) type Predictions = Vec<(u32, f32)>;
+/// Returns the predictions after a path of draft tokens.
+pub(super) type Predictor<'a> = dyn Fn(&[u32]) -> Predictions + 'a;
 
 /// Bounds on one draft tree.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +44,7 @@ pub struct DraftLimits {
 /// Restricts the tokens of a tree.
 pub(super) trait DraftFilter {
     /// Changes the candidates for the children of `node`, and their probabilities.
-    fn adjust_predictions(&self, _node: usize, _predictions: &mut Vec<(u32, f32)>) {}
+    fn adjust_predictions(&self, _node: usize, _predictions: &mut Predictions) {}
 
     /// Returns whether `token` becomes the next node.
     fn add_node(&mut self, _parent: usize, _token: u32) -> bool {
@@ -56,31 +63,26 @@ struct Frontier {
 impl DraftTree {
     /// Returns the continuations of the non-empty `sequence` that the model is most likely to accept.
     pub fn build(sequence: &[u32], sampling: &Sampling, ngrams: &NgramModel, limits: DraftLimits) -> Self {
-        Self::build_filtered(sequence, sampling, ngrams, limits, &mut ())
+        let predict_tokens = create_ngram_predictor(sequence, sampling, ngrams);
+        Self::build_filtered(sequence[sequence.len() - 1], limits, &predict_tokens, &mut ())
     }
 
     pub(super) fn build_filtered(
-        sequence: &[u32],
-        sampling: &Sampling,
-        ngrams: &NgramModel,
+        last_token: u32,
         limits: DraftLimits,
+        predict_tokens: &Predictor,
         filter: &mut impl DraftFilter,
     ) -> Self {
-        let mut tree = Self { tokens: sequence.last().copied().into_iter().collect(), parents: Vec::new() };
-        let window = &sequence[sequence.len().saturating_sub(MATCH_WINDOW_LENGTH)..];
-        let mut context = window.to_vec();
+        let mut tree = Self { tokens: vec![last_token], parents: Vec::new(), probabilities: vec![1.0] };
         let mut frontier: Vec<Frontier> = Vec::new();
-        let mut path_probability = 1.0;
         while tree.parents.len() < limits.token_count {
             let parent = tree.parents.len();
             let path = tree.get_path_tokens(parent);
             if path.len() < limits.depth {
-                context.truncate(window.len());
-                context.extend(&path);
-                let mut predictions = predict_choices(&context, sequence.len() + path.len(), sampling, ngrams);
+                let mut predictions = predict_tokens(&path);
                 filter.adjust_predictions(parent, &mut predictions);
                 let children = predictions.into_iter().map(|(token, probability)| Frontier {
-                    probability: probability * path_probability,
+                    probability: probability * tree.probabilities[parent],
                     parent,
                     token,
                 });
@@ -96,7 +98,7 @@ impl DraftTree {
             };
             tree.tokens.push(node.token);
             tree.parents.push(node.parent as u16);
-            path_probability = node.probability;
+            tree.probabilities.push(node.probability);
         }
         tree
     }
@@ -127,19 +129,31 @@ impl DraftTree {
     }
 }
 
-/// Estimates for each candidate the probability that the model chooses it after `context`, at `position`.
-fn predict_choices(context: &[u32], position: usize, sampling: &Sampling, ngrams: &NgramModel) -> Vec<(u32, f32)> {
-    let mut candidates = Candidates::default();
-    let repetition_weight = add_repetitions(context, &mut candidates);
-    ngrams.add_predictions(context, 1.0 - repetition_weight, &mut candidates);
-    let mut scores = candidates.0;
+pub(super) fn create_ngram_predictor(
+    sequence: &[u32],
+    sampling: &Sampling,
+    ngrams: &NgramModel,
+) -> impl Fn(&[u32]) -> Predictions {
+    move |path| {
+        let context = [&sequence[sequence.len().saturating_sub(MATCH_WINDOW_LENGTH)..], path].concat();
+        let mut candidates = Candidates::default();
+        let repetition_weight = add_repetitions(&context, &mut candidates);
+        ngrams.add_predictions(&context, 1.0 - repetition_weight, &mut candidates);
+        candidates.0.iter_mut().for_each(|(_, probability)| *probability = libm::logf(*probability));
+        estimate_choices(candidates.0, sequence.len() + path.len(), sampling)
+    }
+}
+
+/// Converts the drafter's logits in `scores` into the probability that the model chooses each token at `position`.
+pub(super) fn estimate_choices(mut scores: Vec<(u32, f32)>, position: usize, sampling: &Sampling) -> Predictions {
     for (token, score) in &mut scores {
-        *score = SHARPNESS * (libm::logf(*score) + sampling.get_logit_noise(position, *token));
+        *score = SHARPNESS * (*score + sampling.get_logit_noise(position, *token));
     }
     let maximum = scores.iter().map(|(_, score)| *score).fold(f32::NEG_INFINITY, f32::max);
     scores.iter_mut().for_each(|(_, score)| *score = libm::expf(*score - maximum));
     let total: f32 = scores.iter().map(|(_, odds)| odds).sum();
     scores.iter_mut().for_each(|(_, odds)| *odds *= CANDIDATE_COVERAGE / total);
+    scores.retain(|(_, probability)| *probability >= MIN_ACCEPTANCE_PROBABILITY);
     scores
 }
 

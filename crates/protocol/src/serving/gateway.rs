@@ -15,7 +15,8 @@ pub(super) use self::admission::Slot;
 use self::admission::{QUEUE_TIMEOUT_FACTOR, find_client_id, select_payer_identities};
 use super::authority::Authority;
 use super::charge_replication::ChargeSender;
-use super::constraint::{DraftOutput, DraftState};
+use super::draft_jobs::DraftOutput;
+use super::draft_model::MAX_MODEL_ANSWER_COUNT;
 use super::lanes::{LANE_NUMBER_STRIDE, check_stages, list_lane_replicas, split_stream_number};
 use super::lease::{LeaseHolder, find_refusal};
 use super::pacing::Pacing;
@@ -336,13 +337,13 @@ impl Gateway {
         }
     }
 
-    pub fn handle_draft(&mut self, context: &mut Context, DraftOutput { request_id, result }: DraftOutput) {
-        let request = self.requests.get_mut(&request_id);
-        let request = request.filter(|request| !matches!(request.phase, Phase::AwaitingFinish | Phase::Settling(_)));
-        match (request.and_then(|request| request.task.constraint.as_mut()), result) {
-            (Some(constraint), Ok(tree)) => constraint.draft = DraftState::Ready(tree),
-            (Some(_), Err(error)) => self.fail_grammar(context, request_id, &error),
-            (None, _) => {}
+    pub fn handle_draft(&mut self, context: &mut Context, output: DraftOutput) {
+        let request_id = output.request_id;
+        if let Some(Request { phase, task, .. }) = self.requests.get_mut(&request_id)
+            && !matches!(phase, Phase::AwaitingFinish | Phase::Settling(_))
+            && let Err(error) = task.draft_jobs.finish_job(output, task.streams[0].tokens.len())
+        {
+            self.fail_grammar(context, request_id, &error);
         }
     }
 
@@ -499,10 +500,11 @@ impl Gateway {
         let draft_limit =
             config.serving.get_draft_token_count(&config.model, answer_count, self.pacing.get_draft_scale());
         for (&request_id, request) in &mut self.requests {
-            if request.task.constraint.is_some() && matches!(request.phase, Phase::Running(_)) {
-                request.task.prepare_draft(context, request_id, draft_limit);
+            if matches!(request.phase, Phase::Running(_)) {
+                request.task.prepare_draft(context, request_id, draft_limit, answer_count <= MAX_MODEL_ANSWER_COUNT);
             }
         }
+        decoding_streams.retain(|(request_id, _)| self.requests[request_id].task.can_send_chunks());
         for location in decoding_streams {
             self.send_chunk(context, worker, location, draft_limit);
         }

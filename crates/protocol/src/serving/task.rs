@@ -4,7 +4,7 @@ use bytes::Bytes;
 use shapeshift_data::GrammarError;
 use shapeshift_model::answer_options::is_allowed_token;
 
-use super::constraint::{Constraint, DraftState};
+use super::draft_jobs::DraftJobs;
 use super::drafter::{DraftLimits, DraftTree};
 use super::stream::{SentChunk, Stream};
 use crate::config::RunConfig;
@@ -33,7 +33,7 @@ pub(super) struct Task {
     pub funded_token_count: usize,
     /// The prompt tokens that a prefix cache has supplied. It is final with the first generated token.
     pub cached_token_count: usize,
-    pub constraint: Option<Constraint>,
+    pub draft_jobs: DraftJobs,
     /// The `TokenDetails::prompt_scores` that have arrived.
     prompt_scores: Vec<Vec<SampledToken>>,
 }
@@ -75,7 +75,7 @@ impl Task {
             kind: TaskKind::Scoring { request, counted_indices, log_probabilities: vec![0.0; token_count] },
             checkpoint: None,
             funded_token_count: usize::MAX,
-            constraint: None,
+            draft_jobs: DraftJobs::default(),
             cached_token_count: 0,
             prompt_scores: Vec::new(),
         })
@@ -117,13 +117,13 @@ impl Task {
         let funded_token_count = request.payer.map_or(usize::MAX, |_| GROWTH_TOKEN_COUNT).min(*max_token_count);
         request.max_draft_tokens = Some(draft_limit);
         let checkpoint = publication.map(|publication| publication.checkpoint);
-        let constraint = request.grammar.take().map(|grammar| Constraint { grammar, draft: DraftState::Missing });
-        request.options.has_masks = constraint.is_some();
+        request.options.has_masks = request.grammar.is_some();
+        let draft_jobs = DraftJobs::new(request.grammar.take());
         Ok(Self {
             streams,
             kind: TaskKind::Generation(request),
             checkpoint,
-            constraint,
+            draft_jobs,
             funded_token_count,
             cached_token_count: 0,
             prompt_scores: Vec::new(),
@@ -172,12 +172,12 @@ impl Task {
         allowed_count.saturating_sub(self.count_generated_tokens())
     }
 
-    /// Whether the cache memory and the funds for the next chunk are reserved, and its masks are computed.
+    /// Whether the cache memory and the funds for the next chunk are reserved, and its draft job has finished.
     pub fn can_send_chunks(&self) -> bool {
         !self.is_answer()
             || (self.streams[0].capacity >= self.get_required_capacity()
                 && self.count_allowed_tokens() > 0
-                && self.constraint.as_ref().is_none_or(|constraint| constraint.get_tree().is_some()))
+                && !self.draft_jobs.delays_chunk(self.count_generated_tokens() > 0))
     }
 
     fn get_draft_limits(&self, draft_limit: usize) -> DraftLimits {
@@ -186,18 +186,20 @@ impl Task {
         DraftLimits { token_count: draft_limit.min(request_limit.map_or(0, usize::from)), depth }
     }
 
-    /// Starts to compute the next draft tree and its masks, if the answer has a grammar and lacks them.
-    pub fn prepare_draft(&mut self, context: &mut Context, request_id: u64, draft_limit: usize) {
-        let limits = self.get_draft_limits(draft_limit);
-        if let (TaskKind::Generation(request), Some(constraint)) = (&self.kind, &mut self.constraint) {
-            constraint.prepare_draft(context, (request_id, request), &self.streams[0].tokens, limits);
+    /// Starts the job for the next draft tree, if the answer needs one.
+    pub fn prepare_draft(&mut self, context: &mut Context, request_id: u64, draft_limit: usize, may_use_model: bool) {
+        if let TaskKind::Generation(request) = &self.kind
+            && (request.options.has_masks || request.draft_model.is_some())
+        {
+            let limits = self.get_draft_limits(draft_limit);
+            self.draft_jobs.start_job(context, (request_id, request), &self.streams[0].tokens, limits, may_use_model);
         }
     }
 
     /// Returns the masks of the chunk with `index`, if that awaits its result.
     pub fn find_masks(&self, index: u32) -> Option<&[Bytes]> {
         self.streams[0].attempt.as_ref()?.sent_chunks.back().filter(|it| it.index == index && it.tree.is_some())?;
-        Some(&self.constraint.as_ref()?.get_tree()?.masks)
+        self.draft_jobs.get_masks()
     }
 
     /// Returns the completion limit to which the reservation is to be raised, once half of the last raise is used.
@@ -300,8 +302,8 @@ impl Task {
                 (None, choose_output(request, generated_count, false))
             }
             TaskKind::Generation(request) => {
-                let tree = match self.constraint.as_ref().and_then(Constraint::get_tree) {
-                    Some(masked) => masked.tree.clone(),
+                let tree = match &self.draft_jobs.prepared {
+                    Some(prepared) => prepared.tree.clone(),
                     None => DraftTree::build(&stream.tokens, &request.sampling, &request.ngrams, limits),
                 };
                 (Some(tree), choose_output(request, generated_count, true))
@@ -367,7 +369,7 @@ impl Task {
                 let (Some(tree), rows) = (tree, Vec::from_iter(rows)) else { return Ok(None) };
                 let tokens = Vec::from_iter(rows.iter().map(|row| row[0]));
                 let path = tree.find_accepted_path(&tokens);
-                let masks = self.constraint.as_ref().and_then(Constraint::get_tree).map(|masked| &masked.masks);
+                let masks = self.draft_jobs.get_masks();
                 if masks
                     .is_some_and(|masks| path.iter().any(|node| !is_allowed_token(&masks[*node], tokens[*node].token)))
                 {
@@ -379,8 +381,8 @@ impl Task {
                     stream.tokens.push(sample.token);
                     let is_longest = stream.tokens.len() == request.prompt.len() + request.max_token_count;
                     let is_stop_token = request.stop_tokens.contains(&sample.token);
-                    if let Some(constraint) = self.constraint.as_mut().filter(|_| !is_stop_token) {
-                        completes_grammar = constraint.accept_token(sample.token).map_err(ResultError::Grammar)?;
+                    if !is_stop_token {
+                        completes_grammar = self.draft_jobs.accept_token(sample.token).map_err(ResultError::Grammar)?;
                     }
                     stream.is_complete = is_longest || is_stop_token || completes_grammar;
                     if stream.is_complete {

@@ -8,7 +8,7 @@ use shapeshift_model::compute::{CacheId, InferenceOutput};
 
 use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
 use super::compute::{BatchItem, BatchOutput, submit_batch};
-use super::constraint::MAX_MASKED_DRAFT_COUNT;
+use super::draft_jobs::MAX_MASKED_DRAFT_COUNT;
 use super::known_tokens::KnownTokens;
 use super::lanes::get_excluded_stream;
 use super::router::{Router, STREAM_LOAD, report_failure};

@@ -62,6 +62,7 @@ impl World {
                 sampling: Sampling { temperature: 1.0, top_p: 1.0, seed: self.rng.random() },
                 max_draft_tokens: Some(self.rng.random_range(0..6)),
                 ngrams: Arc::new(NgramModel::default()),
+                draft_model: None,
                 options: Default::default(),
                 uses_prefix_cache: false,
                 grammar: None,

@@ -54,6 +54,7 @@ pub fn count_nodes(config: &RunConfig) -> usize {
 pub struct ClusterOutputs {
     pub http: Option<SocketAddr>,
     pub tensorboard_directory: Option<std::path::PathBuf>,
+    pub draft_model_directory: Option<std::path::PathBuf>,
 }
 
 impl Cluster {
@@ -128,6 +129,8 @@ impl Cluster {
             invitation,
             listen: Some(self.manifest.get_address(node_index)),
             http: self.outputs.http.filter(|_| node_index == self.get_gateway_index()),
+            draft_model_directory: (self.outputs.draft_model_directory.clone())
+                .filter(|_| node_index == self.get_gateway_index()),
             tensorboard_directory: self
                 .outputs
                 .tensorboard_directory

@@ -43,6 +43,7 @@ pub fn create_generation(max_token_count: usize) -> GenerationRequest {
         sampling: SAMPLING,
         max_draft_tokens: Some(4),
         ngrams: Arc::default(),
+        draft_model: None,
         options: AnswerOptions::default(),
         uses_prefix_cache: false,
         grammar: None,
