@@ -35,3 +35,7 @@ that with the last token, so the last funded token is generated only after the e
 
 Memory goes to the oldest answer first. Only when every answer waits does the youngest lose its caches. Preempting at the first
 shortage would recompute prompts that could have waited for an answer to end.
+
+**Gateways divide the replicas' memory.** Each first grew up to all of `cache_bytes`. With two gateways the replicas then refused
+growth, and every long answer failed while it waited for the others. A replica cannot choose which answer waits, because it
+knows neither their ages nor their accounts. Equal shares waste memory when one gateway has few answers.

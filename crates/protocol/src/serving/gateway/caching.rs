@@ -3,11 +3,23 @@
 use super::Gateway;
 use crate::context::Context;
 use crate::ledger::serving::{ModelVersion, Purpose, get_cache_bytes};
+use crate::serving::lanes::{REQUIRED_OPERATOR_COUNT, verifies_answers};
 use crate::serving::prefix_caches::{MIN_PREFIX_LENGTH, PrefixCache, PrefixHit};
 use crate::serving::request::{Phase, Request};
 
 fn find_account_id<'a>(context: &Context<'a>, request: &Request) -> Option<&'a str> {
     context.ledger.metering.get_member(&request.billing.as_ref()?.request.key_hash).ok()
+}
+
+/// Returns the cache memory that this gateway's answers may hold. Every replica holds the streams of several gateways,
+/// and only an answer's own gateway can make it wait, so the gateways that have answers divide the memory equally.
+fn get_cache_share(context: &Context) -> usize {
+    let ledger = context.ledger;
+    let other_leases = ledger.serving.leases.iter().filter(|(gateway, _)| **gateway != context.member_id);
+    let gateway_count = 1 + other_leases.filter(|(_, lease)| !lease.reservations.is_empty()).count();
+    let lane_count = if verifies_answers(ledger) { REQUIRED_OPERATOR_COUNT } else { 1 };
+    let replica_count = ledger.replicas.iter().map(|replicas| replicas.len()).min().unwrap_or_default();
+    ledger.get_config().serving.cache_bytes / gateway_count * (replica_count / lane_count).clamp(1, gateway_count)
 }
 
 impl Gateway {
@@ -97,11 +109,11 @@ impl Gateway {
         if growing_ids.is_empty() {
             return;
         }
-        let mut growing_ids = std::collections::VecDeque::from(growing_ids);
+        let (mut growing_ids, cache_share) = (std::collections::VecDeque::from(growing_ids), get_cache_share(context));
         while let Some(request) = growing_ids.front().and_then(|request_id| self.requests.get_mut(request_id)) {
             let (required_count, capacity) = (request.task.get_required_capacity(), request.task.streams[0].capacity);
             let total_count = used_count + required_count - capacity;
-            if total_count * row_bytes <= config.serving.cache_bytes || used_count == capacity {
+            if total_count * row_bytes <= cache_share || used_count == capacity {
                 request.task.streams[0].capacity = required_count;
                 request.slot.weight = request.slot.weight.max(required_count * row_bytes);
                 (used_count, holder_count) = (total_count, holder_count + 1);

@@ -79,6 +79,20 @@ fn finish_answers_whose_caches_together_outgrow_the_memory() {
 }
 
 #[test]
+fn divide_the_replicas_memory_among_gateways() {
+    let config = ServingConfig { cache_bytes: 1 << 20, ..ServingConfig::default() };
+    let mut cluster = Cluster::with_model(config, |model| (model.sequence_length, model.width) = (768, 128));
+    cluster.add_account("alice", None);
+    let submit_answer =
+        |cluster: &mut Cluster, index| cluster.submit_request(index, create_long_answer("alice", 300, None));
+    let mut request_ids = [0, 1].map(|index| submit_answer(&mut cluster, index)).to_vec();
+    cluster.run_until(|cluster| request_ids.iter().all(|request_id| !cluster.responses[request_id].is_empty()));
+    request_ids.extend([0, 0, 1, 1].map(|index| submit_answer(&mut cluster, index)));
+    assert!(request_ids.into_iter().all(|request_id| cluster.wait_for_answer(request_id).1.len() == 300));
+    assert_eq!([0, 1].map(|index| cluster.get_status(index).serving.failover_count), [0, 0]);
+}
+
+#[test]
 fn queue_fairly_and_refuse_beyond_the_limit_at_once() {
     let mut cluster =
         Cluster::new(ServingConfig { max_request_count: 4, max_queued_requests: 8, ..ServingConfig::default() });
