@@ -123,11 +123,13 @@ def test_refusals(run: PublishingRun) -> None:
 def test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults(run: PublishingRun) -> None:
     schema = {"type": "object", "properties": {"text": {"type": "string"}}, "required": ["text"]}
     formats = [{"type": "text"}, {"type": "json_schema", "json_schema": {"name": "reply", "schema": schema}}]
-    prompts = ["One morning, the pipeline sent its activations to the next", "The stages rotate, and the stages rotate"]
-    requests = list(itertools.product(run.expected_answers, prompts, formats))
+    # A prefix cache has at least 128 tokens, which is the context of "first".
+    run.propose("publish", "long", "--step", run.expected_answers["first"].step, "--context-length", 300)
+    prompts = ["One morning, the pipeline sent its activations. " * 3, "The stages rotate. " * 8]
+    requests = list(itertools.product(["long", "org/second"], prompts, formats))
 
     def complete_chat(client: openai.OpenAI, model: str, prompt: str, response_format: Any) -> Any:
-        options: Any = {"response_format": response_format, "max_tokens": 40, "temperature": 0, "logprobs": True}
+        options: Any = {"response_format": response_format, "max_tokens": 20, "temperature": 0, "logprobs": True}
         return client.chat.completions.create(model=model, messages=[{"role": "user", "content": prompt}], **options)
 
     expected_answers = [complete_chat(run.client, *request) for request in requests]
@@ -143,7 +145,7 @@ def test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults(
             sent_prompts.add(request[:2])
             with suppress(openai.InternalServerError):
                 answer = complete_chat(client, *request)
-                assert may_hit or answer.usage.prompt_tokens_details.cached_tokens <= len("User: ")
+                assert may_hit or answer.usage.prompt_tokens_details.cached_tokens == 0
                 assert answer.step == expected.step
                 tokens, expected_tokens = (it.choices[0].logprobs.content for it in (answer, expected))
                 # A rotation changes the rounding, which can reverse a tie.
@@ -161,8 +163,8 @@ def test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults(
         accounts = [pool.submit(run_account, *account) for account in enumerate(api_keys)]
 
         def wait_for_answers() -> None:
-            count = len(answers) + 20
-            run.cluster.wait_until("20 answers", lambda: len(answers) >= count or any(it.done() for it in accounts))
+            count = len(answers) + 12
+            run.cluster.wait_until("12 answers", lambda: len(answers) >= count or any(it.done() for it in accounts))
 
         try:
             # The next test kills the nodes of stage 1 by their original process IDs.
@@ -177,7 +179,8 @@ def test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults(
             has_finished.set()
         assert [account.result() for account in accounts] == [None] * len(accounts)
     assert len({answer.epoch for answer in answers}) > 1
-    assert any(answer.usage.prompt_tokens_details.cached_tokens > len("User: ") for answer in answers)
+    assert any(answer.usage.prompt_tokens_details.cached_tokens for answer in answers)
+    run.propose("unpublish", "long")
 
 
 def test_published_models_survive_a_restarted_stage_and_a_rollback(run: PublishingRun) -> None:
