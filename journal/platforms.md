@@ -42,6 +42,12 @@ every vote on a digest and download its stage again, without a reason. Each star
 small and a large stage's arithmetic, and compares the digests with constants. It leaves out the bf16 and int8 passes and the
 whitened rows, on which replicas need not agree.
 
+| A Windows build without `+avx2,+fma`, under Wine | Result |
+| --- | --- |
+| `mul_add` against the instruction, on 100,000 random inputs | 27% differ in f32, and 23% in f64 |
+| The self-test, with the kernels that this CPU selects | Passes, because they use the instruction |
+| The self-test, with the portable kernels of an older CPU forced | Fails, as it should |
+
 ## What the emulators showed
 
 - Rust's standard library imports `ProcessPrng`, which Wine 8 lacks. The test builds a stand-in; the archive has none.
