@@ -91,5 +91,5 @@ tell whether rounding delays that drop. Other spacings, and the loss of a rounde
   size without a further phase. The goal of 250 MB needs it.
 - **A coarser momentum.** Each halving saves 27 MB and 2.3 s of a join.
 
-The figures after the change are of a stage with both shifts and an FFN of 7,040, unless they name another. `middle-stage.toml` follows the
-8B configuration, which has neither shift and an FFN of 7,424. That shape gave a snapshot of 420 MB and a join of 44.4 s in one run.
+The figures after the change are of a stage with both shifts and an FFN of 7,040, unless they name another. A stage without
+the shifts and with an FFN of 7,424 gave a snapshot of 420 MB and a join of 44.4 s in one run.

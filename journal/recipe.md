@@ -4,8 +4,8 @@
 
 A boundary of an eighth of the width, the codecs and staleness waste most of a scale model's tokens
 ([balanced-8b.md](balanced-8b.md)). The goal was the final loss of 0.4.0's recipe in half the time, at equal parameters. Time is the
-scale model's tokens over the recipe's rate at 8B. **It was met on source code, and missed on a dictionary. The 8B configuration does
-not use the result, because it makes extraction cheaper.**
+scale model's tokens over the recipe's rate at 8B. **It was met on source code, and missed on a dictionary. The 8B configuration has
+the result, except in [its first two stages](shifts-and-audit.md).**
 
 ## Method
 
@@ -115,6 +115,5 @@ close the gap: they gave the screen 3.578 and 3.540. A dictionary probably rewar
 - **Against full width,** synchronous and uncompressed, at 1,000 steps of the screen: 0.4.0's model reaches 2.762, and the new recipe
   2.835, which misses it by 2.6%. With key shift, full width reaches 2.588.
 - **The audit became cheaper, which the goal forbade.** With `audit-narrow.toml` and `--skip-controls`, stage 1's share is 74%, 66%, 69% and 68% on
-  seeds 1 to 4. With both shifts and an FFN of 106 it is 63%, 67%, 67% and 62%: a mean of 65% against 69%. Which shift causes that is unknown.
-  The shifts stay out of `dorado-8b.toml`, where they need an FFN of 7,040, until more seeds or an audit of each alone clears them.
+  seeds 1 to 4. With both shifts and an FFN of 106 it is 63%, 67%, 67% and 62%: a mean of 65% against 69%. [shifts-and-audit.md](shifts-and-audit.md) has the cause and the remedy.
   In the toy model of `audit/tests/copies.rs` with both shifts, skipping two leading stages gave a loss of 0.35, and fitting them 0.43.

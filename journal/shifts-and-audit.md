@@ -1,0 +1,30 @@
+# Shifts without a cheaper copy
+
+## Problem
+
+Key shift and token shift [saved tokens](recipe.md), but lowered the audit's share of stage 1 from 69% to 65% on four seeds, so the 8B
+configuration had neither. A full audit takes about 25 core-minutes and moves by 3 points between seeds.
+
+## Method
+
+A shorter measure uses one method and fixed budgets, in 3 core-minutes. A copy with stage 1 of `audit-narrow.toml` is fitted for 10
+steps, and fine-tuned for 120 with an activation weight of 3 and answers. Its share is 130 over the steps that new weights need for
+the same loss, interpolated in the logarithm between runs of 180 and 300 steps. It gives the two earlier means to within a point.
+[patches/recipe-screen-2.patch](patches/recipe-screen-2.patch) has the program, and applies to 0ff5425a.
+
+## Result
+
+| Model | Served loss | Share by seed | Mean |
+| --- | --- | --- | --- |
+| No shift | 1.588 | 76, 66, 68, 67 | 69% |
+| Key shift | 1.581 | 70, 71, 68 | 70% |
+| Token shift | 1.541 | 66, 61, 61 | 63% |
+| Both | 1.541 | 63, 67, 62 | 64% |
+| **Both, from stage 2** | 1.541 | 75, 72, 72, 72, 73 | **73%** |
+
+It was not noise, and token shift causes it. A stage that reads the preceding positions can combine neighboring tokens at once. Probably
+stage 1 then does work that later stages would have done, and its output teaches that to the copy. Without shifts in stages 0 and 1 the
+share is no lower than without any, and the served loss keeps the whole gain. I had expected to have to give up one of the shifts.
+
+`model.first_shifted_stage` is therefore 2 in every shipped configuration. It is no default, because a model's shape must not depend on
+the placement, and it must be raised by hand if more stages are open. The share of a vetted member's stage was not measured with the shifts.
