@@ -170,6 +170,11 @@ impl Genesis {
         self.protocol_version
     }
 
+    /// Returns this genesis before any proposal.
+    pub fn create_original(&self) -> Self {
+        serde_json::from_str(self.get_json()).expect("this genesis was parsed from that text")
+    }
+
     pub fn get_json(&self) -> &str {
         self.json.get()
     }

@@ -10,9 +10,7 @@ use shapeshift_protocol::Node;
 use shapeshift_protocol::event::Event;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::io::{
-    ConsensusRequest, ExitReason, InitialWeights, Input, Output, TICK_INTERVAL, TransferSpool,
-};
+use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL, TransferSpool};
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::version::Version;
 use shapeshift_storage::DiskEmulator;
@@ -21,7 +19,6 @@ use tokio::sync::mpsc;
 use crate::breakpoint::Breakpoints;
 use crate::capacity::{check_memory_limits, estimate_disk_bytes};
 use crate::compute::ComputePool;
-use crate::consensus;
 use crate::contacts::ContactFiles;
 use crate::controls::Controls;
 use crate::directory::NodeDirectory;
@@ -46,8 +43,6 @@ use crate::work_summary::WorkSummary;
 /// Link statistics and addresses are sampled on the first tick after this interval.
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
 const MARGIN_PER_TICK_DELAY: u32 = 20;
-/// A voter whose event loop has no tick for this long neither leads nor campaigns.
-const CANDIDACY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Driver {
     pub node: Node,
@@ -228,10 +223,6 @@ impl Driver {
         }
         let timeout_margin = self.node.set_timeout_margin(self.transport.network.get_timeout_margin());
         self.state.tick_delay = timeout_margin / MARGIN_PER_TICK_DELAY;
-        if let Some(StageZero { consensus, .. }) = &self.state.stage_zero {
-            consensus.set_timeout_margin(timeout_margin);
-            consensus.renew_candidacy(CANDIDACY_TIMEOUT + timeout_margin);
-        }
         if self
             .state
             .link_sample_time
@@ -263,12 +254,10 @@ impl Driver {
                 self.handle_input(Input::AddressesChanged(addresses));
             }
             if let Some(ledger) = self.node.get_ledger()
-                && let Some(mut stage_zero) = self.state.stage_zero.take()
+                && let Some(stage_zero) = &self.state.stage_zero
             {
                 stage_zero.update_peers(ledger, self.identity);
                 stage_zero.datasets.follow_ledger(ledger);
-                self.state.failure = stage_zero.follow_generation(self, ledger).err().or(self.state.failure.take());
-                self.state.stage_zero = Some(stage_zero);
             }
         }
         self.handle_input(Input::Tick);
@@ -287,15 +276,7 @@ impl Driver {
             Output::Store { request_id, request } => self.storage.submit_request(request_id, request),
             Output::ReadFile(name) => self.storage.read_file(name),
             Output::ReadContents => self.storage.read_contents(),
-            Output::Consensus(ConsensusRequest::DiscardLog) => {
-                let stage_zero = self.state.stage_zero.take();
-                self.state.stage_zero = stage_zero.map(|stage_zero| stage_zero.discard_log(self)).transpose()?;
-            }
-            Output::Consensus(request) => {
-                if let Some(stage_zero) = &self.state.stage_zero {
-                    consensus::submit_request(&stage_zero.consensus, request);
-                }
-            }
+            Output::Committed(_) => {}
             Output::GenesisReceived(genesis) => {
                 // A member that has lost its ledger must be able to return.
                 if !self.contact_files.has_run_begun() {
@@ -372,11 +353,6 @@ impl Driver {
         }
         status.wait_reasons.extend(self.state.import_wait_reason.clone());
         let stage_zero = self.state.stage_zero.as_ref();
-        status.wait_reasons.extend(stage_zero.and_then(|stage_zero| consensus::get_wait_reason(&stage_zero.consensus)));
-        let current_ledger = self.node.get_ledger().filter(|_| status.is_registered && !status.is_availability_unknown);
-        if let Some((stage_zero, ledger)) = stage_zero.zip(current_ledger) {
-            status.warnings.extend(consensus::describe_uncounted_voters(&stage_zero.consensus, ledger, self.identity));
-        }
         let dataset = stage_zero.map(|stage_zero| stage_zero.datasets.get_status()).unwrap_or_default();
         status.warnings.extend(stage_zero.iter().flat_map(|stage_zero| stage_zero.datasets.list_warnings()));
         if let Some(reason) = dataset.wait_reason.or_else(|| self.memory_budget.wait_reason.clone()) {

@@ -10,7 +10,6 @@ mod breakpoint;
 mod capacity;
 mod compute;
 mod confirmed_progress;
-mod consensus;
 mod contact_client;
 mod contacts;
 pub mod control;

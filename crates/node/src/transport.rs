@@ -1,12 +1,10 @@
-//! Carries the messages of the protocol, of consensus, and of the dataset and import exchanges over one network.
+//! Carries the messages of the protocol, and of the dataset and import exchanges over one network.
 //!
 //! A protocol message starts with its variant index, which is below 0x80, so it needs no tag and no further copy.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use shapeshift_consensus::Consensus;
 use shapeshift_network::{Incoming, Incompatibility, Network, Priority};
 use shapeshift_protocol::encoding::DecodeError;
 use shapeshift_protocol::encoding::{TAGGED_FORMAT, append_tagged, decode_known_fields};
@@ -15,12 +13,11 @@ use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{Input, LinkState, SendCredit};
 use shapeshift_protocol::message;
 use shapeshift_protocol::message::Message;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use crate::file_transfer::FileMessage;
 use crate::handle::NodeHandle;
 
-const CONSENSUS_TAG: u8 = 0xc0;
 const DATASET_TAG: u8 = 0xc1;
 const IMPORT_TAG: u8 = 0xc2;
 /// Followed by a little-endian `u16` length, a protocol message of that length with an empty payload, and the payload.
@@ -54,9 +51,6 @@ pub(crate) fn list_addresses(contacts: &[Contact]) -> Vec<String> {
 
 /// The receivers of the messages that only members of stage 0 handle.
 pub(crate) struct StageZeroRoutes {
-    pub peers: watch::Receiver<BTreeSet<PublicKey>>,
-    /// Weak, because consensus holds a `Transport`.
-    pub consensus: watch::Receiver<Weak<Consensus>>,
     pub dataset_messages: mpsc::Sender<(PublicKey, FileMessage)>,
 }
 
@@ -100,10 +94,6 @@ impl Transport {
         self.network.set_peer_addresses(peer.0, addresses);
     }
 
-    pub fn send_consensus_message(&self, peer: PublicKey, bytes: &[u8]) {
-        self.network.send(peer.0, Priority::Control, [&[CONSENSUS_TAG], bytes].concat().into());
-    }
-
     pub fn send_dataset_message(&self, peer: PublicKey, message: &FileMessage) {
         self.send_file_message(peer, DATASET_TAG, message);
     }
@@ -116,7 +106,7 @@ impl Transport {
         self.network.send(peer.0, Priority::Bulk, append_tagged(vec![tag, TAGGED_FORMAT], message).into());
     }
 
-    /// Runs on the network thread, so that consensus messages bypass the event loop.
+    /// Runs on the network thread, so that file transfers bypass the event loop.
     pub async fn route_messages(
         self,
         mut incoming: mpsc::Receiver<Incoming>,
@@ -126,14 +116,6 @@ impl Transport {
         while let Some(message) = incoming.recv().await {
             let peer = PublicKey(message.peer);
             match (message.bytes.first(), self.stage_zero_routes.get()) {
-                (Some(&CONSENSUS_TAG), Some(routes)) => {
-                    // After a power loss, this node's ledger may predate a voter that its consensus log names.
-                    if let Some(consensus) = routes.consensus.borrow().upgrade()
-                        && (routes.peers.borrow().contains(&peer) || consensus.is_known_voter(&peer.0))
-                    {
-                        consensus.handle_message(peer.0, message.bytes.slice(1..));
-                    }
-                }
                 (Some(&DATASET_TAG), Some(routes)) => {
                     if let Ok(message) = decode_known_fields(&message.bytes[1..]) {
                         let _ = routes.dataset_messages.try_send((peer, message));
@@ -152,7 +134,7 @@ impl Transport {
                     }
                 }
                 // This node has not learned yet that it is a member of stage 0. The sender retries.
-                (Some(&(CONSENSUS_TAG | DATASET_TAG)), None) => {}
+                (Some(&DATASET_TAG), None) => {}
                 _ => drop(protocol.send(message).await),
             }
         }

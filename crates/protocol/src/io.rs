@@ -19,7 +19,7 @@ use crate::identity::{PublicKey, SecretKey};
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::ledger::Entry;
 use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
-use crate::ledger::evidence::EvidenceError;
+use crate::ledger::evidence::{EvidenceError, Submission};
 use crate::memory_limits::MemoryLimits;
 use crate::message::Message;
 use crate::protocol_version::UnsupportedProtocolVersion;
@@ -179,8 +179,8 @@ pub struct SettledVoters {
 /// An input of the consensus module.
 #[derive(Clone, Debug)]
 pub enum ConsensusRequest {
-    /// The bytes of a `ProposedEntry`.
-    Propose(Bytes),
+    /// The entry that follows `ledger_index`.
+    Propose { ledger_index: u64, submissions: Vec<Submission> },
     /// Applies only while this node leads `term`.
     SetVoters { voters: BTreeSet<PublicKey>, term: u64 },
     /// Asks these members, and the voters that they name, for the voters of consensus.
@@ -228,7 +228,8 @@ pub enum Output {
     ReadFile(String),
     /// Reads the directory as at the start.
     ReadContents,
-    Consensus(ConsensusRequest),
+    /// This node has seen the entry become final. Only checkers need this.
+    Committed(Entry),
     /// A joining node has learned its run. The next output spends its invitation.
     GenesisReceived(Arc<Genesis>),
     /// The node knows its run and stage, once per process. At stage 0 the driver starts consensus.

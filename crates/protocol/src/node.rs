@@ -62,6 +62,7 @@ fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;
     check_recovery_records(contents)?;
+    crate::validator::read_stored_chain(contents)?;
     check_download_records(contents)?;
     check_update_records(contents)
 }

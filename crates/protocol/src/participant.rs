@@ -2,6 +2,7 @@
 //! changes.
 
 mod address_book;
+mod consensus;
 mod control_messages;
 mod departure;
 mod departure_barrier;
@@ -43,6 +44,7 @@ use crate::message::{AdmissionMessage, FeedMessage, Message};
 use crate::recovery::RecoveryRole;
 use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::{Serving, handle_final_charges};
+use crate::validator::Validator;
 use crate::version::Version;
 
 /// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
@@ -72,6 +74,8 @@ impl Process {
 
 pub(crate) struct Participant {
     process: Process,
+    /// Present in the validators' stages.
+    validator: Option<Validator>,
     admission: AdmissionRole,
     recovery: RecoveryRole,
     replica: Replica,
@@ -134,6 +138,7 @@ impl Participant {
         let mut group = StageGroup::new(environment.now);
         group.announcements.load_stored_announcement(&contents);
         let mut participant = Self {
+            validator: Validator::start(&mut process.get_context(environment), &contents),
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
             fork_survey: None,
@@ -186,7 +191,7 @@ impl Participant {
 
     /// Whether this node is a current replica outside stage 0, and has a working lead other than itself.
     pub fn is_follower(&self, environment: &Environment) -> bool {
-        self.process.stage_index > 0
+        self.validator.is_none()
             && self.replica.is_current()
             && self.group.has_punctual_lead(environment.now, environment.timeout_margin)
     }
@@ -222,10 +227,12 @@ impl Participant {
         }
         if let Input::StorageFinished { request_id, result } = &input {
             self.process.feed.writer.handle_storage_result(environment, *request_id, result);
+            self.validator.iter_mut().for_each(|it| it.handle_storage_result(environment, *request_id, result.is_ok()));
         }
         let context = &mut self.process.get_context(environment);
         match input {
             Input::Tick => {
+                self.validator.iter_mut().for_each(|validator| validator.handle_tick(context));
                 let ledger = context.ledger;
                 let is_voter = |peer: &PublicKey| ledger.find_member_id(peer).is_some_and(|id| ledger.is_voter(id));
                 if let Err(error) = context.environment.check_peer_versions(is_voter) {
@@ -296,6 +303,7 @@ impl Participant {
         if self.replica.take_urgent_change() || !environment.proposals.is_empty() {
             self.advance_control(environment);
         }
+        self.advance_consensus(environment);
         if !self.has_exited {
             let context = &mut self.process.get_context(environment);
             self.confirmer.send_requests(context);
@@ -334,6 +342,11 @@ impl Participant {
         };
         match message {
             _ if self.fork.is_some() => self.handle_message_after_fork(environment, (peer, sender), message),
+            Message::Consensus(message) => {
+                if let Some(validator) = &mut self.validator {
+                    validator.handle_message(environment, peer, message);
+                }
+            }
             Message::Control(message) => self.handle_control_message(environment, peer, sender, message),
             Message::Feed(message) => self.handle_feed_message(environment, peer, sender, message),
             Message::Step(message) => self.replica.handle_step_message(context, sender, message),

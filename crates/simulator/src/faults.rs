@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::amendments::LearningRateChange;
 use shapeshift_protocol::{Event, Input};
@@ -16,7 +15,6 @@ use crate::recoveries::Recovery;
 use crate::recovery_crashes::VoterCrash;
 use crate::scenario::draw_milliseconds;
 use crate::setting_changes::draw_setting_change;
-use crate::voter::VoterDisk;
 use crate::world::{Timer, World};
 
 const MAX_MACHINE_COUNT: usize = 22;
@@ -113,20 +111,9 @@ impl World {
             if !self.faults.next_fault_time.is_zero() {
                 self.add_operator_machine();
                 self.inject_fault(index);
-                self.propose_random_depth();
             }
             self.faults.next_fault_time =
                 self.now + draw_milliseconds(&mut self.rng, 1..2 * self.scenario.mean_fault_gap_ms);
-        }
-    }
-
-    /// Changes the number of steps in flight at times and by amounts that the planner would rarely choose.
-    fn propose_random_depth(&mut self) {
-        let ledger = &self.consensus.ledger;
-        let depth = ledger.get_depth_range().filter(|depth| ledger.accepts_depth(*depth)).choose(&mut self.rng);
-        if let Some(depth) = depth.filter(|_| self.consensus.leader.is_some()) {
-            let entry = ledger.encode_entry(&[Command::SetDepth(depth)]);
-            self.consensus.proposals.push_back((self.now, entry.into()));
         }
     }
 
@@ -247,22 +234,18 @@ impl World {
         }
         self.stop_process(index, true);
         let machine = &mut self.machines[index];
-        machine.voter_disk = VoterDisk { nonce: self.rng.random(), ..VoterDisk::default() };
         match (fault, machine.backup.take()) {
             (Fault::CorruptDisk, _) => {
                 machine.corruption_position = self.consensus.ledger.get_saved_position();
                 let name = machine.disk.corrupt_random_file(&mut self.rng);
                 self.trace(index, format_args!("corrupted {name:?}"));
             }
-            (Fault::OldDisk, Some(backup)) => (machine.disk, machine.voter_disk) = backup,
+            (Fault::OldDisk, Some(backup)) => machine.disk = backup,
             _ => machine.disk = MemoryFileSystem::new(),
         }
         let machine = &mut self.machines[index];
         (machine.has_damaged_disk, machine.had_damaged_disk) = (true, true);
         machine.confirmed_versions.clear();
-        if stage_index == Some(0) && matches!(fault, Fault::OldDisk) {
-            self.checkers.unwitnessed_indices = self.find_witnessed_index()..self.consensus.last_entry.index;
-        }
     }
 
     pub(crate) fn repair_fault(&mut self, repair: Repair) {
@@ -333,17 +316,8 @@ impl World {
     }
 
     fn kill_machines(&mut self) {
-        if self.faults.recovery.is_none() && self.rng.random_bool(NEEDLESS_RECOVERY_PROBABILITY) {
-            self.faults.recovery = Some(Recovery::default());
-        }
-        let selected = if self.faults.recovery.is_some() {
-            Some(BTreeSet::new())
-        } else if self.scenario.loses_majorities || self.options.crashes_recovery_voters {
-            self.select_lost_majorities()
-        } else {
-            Some(self.select_minorities())
-        };
-        let Some(mut dead_machines) = selected else { return };
+        // The engine cannot start a later generation yet, so no run needs a recovery.
+        let mut dead_machines = self.select_minorities();
         if self.rng.random() {
             dead_machines.extend(self.list_open_machines());
         }

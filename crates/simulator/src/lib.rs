@@ -40,7 +40,6 @@ pub mod scripted;
 mod setting_changes;
 mod spool;
 mod unrounded_sums;
-mod voter;
 mod world;
 mod wrong_replicas;
 

@@ -14,7 +14,6 @@ use shapeshift_protocol::{Input, Node, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
 use crate::faulty_device::FaultyDevice;
-use crate::voter::VoterDisk;
 
 pub(crate) type MachineIndex = usize;
 
@@ -35,9 +34,8 @@ pub(crate) struct Machine {
     pub public_key: PublicKey,
     pub invitation: Option<InvitationToken>,
     pub disk: MemoryFileSystem,
-    pub voter_disk: VoterDisk,
     /// An earlier copy of the disk, which a fault may bring back.
-    pub backup: Option<(MemoryFileSystem, VoterDisk)>,
+    pub backup: Option<MemoryFileSystem>,
     pub process: Option<Process>,
     /// Counts the starts, so that timers of an earlier process are ignored.
     pub generation: u64,
@@ -65,7 +63,6 @@ impl Machine {
             secret_key,
             invitation,
             disk: MemoryFileSystem::new(),
-            voter_disk: VoterDisk::default(),
             backup: None,
             process: None,
             generation: 0,
@@ -81,8 +78,8 @@ impl Machine {
         }
     }
 
-    pub fn create_backup(&self) -> (MemoryFileSystem, VoterDisk) {
-        (self.disk.duplicate_disk(), self.voter_disk.clone())
+    pub fn create_backup(&self) -> MemoryFileSystem {
+        self.disk.duplicate_disk()
     }
 
     pub fn is_running(&self) -> bool {

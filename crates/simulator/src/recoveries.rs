@@ -164,32 +164,4 @@ impl World {
             *witnessed_position = required_position.min(*witnessed_position);
         }
     }
-
-    /// Starts the next generation of consensus if the node at `index` has just finished a recovery, and that node's
-    /// consensus member once the recovery has reached it.
-    pub(crate) fn follow_recovery(&mut self, index: MachineIndex) {
-        let Some((recovery, ledger)) = self.faults.recovery.as_ref().zip(self.get_node_ledger(index)) else { return };
-        let generation_number = ledger.get_generation_number();
-        if generation_number > self.consensus.ledger.get_generation_number() {
-            if self.faults.voter_crash == VoterCrash::AtGenerationStart {
-                return self.crash_voter(index);
-            }
-            let witnessed_position = recovery.witnessed_positions.values().copied().max().flatten();
-            let witnessed_position = witnessed_position.or(self.checkers.reported_position);
-            let (recovered, start_index) =
-                (ledger.clone(), recovery.start_index.max(self.consensus.ledger.get_generation().first_index));
-            self.check_reported_entries(&recovered, start_index);
-            self.begin_generation(recovered);
-            self.trace(index, format_args!("recovered {:?}", self.consensus.ledger.get_saved_position()));
-            self.statistics.recovery_count += 1;
-            self.check_recovery(witnessed_position);
-        }
-        if generation_number > 0
-            && generation_number == self.consensus.ledger.get_generation_number()
-            && self.machines[index].stage_index == Some(0)
-            && !self.consensus.members.contains_key(&index)
-        {
-            self.start_voter(index);
-        }
-    }
 }

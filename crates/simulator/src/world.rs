@@ -154,8 +154,6 @@ impl World {
         self.now = self.now.max(time);
         match timer {
             Timer::World => {
-                self.advance_voters();
-                self.advance_consensus();
                 self.advance_faults();
                 self.advance_checkers();
                 self.schedule(WORLD_TICK_INTERVAL, Timer::World);
@@ -274,7 +272,7 @@ impl World {
         if is_power_loss {
             machine.disk.crash(&mut self.rng);
         }
-        self.consensus.remove_process(index);
+        self.consensus.leader.take_if(|leader| *leader == index);
         self.trace(index, format_args!("stopped"));
     }
 
@@ -438,15 +436,10 @@ impl World {
                     self.schedule_process(index, duration, ProcessTimer::ReadFile(name));
                 }
                 Output::ReadContents => self.schedule_process(index, Duration::ZERO, ProcessTimer::ReadContents),
-                Output::Consensus(request) => self.handle_consensus_request(index, request),
+                Output::Committed(entry) => self.record_commit(index, entry),
                 Output::Admitted { stage_index, .. } => {
                     self.machines[index].stage_index = Some(stage_index);
                     if stage_index == 0 {
-                        // A node opens the log of its ledger's generation. `follow_recovery` starts a later one.
-                        let ledger_index = self.get_node_ledger(index).map_or(0, |ledger| ledger.index);
-                        if self.consensus.ledger.compare_generation(ledger_index).is_le() {
-                            self.start_voter(index);
-                        }
                         let dataset = self.scenario.corrupt_dataset.as_ref().unwrap_or(&self.scenario.dataset);
                         self.handle_input(index, Input::Datasets(vec![dataset.clone()]));
                     }
@@ -454,6 +447,9 @@ impl World {
                     self.handle_input(index, Input::Spool(spool));
                 }
                 Output::Event(event) => {
+                    if matches!(event, shapeshift_protocol::Event::BecameCoordinator { .. }) {
+                        self.consensus.leader = Some(index);
+                    }
                     self.check_event(index, &event);
                     self.trigger_fault(index, &event);
                 }

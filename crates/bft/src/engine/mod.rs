@@ -41,6 +41,8 @@ pub struct Engine<A> {
     /// By requester. This node has an entry until it has caught up, and during a read barrier.
     height_reports: BTreeMap<NodeId, HeightReports>,
     has_caught_up: bool,
+    /// Whether the next block announces a committee.
+    has_committee_change: bool,
     barriers: ReadBarriers,
     collection: Option<Collection>,
     request_limiter: RateLimiter,
@@ -85,6 +87,7 @@ impl<A: Application> Engine<A> {
             own_submissions: None,
             successor: None,
             has_caught_up: false,
+            has_committee_change: false,
             barriers: ReadBarriers::default(),
             collection: None,
             request_limiter: RateLimiter::default(),
@@ -246,6 +249,7 @@ impl<A: Application> Engine<A> {
     fn start_height(&mut self) {
         self.height_reports
             .retain(|node_id, _| *node_id == self.node_id || self.tip.committee.find_index(*node_id).is_some());
+        self.has_committee_change = self.application.get_committee() != self.tip.committee;
         let own_index = self.tip.committee.find_index(self.node_id).filter(|_| self.application.has_private_state());
         self.state = own_index.map(|index| HeightState::new(&self.tip, index, self.now.monotonic));
         for message in self.early_proposal.take().into_iter().chain(std::mem::take(&mut self.early_votes).into_values())
@@ -264,7 +268,8 @@ impl<A: Application> Engine<A> {
 
     /// Returns the time from which the next block is due.
     fn get_block_due_time(&self) -> Duration {
-        if self.get_round() > 0 {
+        // Until a block has announced a new committee, the chain needs a quorum of the old one.
+        if self.get_round() > 0 || self.has_committee_change {
             return self.committed_at;
         }
         let idle_deadline = self.committed_at + self.config.idle_interval;

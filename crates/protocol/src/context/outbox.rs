@@ -8,6 +8,7 @@ use crate::genesis::Genesis;
 use crate::identity::PublicKey;
 use crate::inference::ServingResponse;
 use crate::io::{ConsensusRequest, ExitReason, Output, SendCredit};
+use crate::ledger::Entry;
 use crate::message::Message;
 
 pub(crate) struct Outbox {
@@ -16,11 +17,18 @@ pub(crate) struct Outbox {
     pub(super) send_windows: SendWindows,
     /// Messages that this node has sent to itself.
     loopback: VecDeque<Message>,
+    pub consensus_requests: Vec<ConsensusRequest>,
 }
 
 impl Outbox {
     pub(super) fn new(public_key: PublicKey) -> Self {
-        Self { public_key, outputs: VecDeque::new(), send_windows: SendWindows::default(), loopback: VecDeque::new() }
+        Self {
+            public_key,
+            outputs: VecDeque::new(),
+            send_windows: SendWindows::default(),
+            loopback: VecDeque::new(),
+            consensus_requests: Vec::new(),
+        }
     }
 
     /// The caller has checked that `peer` may receive `message`.
@@ -64,7 +72,11 @@ impl Outbox {
     }
 
     pub fn request_consensus(&mut self, request: ConsensusRequest) {
-        self.outputs.push_back(Output::Consensus(request));
+        self.consensus_requests.push(request);
+    }
+
+    pub fn report_commit(&mut self, entry: Entry) {
+        self.outputs.push_back(Output::Committed(entry));
     }
 
     pub fn report_genesis(&mut self, genesis: Arc<Genesis>) {

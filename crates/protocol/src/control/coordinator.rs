@@ -20,7 +20,7 @@ use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, SettledVoters};
-use crate::ledger::evidence::{Evidence, ProposedEntry, Submission};
+use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
 use crate::message::{MemberSummary, StageMetrics, StageReport};
 use crate::planning::Planner;
@@ -162,10 +162,10 @@ impl Coordinator {
         }
         if let Some(command) = ledger.create_adoption_command() {
             self.proposal_time = Some(now);
-            return context
-                .environment
-                .outbox
-                .request_consensus(ConsensusRequest::Propose(ledger.encode_entry(&[command]).into()));
+            return context.environment.outbox.request_consensus(ConsensusRequest::Propose {
+                ledger_index: ledger.index,
+                submissions: vec![command.into()],
+            });
         }
         let mut commands = Vec::new();
         // Consensus drops an oversized entry. Its first save always fits, and proposers repeat whatever else does not.
@@ -243,7 +243,7 @@ impl Coordinator {
         }
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
-            let request = ConsensusRequest::Propose(ProposedEntry::new(ledger, entry).encode());
+            let request = ConsensusRequest::Propose { ledger_index: ledger.index, submissions: entry };
             context.environment.outbox.request_consensus(request);
         }
         if let Some(successor) = self.succession.choose_successor(context, &self.membership) {

@@ -56,6 +56,7 @@ pub enum Message {
     Serving(ServingMessage),
     Verification(VerificationMessage),
     Recovery(RecoveryMessage),
+    Consensus(shapeshift_bft::Message),
 }
 
 /// A message that cannot contain weights, tensors or seeds. Only these may go to a peer that is not a certified member.
@@ -76,6 +77,12 @@ impl From<AdmissionMessage> for PublicMessage {
 impl From<RecoveryMessage> for PublicMessage {
     fn from(message: RecoveryMessage) -> Self {
         Self(Message::Recovery(message))
+    }
+}
+
+impl From<shapeshift_bft::Message> for PublicMessage {
+    fn from(message: shapeshift_bft::Message) -> Self {
+        Self(Message::Consensus(message))
     }
 }
 
@@ -125,6 +132,7 @@ impl Message {
             Self::Serving(content) => compress_variant(6, content),
             Self::Verification(content) => encode_variant(7, content),
             Self::Recovery(content) => compress_variant(8, content),
+            Self::Consensus(content) => compress_variant(9, content),
         }
     }
 
@@ -144,6 +152,7 @@ impl Message {
             6 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Serving),
             7 => decode_variant(content, MAX_CONTROL_MESSAGE_BYTES).map(Self::Verification),
             8 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Recovery),
+            9 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Consensus),
             _ => Err(DecodeError::UnsupportedVersion(variant_index)),
         }
     }
@@ -216,6 +225,7 @@ impl Message {
             | Self::Feed(_)
             | Self::Admission(_)
             | Self::Recovery(_)
+            | Self::Consensus(_)
             | Self::Seed(SeedMessage::Request { .. }) => None,
         }
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use shapeshift_consensus::LogPosition;
 use shapeshift_model::StageState;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::ledger::Save;
@@ -14,7 +13,6 @@ use shapeshift_storage::{FileSystem, read_contents};
 
 use super::Promise;
 use crate::PlantedBug;
-use crate::forks::LostHistory;
 use crate::machine::MachineIndex;
 use crate::world::World;
 
@@ -96,32 +94,6 @@ impl World {
         if let Some(index) = confirmed_indices.find(|index| self.checkers.abandoned_indices.contains(index)) {
             self.report_violation(Promise::Durability, format!("a node has confirmed the abandoned index {index}"));
         }
-    }
-
-    /// A leader whose log ends at `last_entry` may lack only entries that were neither witnessed nor reported. Returns
-    /// whether the simulation continues without them.
-    pub(crate) fn lose_entries(&mut self, leader: MachineIndex, last_entry: LogPosition) -> bool {
-        let (committed, reported_index) = (self.consensus.last_entry, self.checkers.reported_index);
-        if !self.checkers.unwitnessed_indices.contains(&last_entry.index) || last_entry.index < reported_index {
-            let description = format!(
-                "machine {leader} is elected with {last_entry:?}, but {committed:?} is committed and index \
-                 {reported_index} was reported"
-            );
-            self.report_violation(Promise::Durability, description);
-            return false;
-        }
-        self.trace(leader, format_args!("loses the entries from {last_entry:?} to {committed:?}"));
-        self.statistics.unreported_loss_count += 1;
-        let (lost_ledger, ledger, checkers) =
-            (self.consensus.truncate_log(last_entry), &self.consensus.ledger, &mut self.checkers);
-        // The model tracks one lost history, which it recognizes by its lineage.
-        checkers.has_unmodeled_loss = self.lost_history.is_some();
-        checkers.lost_models = checkers.saved_models.clone();
-        checkers.saved_models.retain(|position, _| Some(*position) <= ledger.get_saved_position());
-        checkers.save_indices.retain(|index, _| *index <= ledger.index);
-        self.lost_history = Some(LostHistory::new(lost_ledger, ledger.index));
-        self.retire_unadmitted_machines();
-        !self.checkers.has_unmodeled_loss
     }
 
     /// After every deletion, a surviving machine of that stage still holds the saved version.

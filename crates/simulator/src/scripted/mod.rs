@@ -1,6 +1,6 @@
 //! The simulator's machines in lockstep under a test's control, instead of a seed's.
 //!
-//! A message takes one tick, jobs and writes take no time, and consensus is ideal. A test scripts the faults, and may
+//! A message takes one tick, jobs and writes take no time. A test scripts the faults, and may
 //! forge ledgers and messages.
 
 mod run;
@@ -17,10 +17,10 @@ use shapeshift_data::Dataset;
 use shapeshift_model::Seed;
 use shapeshift_model::compute::Executor;
 use shapeshift_protocol::inference::ServingResponse;
-use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, ExitReason, InitialWeights, TICK_INTERVAL};
+use shapeshift_protocol::io::{ConsensusEvent, ExitReason, InitialWeights, TICK_INTERVAL};
+use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken};
-use shapeshift_protocol::ledger::evidence::{ProposedEntry, Submission, VerifiedEntry};
-use shapeshift_protocol::ledger::{Entry, MemberId};
+use shapeshift_protocol::ledger::evidence::Submission;
 use shapeshift_protocol::{
     Event, Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, RunConfig, SecretKey, Status, StoredContents,
 };
@@ -57,7 +57,7 @@ impl ScriptOutputs {
         match &output {
             Output::Store { request, .. } => self.written_bytes.extend_from_slice(get_payloads(request)),
             Output::Send { .. }
-            | Output::Consensus(_)
+            | Output::Committed(_)
             | Output::Admitted { .. }
             | Output::Serving { .. }
             | Output::Event(_)
@@ -95,7 +95,6 @@ pub struct TestCluster {
     pub ledger: Ledger,
     pub leader: Option<usize>,
     pub term: u64,
-    proposals: Vec<Bytes>,
     pub elapsed: Duration,
     in_flight: Vec<(usize, usize, Message)>,
     /// These nodes reach only each other.
@@ -147,7 +146,6 @@ impl TestCluster {
             ledger: Ledger::new(run.genesis.clone()),
             leader: None,
             term: 0,
-            proposals: Vec::new(),
             elapsed: Duration::ZERO,
             in_flight: Vec::new(),
             partition: BTreeSet::new(),
@@ -315,27 +313,11 @@ impl TestCluster {
                 *self.progress_counts.entry(request_id).or_default() += 1
             }
             Output::Serving { request_id, response } => self.responses.entry(request_id).or_default().push(response),
-            Output::Consensus(ConsensusRequest::Propose(bytes)) if self.leader == Some(index) => {
-                self.proposals.push(bytes)
+            Output::Committed(entry) if entry.index > self.ledger.index => {
+                self.ledger.apply_entry(entry.index, &entry.bytes).unwrap();
             }
-            Output::Consensus(ConsensusRequest::TransferLeadership(successor)) if self.leader == Some(index) => {
-                (self.leader, self.term) = (Some(self.world.machine_indices[&successor]), self.term + 1);
-            }
-            Output::Consensus(ConsensusRequest::SetWitnessedIndex(ledger_index)) => {
-                self.nodes[index].witnessed.0 = self.nodes[index].witnessed.0.max(ledger_index)
-            }
-            Output::Consensus(ConsensusRequest::SetWitnessedTerm(term)) => {
-                self.nodes[index].witnessed.1 = self.nodes[index].witnessed.1.max(term)
-            }
-            Output::Consensus(ConsensusRequest::SurveyVoters(_)) => {
-                let voters = self.surveyed_voters.clone().unwrap_or_else(|| self.list_voters());
-                let mut responders = voters.clone();
-                responders.retain(|voter| {
-                    self.get_process(*voter).is_some()
-                        && self.partition.contains(voter) == self.partition.contains(&index)
-                });
-                let event = self.world.create_voters_event(&voters, &responders);
-                self.world.handle_input(index, Input::Consensus(event));
+            Output::Event(Event::BecameCoordinator { term }) if term >= self.term => {
+                (self.leader, self.term) = (Some(index), term)
             }
             Output::Admitted { stage_index, .. } => {
                 self.nodes[index].stage_index = Some(stage_index);
@@ -363,6 +345,7 @@ impl TestCluster {
         self.world.now = self.elapsed;
         for (sender, recipient, mut message) in std::mem::take(&mut self.in_flight) {
             if self.partition.contains(&sender) != self.partition.contains(&recipient)
+                || (self.is_consensus_stopped && matches!(message, Message::Consensus(_)))
                 || !(self.interceptor)(sender, recipient, &mut message)
             {
                 continue;
@@ -374,76 +357,11 @@ impl TestCluster {
             }
             self.handle_input(recipient, Input::Message { peer: self.nodes[sender].identity, message });
         }
-        self.advance_consensus();
         for index in 0..self.nodes.len() {
             if !self.paused_nodes.contains(&index) {
                 self.handle_input(index, Input::Tick);
             }
         }
-    }
-
-    /// Consensus is a single log that grows while a majority of stage 0 runs outside the partition.
-    fn advance_consensus(&mut self) {
-        let generation = self.ledger.get_generation_number();
-        let ledgers = (0..self.nodes.len()).filter_map(|index| self.get_process(index)?.get_ledger());
-        if let Some(recovered) = ledgers.into_iter().find(|ledger| ledger.get_generation_number() > generation)
-            && !self.is_generation_pinned
-        {
-            (self.term, self.ledger, self.leader) = (recovered.index, recovered.clone(), None);
-            self.run.generation_number = self.ledger.get_generation_number();
-        }
-        let mut voters = self.list_voters();
-        let voter_count = voters.len();
-        voters.retain(|index| {
-            self.get_process(*index).is_some_and(|node| node.get_ledger().is_some()) && !self.partition.contains(index)
-        });
-        if voters.len() <= voter_count / 2 || self.is_consensus_stopped {
-            self.leader = None;
-            return;
-        }
-        if self.leader.is_none_or(|leader| !voters.contains(&leader)) {
-            (self.leader, self.term) = (Some(voters[0]), self.term + 1);
-            self.proposals.clear();
-        }
-        if self.leader.is_some_and(|leader| self.paused_nodes.contains(&leader)) {
-            return;
-        }
-        voters.retain(|index| !self.paused_nodes.contains(index));
-        let peer = self.leader.map(|leader| self.nodes[leader].identity);
-        for index in voters.iter().copied() {
-            if self.get_process(index).and_then(Node::get_ledger).is_some_and(|ledger| ledger.index < self.ledger.index)
-            {
-                self.install_ledger(index, &self.ledger.clone());
-            }
-            if std::mem::replace(&mut self.nodes[index].known_term, self.term) != self.term {
-                self.handle_input(index, Input::Consensus(ConsensusEvent::Leader { peer, term: self.term }));
-            }
-        }
-        for bytes in std::mem::take(&mut self.proposals) {
-            let VerifiedEntry { bytes, error } = self.verify_proposal(&bytes);
-            let bytes = (self.entry_filter)(&self.ledger, bytes);
-            let entry = Entry { previous_index: self.ledger.index, index: self.ledger.index + 1, bytes };
-            self.ledger.apply_entry(entry.index, &entry.bytes).unwrap();
-            for index in &voters {
-                self.handle_input(*index, Input::Consensus(ConsensusEvent::Committed(entry.clone())));
-                if let Some(error) = error.clone() {
-                    let event = ConsensusEvent::EvidenceRejected { ledger_index: entry.index, error };
-                    self.handle_input(*index, Input::Consensus(event));
-                }
-            }
-        }
-    }
-
-    fn verify_proposal(&mut self, bytes: &[u8]) -> VerifiedEntry {
-        let mut proposed = ProposedEntry::decode(bytes).unwrap();
-        if let Some(filter) = &mut self.proposal_filter {
-            let mut submissions = proposed.into_submissions(&self.ledger).unwrap();
-            filter(&self.ledger, &mut submissions);
-            proposed = ProposedEntry::new(&self.ledger, submissions);
-        }
-        let verified = self.ledger.verify_entry(proposed).unwrap();
-        assert!(verified.error.is_none() || self.proposal_filter.is_some(), "{:?}", verified.error);
-        verified
     }
 
     pub fn install_ledger(&mut self, index: usize, ledger: &Ledger) {

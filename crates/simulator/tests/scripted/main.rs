@@ -50,5 +50,6 @@ mod striping;
 mod surge;
 mod undos;
 mod unknown_formats;
+mod validators;
 mod verdicts;
 mod withholding;
