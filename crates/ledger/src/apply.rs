@@ -27,7 +27,7 @@ impl Ledger {
 
     /// Like [`Self::apply_entry`], with the `commands` that the caller has decoded from `bytes`.
     pub fn apply_commands(&mut self, index: u64, bytes: &[u8], commands: Vec<Command>) -> Vec<CommandResult> {
-        let previous_index = self.index;
+        let (previous_index, previous_committee) = (self.index, self.get_committee());
         (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
         self.extend_lineage();
         // A step was finished before the entry that saves it, so that entry's changes of the plans do not move its credit.
@@ -42,7 +42,11 @@ impl Ledger {
         self.expire_provisional_members();
         self.cancel_impossible_rollback();
         self.release_waiting_members();
-        self.update_witness_sets();
+        let committee = self.get_committee();
+        if committee.get_validators() != previous_committee.get_validators() {
+            self.admission.draw.handle_committee_change();
+        }
+        self.request_ratification(&committee);
         self.update_paid_holders();
         results
     }
@@ -90,10 +94,6 @@ impl Ledger {
             }
             Command::Checkpoint(command) => self.apply_checkpoint_command(command),
             Command::PenalizeLead(member_id) => self.penalize_lead(*member_id),
-            Command::RetireWitnessSets { confirmed_index } => {
-                self.witness_sets.retire_sets(*confirmed_index);
-                Ok(())
-            }
             Command::ReportDatasets { member_id, digests, partial_digests } => {
                 self.record_dataset_source(*member_id, digests, partial_digests)
             }
@@ -201,14 +201,11 @@ impl Ledger {
         if let Some(unknown_id) = replicas.iter().find(|id| self.get_member_stage(**id) != Some(stage_index)) {
             return Err(Refusal::UnknownMember(*unknown_id));
         }
-        self.check_replica_admission(stage_index, replicas)?;
+        self.check_replica_admission(replicas)?;
         if position != self.get_saved_position() {
             return Err(Refusal::WrongPosition { expected: self.get_saved_position(), received: position });
         }
         let holders = self.check_holders(stage_index, replicas, holders, ledger_index, 1)?;
-        if stage_index == 0 && !self.authorize_voters(replicas) {
-            return Ok(());
-        }
         if let Some(saved) = &mut self.saved {
             saved.stages[stage_index].holders = holders;
         }

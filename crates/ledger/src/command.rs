@@ -8,6 +8,7 @@ use super::{Ledger, MemberId, Plan};
 use crate::admission::{AdmissionCommand, AdmissionRefusal};
 use crate::amendments::AmendmentRefusal;
 use crate::checkpoints::{CheckpointCommand, CheckpointRefusal};
+use crate::committee::VALIDATOR_STAGE_COUNT;
 use crate::evidence::{Evidence, Submission};
 use crate::identity::{Signature, Signer};
 use crate::metering::MeteringError;
@@ -33,7 +34,6 @@ pub enum Command {
         quarantine: Option<super::QuarantineCause>,
     },
     /// Replaces a stage's replica set. `holders` held `position` durably when the ledger was at `ledger_index`.
-    /// At stage 0 it first collects the voters' signatures, and takes effect when it is repeated after that.
     SetReplicas {
         stage_index: usize,
         #[serde(with = "super::compact::member_set")]
@@ -73,10 +73,6 @@ pub enum Command {
     Verdict(super::Verdict),
     /// Ranks a member lower in the choice of its stage's lead.
     PenalizeLead(MemberId),
-    /// The coordinator has confirmed `confirmed_index`, so no restart consults the sets that were replaced by then.
-    RetireWitnessSets {
-        confirmed_index: u64,
-    },
     /// Excludes a replica's process from the answers of all gateways.
     Contradiction(crate::Contradiction),
     /// Lists the required datasets of which a member has a whole copy or an object store.
@@ -111,13 +107,14 @@ impl Command {
         }
     }
 
-    /// Whether this changes the voters or their addresses, which a node needs to find a coordinator after a restart.
+    /// Whether this changes the validators or their addresses, which a node needs to find them after a restart.
     pub fn changes_voters(&self, ledger: &Ledger) -> bool {
-        match self {
-            Self::Register { member_id, .. } => ledger.get_member_stage(*member_id) == Some(0),
-            Self::SetReplicas { stage_index, .. } => *stage_index == 0,
-            _ => false,
-        }
+        let stage_index = match self {
+            Self::Register { member_id, .. } => ledger.get_member_stage(*member_id),
+            Self::SetReplicas { stage_index, .. } => Some(*stage_index),
+            _ => None,
+        };
+        stage_index.is_some_and(|stage_index| stage_index < VALIDATOR_STAGE_COUNT)
     }
 }
 
@@ -167,7 +164,7 @@ impl Registration {
         Submission { command, evidence: Evidence::Registration(signature) }
     }
 
-    /// Only the voters check the signature: on every copy, a restart of all nodes would cost quadratic time.
+    /// Only the validators check the signature: on every copy, a restart of all nodes would cost quadratic time.
     pub fn verify(&self, ledger: &Ledger) -> bool {
         let content = (ledger.genesis.nonce, self.registration_count, self.incarnation, &self.addresses);
         self.is_next(ledger)

@@ -5,13 +5,6 @@ use crate::metering::{MeteringCommand, MeteringError};
 use crate::protocol_version::PROTOCOL_VERSION;
 use crate::{Ledger, Refusal};
 
-impl Ledger {
-    /// Whether this is the unconverted snapshot of a release that recorded no witness sets.
-    pub(crate) fn lacks_witness_sets(&self) -> bool {
-        self.protocol_version < PROTOCOL_VERSION && self.witness_sets == Default::default()
-    }
-}
-
 /// Changes a ledger that an earlier release has stored.
 pub struct LedgerConverter<'a>(pub &'a mut Ledger);
 
@@ -19,7 +12,6 @@ impl LedgerConverter<'_> {
     /// Sets the present protocol version, and makes the ledger await [`crate::Command::AdoptState`].
     pub fn require_adoption(&mut self) {
         (self.0.protocol_version, self.0.adopted_bytes) = (PROTOCOL_VERSION, Some(Default::default()));
-        self.0.update_witness_sets();
     }
 
     pub fn seal_account_names(&mut self) {
@@ -55,11 +47,6 @@ impl LedgerConverter<'_> {
         for member_id in Vec::from_iter(self.0.members.keys().copied()) {
             self.0.record_checkpoint_exposure(member_id);
         }
-    }
-
-    pub fn reset_witness_sets(&mut self) {
-        self.0.witness_sets = Default::default();
-        self.0.update_witness_sets();
     }
 
     /// Executes an account proposal that only the format of its name has caused `refusal` for. Returns any other refusal.

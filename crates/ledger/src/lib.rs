@@ -9,6 +9,7 @@ pub mod amendments;
 mod apply;
 pub mod checkpoints;
 mod command;
+pub mod committee;
 mod compact;
 pub mod config;
 mod contradictions;
@@ -34,14 +35,13 @@ pub mod size_limits;
 mod tests;
 mod verdicts;
 mod view;
-mod witness_sets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shapeshift_formats::{compression, encoding, identity, merkle, protocol_version, released_genesis, version};
+use shapeshift_formats::{compression, encoding, identity, protocol_version, released_genesis, version};
 
 pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
@@ -56,10 +56,10 @@ pub use self::plan::{Interleaving, Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
 pub use self::verdicts::{Offense, Verdict};
-pub use self::witness_sets::{ConfirmationQuorum, SetSelection, WitnessSets};
 use crate::admission::AdmissionState;
 use crate::amendments::Amendments;
 use crate::checkpoints::CheckpointState;
+use crate::committee::Ratifications;
 use crate::encoding::{DecodeError, decode_known_fields, decode_versioned};
 use crate::identity::PublicKey;
 use crate::metering::Metering;
@@ -161,10 +161,9 @@ pub struct Ledger {
     #[serde(skip)]
     member_ids: BTreeMap<PublicKey, MemberId>,
     next_member_id: u32,
-    /// Each stage's replica set. Stage 0's voting machines are the consensus membership.
+    /// Each stage's replica set.
     pub replicas: Vec<BTreeSet<MemberId>>,
-    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-    witness_sets: WitnessSets,
+    pub ratifications: Ratifications,
     pub saved: Option<SavedVersion>,
     /// Rises with every abort, which invalidates all unsaved work.
     pub attempt: u64,
@@ -241,7 +240,7 @@ impl Ledger {
             member_ids: BTreeMap::new(),
             next_member_id: 0,
             replicas: vec![BTreeSet::new(); config.model.stage_count],
-            witness_sets: WitnessSets::default(),
+            ratifications: Ratifications::new(&genesis.get_voter_keys(), genesis.voters.len() as u32),
             saved: None,
             attempt: 0,
             attempt_start_step: 0,
@@ -276,7 +275,6 @@ impl Ledger {
         }
         ledger.metering.weight_credit_by_operations(&genesis.config.model);
         ledger.metering.set_initial_revenue_split();
-        ledger.update_witness_sets();
         ledger
     }
 
@@ -332,11 +330,9 @@ impl Ledger {
             && self.next_member_id < u32::MAX / 2
             && self.get_config().training.batch_tokens.checked_mul(2 * step as usize).is_some()
             && self.replicas.len() == stage_count
-            && (self.witness_sets.is_well_formed(stage_count) || self.lacks_witness_sets())
             && self.checkpoints.is_well_formed(stage_count)
             && self.members.values().all(|member| member.stage_index < stage_count)
             && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))
-            && self.admission.get_proposed_voter_ids().all(|member_id| self.members.contains_key(member_id))
             && self.saved.as_ref().is_none_or(|saved| saved.stages.len() == stage_count)
             && self.list_rotations().all(|rotation| rotation.seed_commitments.len() == stage_count)
             && self.plans.iter().all(|plan| plan.is_complete(self.get_config()))
@@ -463,6 +459,6 @@ impl Ledger {
 
     /// Returns the digest of the genesis, without computing it.
     pub fn get_run_id(&self) -> [u8; 32] {
-        self.admission.voter_set.run_id
+        self.admission.run_id
     }
 }

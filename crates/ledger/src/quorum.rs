@@ -85,7 +85,7 @@ impl Ledger {
         std::mem::replace(&mut self.replicas[stage_index], replicas)
     }
 
-    /// The consensus membership: the voting machines of stage 0.
+    /// The voting machines of stage 0, of which one is the coordinator.
     pub fn get_voter_ids(&self) -> impl Iterator<Item = MemberId> + Clone + '_ {
         self.replicas[0].difference(&self.admission.secondary_replicas).copied()
     }
@@ -135,12 +135,8 @@ impl Ledger {
         self.admission.provisional_members = members;
     }
 
-    /// Whether `member_id` may endorse entries and name the coordinator: it is a consensus member or in the last set
-    /// of the voter chain, and the founders have not removed it.
+    /// Whether `member_id` may be the coordinator or relay to it: it votes in stage 0, and is not removed.
     pub fn is_voter(&self, member_id: MemberId) -> bool {
-        self.members.get(&member_id).is_some_and(|member| {
-            (self.is_consensus_member(member_id) || self.admission.voter_set.contains(&member.public_key))
-                && !self.admission.is_removed(member_id)
-        })
+        self.is_consensus_member(member_id) && !self.admission.is_removed(member_id)
     }
 }

@@ -66,7 +66,6 @@ fn convert_state(converter: &mut LedgerConverter, older_version: u32, newer_vers
     }
     if is_added(WITNESS_SETS_VERSION) {
         converter.record_checkpoint_exposure();
-        converter.reset_witness_sets();
     }
 }
 

@@ -1,7 +1,7 @@
 //! The boundary of the state machine: what its driver feeds in and what the driver must carry out.
 
 use std::any::Any;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -122,8 +122,6 @@ pub enum Input {
         request_id: u64,
         request: ServingRequest,
     },
-    /// Starts to confirm the present ledger. `Status::confirmed_ledger_index` shows the result.
-    ConfirmLedger,
     /// Requests the stages' metrics, which a later status shows, unless they were requested recently.
     RefreshStageMetrics,
     /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
@@ -162,18 +160,6 @@ pub enum ConsensusEvent {
     Restored(Bytes),
     /// A node is named as leader to itself only after every earlier entry was delivered.
     Leader { peer: Option<PublicKey>, term: u64 },
-    /// The reachable voters cannot rule out an old disk. `ConsensusRequest::ConfirmWitnessQuorum` answers this.
-    WitnessesRequired,
-    /// Answers `ConsensusRequest::SurveyVoters`. `None` during a change of the voters, or without a majority's answer.
-    Voters(Option<SettledVoters>),
-}
-
-/// The voters of consensus. No earlier voter is needed again.
-#[derive(Clone, Debug)]
-pub struct SettledVoters {
-    pub voters: BTreeSet<PublicKey>,
-    /// The voters that have just answered and can vote.
-    pub responders: BTreeSet<PublicKey>,
 }
 
 /// An input of the consensus module.
@@ -181,23 +167,8 @@ pub struct SettledVoters {
 pub enum ConsensusRequest {
     /// The entry that follows `ledger_index`.
     Propose { ledger_index: u64, submissions: Vec<Submission> },
-    /// Applies only while this node leads `term`.
-    SetVoters { voters: BTreeSet<PublicKey>, term: u64 },
-    /// Asks these members, and the voters that they name, for the voters of consensus.
-    SurveyVoters(BTreeSet<PublicKey>),
     /// Ignored unless this node leads and the named voter has caught up.
     TransferLeadership(PublicKey),
-    /// Some node has applied the entry with this index.
-    SetWitnessedIndex(u64),
-    /// Some node has received a coordinator announcement for this term, so an entry of this term is committed.
-    SetWitnessedTerm(u64),
-    /// A quorum of witnesses knows of no index or term beyond those already set.
-    ConfirmWitnessQuorum,
-    /// With `false`, the member neither leads nor campaigns, because this node could not act as the coordinator.
-    SetCandidacy(bool),
-    /// The member's log belongs to a history that is set aside. The driver deletes it durably before it carries out the
-    /// next output, and the member rejoins like one with an empty disk.
-    DiscardLog,
 }
 
 /// Something that the driver must do.

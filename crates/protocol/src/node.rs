@@ -7,11 +7,9 @@ use std::time::{Duration, Instant};
 use shapeshift_model::compute::StateId;
 
 use crate::admission::{
-    Applicant, IntroductionDetails, read_stored_certificate, read_stored_invitation, read_stored_pledges,
-    store_invitation,
+    Applicant, IntroductionDetails, read_stored_certificate, read_stored_invitation, store_invitation,
 };
 use crate::context::Environment;
-use crate::control::read_stored_announcement;
 use crate::encoding::DecodeError;
 use crate::feed::{SnapshotDownloads, SnapshotUploads, read_endorsed_ledger};
 use crate::genesis::Contact;
@@ -55,12 +53,10 @@ impl From<DecodeError> for StartError {
 
 /// Decodes the logs that the roles read later, so that an unreadable record stops the node before it writes anything.
 fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
-    read_stored_announcement(contents)?;
     read_stored_charges(contents)?;
     read_peer_charges(contents)?;
     read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
-    read_stored_pledges(contents)?;
     check_recovery_records(contents)?;
     crate::validator::read_stored_chain(contents)?;
     check_download_records(contents)?;
@@ -101,7 +97,6 @@ impl Node {
         let ledger =
             read_endorsed_ledger(&contents)?.or_else(|| options.genesis.map(|genesis| Ledger::new(genesis).into()));
         check_stored_records(&contents)?;
-        environment.ledger_log.attested_index = ledger.as_ref().map_or(0, |stored| stored.ledger.index);
         let identity = environment.public_key;
         let stored_invitation = read_stored_invitation(&contents)?;
         let stored_terms = stored_invitation.as_ref().map(InvitationToken::get_terms);
@@ -122,7 +117,7 @@ impl Node {
         if stored_terms != Some(redemption.terms) {
             store_invitation(&mut environment, &invitation);
         }
-        // A member keeps its ledger even with a new invitation, because it may hold a confirmed entry.
+        // A member keeps its ledger even with a new invitation, because it may hold a committed entry.
         match ledger.filter(|stored| stored.ledger.find_member_id(&identity).is_some()) {
             Some(ledger) => {
                 let mut participant = Participant::new(&mut environment, ledger, contents, Some(redemption));
@@ -316,11 +311,6 @@ impl Node {
     /// A power loss leaves the ledger at this index or a later one.
     pub fn get_durable_index(&self) -> u64 {
         self.environment.ledger_log.durable_index
-    }
-
-    /// Returns `Status::confirmed_ledger_index`.
-    pub fn get_confirmed_index(&self) -> u64 {
-        self.environment.confirmation.ledger_index
     }
 
     /// This node's copy of the version that the ledger names as saved.

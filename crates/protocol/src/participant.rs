@@ -7,7 +7,6 @@ mod control_messages;
 mod departure;
 mod departure_barrier;
 mod fork;
-mod fork_survey;
 mod ledger_updates;
 mod recovery;
 mod status;
@@ -25,22 +24,21 @@ pub(crate) use self::departure::REJOIN_WAIT_REASON;
 use self::departure_barrier::DepartureBarrier;
 use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
-use self::fork_survey::ForkSurvey;
 use self::voter_search::VoterSearch;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, PendingReports,
-    ProposalRouter, ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, WitnessSurvey,
+    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, MetricsPoller, ProposalRouter, ReportMonitor, StageGroup,
+    StandbyLinks, StandbyReports, Subscribers,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, ExitReason, Input, StoredContents};
+use crate::io::{ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
 use crate::ledger::evidence::EvidenceError;
 use crate::ledger::serving::FinalCharges;
 use crate::ledger::{DeliveredHistory, Ledger, MemberId, Registration};
-use crate::message::{AdmissionMessage, FeedMessage, Message};
+use crate::message::{AdmissionMessage, Message};
 use crate::recovery::RecoveryRole;
 use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::{Serving, handle_final_charges};
@@ -93,17 +91,10 @@ pub(crate) struct Participant {
     required_registration_count: u64,
     address_book: AddressBook,
     voter_search: VoterSearch,
-    witnessed_index: u64,
-    witness_survey: Option<WitnessSurvey>,
-    pending_reports: PendingReports,
-    confirmer: LedgerConfirmer,
     delivered_history: DeliveredHistory,
     /// The index of the last entry from which this voter has removed a command, and the reason.
     false_evidence: Option<(u64, EvidenceError)>,
     fork: Option<Fork>,
-    fork_survey: Option<ForkSurvey>,
-    /// A vetted member has found that both histories of a fork may be confirmed.
-    has_fork_notice: bool,
     /// See `Status::history_id`.
     history_id: u32,
     /// When this process started or last reached the coordinator.
@@ -135,18 +126,14 @@ impl Participant {
         let incarnation = environment.rng.random_range(1..=u64::MAX);
         let process =
             Process { feed: LedgerFeed::new(environment, member_id, endorsed), member_id, stage_index, incarnation };
-        let mut group = StageGroup::new(environment.now);
-        group.announcements.load_stored_announcement(&contents);
+        let group = StageGroup::new(environment.now);
         let mut participant = Self {
             validator: Validator::start(&mut process.get_context(environment), &contents),
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
-            fork_survey: None,
-            has_fork_notice: false,
             recovery: RecoveryRole::new(&mut process.get_context(environment), &contents),
             serving: Serving::new(&contents),
             departure: Departure::new(&contents),
-            confirmer: LedgerConfirmer::new(process.feed.get_ledger()),
             history_id: incarnation as u32,
             replica: Replica::new(contents),
             process,
@@ -163,9 +150,6 @@ impl Participant {
             required_registration_count: 0,
             address_book: AddressBook::default(),
             voter_search: VoterSearch::default(),
-            witnessed_index: 0,
-            witness_survey: None,
-            pending_reports: PendingReports::default(),
             delivered_history: DeliveredHistory::EMPTY,
             false_evidence: None,
             contact_time: environment.now,
@@ -178,9 +162,6 @@ impl Participant {
             departure_barrier: DepartureBarrier::default(),
             has_exited: false,
         };
-        if participant.fork.is_some() {
-            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(false));
-        }
         participant.handle_ledger_change(environment);
         Some(participant)
     }
@@ -249,17 +230,14 @@ impl Participant {
                     }
                 }
                 self.group.announcements.renew_announcement(context);
-                self.group.announcements.store_announcement(context);
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_weights(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 self.advance_voter_search(environment);
                 self.advance_recovery(environment);
-                self.advance_fork_survey(environment);
                 let context = &mut self.process.get_context(environment);
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
                 self.handle_admission_outcome(environment, outcome);
-                self.advance_witness_survey(environment);
                 self.advance_control(environment);
             }
             Input::Message { peer, message } => self.handle_message(environment, peer, message),
@@ -272,7 +250,6 @@ impl Participant {
             },
             Input::StorageFinished { request_id, result } => {
                 self.recovery.handle_storage_result(request_id, result.is_ok());
-                self.admission.handle_storage_result(context, request_id, result.is_ok());
                 self.replica.handle_storage_result(context, request_id, result);
             }
             Input::FileRead(result) => self.replica.handle_file_contents(context, result),
@@ -297,7 +274,6 @@ impl Participant {
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
             Input::RefreshStageMetrics => self.metrics_poller.send_due_request(context, &self.group),
-            Input::ConfirmLedger => context.environment.confirmation.is_requested = true,
             Input::Links { .. } | Input::MemoryLimits(_) | Input::AddressesChanged(_) => {}
         }
         if self.replica.take_urgent_change() || !environment.proposals.is_empty() {
@@ -305,12 +281,7 @@ impl Participant {
         }
         self.advance_consensus(environment);
         if !self.has_exited {
-            let context = &mut self.process.get_context(environment);
-            self.confirmer.send_requests(context);
-            let max_index = self.pending_reports.get_confirmable_index(context);
-            let is_sync_requested = !self.recovery.is_generation_suspended(context.ledger, context.now)
-                && max_index.is_some_and(|index| self.confirmer.answer_requests(context, &self.process.feed, index));
-            self.process.feed.flush_log(environment, is_sync_requested);
+            self.process.feed.flush_log(environment);
         }
     }
 
@@ -325,8 +296,7 @@ impl Participant {
         let Some(message) = self.handle_search_message(environment, peer, message) else { return };
         let context = &mut self.process.get_context(environment);
         if let Message::Admission(message) = message {
-            let is_suspended = self.recovery.is_generation_suspended(context.ledger, context.now);
-            let outcome = self.admission.handle_message(context, peer, message, is_suspended);
+            let outcome = self.admission.handle_message(context, peer, message);
             return self.handle_admission_outcome(environment, outcome);
         }
         if let Message::Recovery(message) = message {
@@ -335,9 +305,6 @@ impl Participant {
         }
         // The sender may have joined after this node's newest entry. It will retry.
         let Some(sender) = context.ledger.find_member_id(&peer) else {
-            if let Message::Feed(FeedMessage::Lineage(lineage)) = message {
-                self.record_lineage(&peer, lineage);
-            }
             return self.recovery.record_unknown_sender(peer);
         };
         match message {
@@ -387,6 +354,7 @@ impl Participant {
         if self.recovery.is_generation_suspended(context.ledger, context.now) {
             return context.environment.proposals.clear();
         }
+        self.admission.run_validator_tasks(context);
         refresh_registration(context, &mut self.registration, self.required_registration_count);
         let mut report = self.replica.get_report(context);
         report.registration.clone_from(&self.registration);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::Rng;
 use shapeshift_protocol::Ledger;
 
-use crate::checkers::Promise;
 use crate::machine::MachineIndex;
 use crate::recoveries::Recovery;
 use crate::world::World;
@@ -75,19 +74,6 @@ impl World {
             .as_ref()
             .zip(self.get_node_ledger(index))
             .is_some_and(|(lost, ledger)| lost.contains_ledger(ledger))
-    }
-
-    /// No node confirms an entry after a restart has lost it.
-    pub(crate) fn check_lost_confirmations(&mut self) {
-        let Some(split_index) = self.lost_history.as_ref().map(|lost| lost.split_index) else { return };
-        for index in 0..self.machines.len() {
-            let Some(process) = &self.machines[index].process else { continue };
-            let confirmed_index = process.node.get_confirmed_index();
-            if confirmed_index > split_index && self.holds_lost_entries(index) {
-                let description = format!("machine {index} has confirmed the lost index {confirmed_index}");
-                self.report_violation(Promise::Durability, description);
-            }
-        }
     }
 
     /// Lets the founders recover from a fork. Returns whether one is unresolved.

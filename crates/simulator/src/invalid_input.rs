@@ -135,7 +135,7 @@ impl World {
 
     /// Signs `ledger` with the key of a present voter.
     fn endorse_ledger(&self, ledger: &Ledger) -> Option<Endorsement> {
-        let voter = self.consensus.ledger.admission.get_voters().first()?;
+        let voter = &self.consensus.ledger.members[&self.consensus.ledger.get_voter_ids().next()?].public_key;
         let secret_key = &self.machines[self.machine_indices[voter]].secret_key;
         Some(Endorsement::new(ledger, self.consensus.ledger.find_member_id(voter)?, secret_key))
     }

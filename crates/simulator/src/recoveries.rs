@@ -10,14 +10,12 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::recovery::{LedgerSummary, RestartTerms};
-use shapeshift_protocol::message::FeedMessage;
 use shapeshift_protocol::status::LedgerQueryResult;
 use shapeshift_protocol::version::Position;
-use shapeshift_protocol::{Input, Ledger, Message, read_stored_ledger};
+use shapeshift_protocol::{Input, Ledger, read_stored_ledger};
 use shapeshift_storage::read_contents;
 
 use crate::machine::MachineIndex;
-use crate::recovery_crashes::VoterCrash;
 use crate::world::World;
 
 /// How often the founders repeat their proposal, or invite a volunteer for a stage that has a single survivor.
@@ -144,23 +142,13 @@ impl World {
         BTreeSet::from_iter(members.map(|(index, _)| self.get_operator(index))).len() < required_count
     }
 
-    pub(crate) fn record_attested_index(&mut self, sender: MachineIndex, message: &Message) {
-        if let Message::Feed(FeedMessage::Durable(state) | FeedMessage::DurableAfterRestart(state)) = message {
-            let index = self.checkers.attested_indices.entry((sender, self.machines[sender].generation)).or_default();
-            *index = state.index.max(*index);
-        }
-    }
-
-    /// After a power loss, the survivor at `index` remains a witness of the saves that are on its disk, of those up to
-    /// the `confirmed_index` of its last process, and of those that this process has reported as synced.
-    pub(crate) fn drop_unsynced_saves(&mut self, index: MachineIndex, confirmed_index: u64) {
+    /// After a power loss, the survivor at `index` remains a witness of the saves that are on its disk.
+    pub(crate) fn drop_unsynced_saves(&mut self, index: MachineIndex) {
         let Some(recovery) = &mut self.faults.recovery else { return };
         let Some(witnessed_position) = recovery.witnessed_positions.get_mut(&index) else { return };
         let contents = read_contents(&self.machines[index].disk.duplicate_disk()).ok();
         if let Some(ledger) = contents.and_then(|contents| read_stored_ledger(&contents.into()).ok().flatten()) {
-            let attested_index = self.checkers.attested_indices.get(&(index, self.machines[index].generation));
-            let required_index = confirmed_index.max(attested_index.copied().unwrap_or(0));
-            let required_position = ledger.get_saved_position().max(self.checkers.find_saved_position(required_index));
+            let required_position = ledger.get_saved_position();
             *witnessed_position = required_position.min(*witnessed_position);
         }
     }

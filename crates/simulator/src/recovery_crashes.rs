@@ -71,11 +71,8 @@ impl World {
         if let Some(process) = self.machines[index].process.as_mut().filter(|_| self.rng.random_bool(0.8)) {
             process.storage_queue.drain(..).for_each(|(_, request)| _ = process.store.execute_request(&request));
         }
-        let confirmed_index = self.machines[index].process.as_ref().map(|process| process.node.get_confirmed_index());
         self.stop_process(index, true);
-        if let Some(confirmed_index) = confirmed_index {
-            self.drop_unsynced_saves(index, confirmed_index);
-        }
+        self.drop_unsynced_saves(index);
         let restart_time = self.now + draw_milliseconds(&mut self.rng, 100..25_000);
         self.faults.voter_crash = VoterCrash::Down { index, restart_time };
         if self.faults.dead_machines.is_some()

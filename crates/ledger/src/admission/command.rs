@@ -1,4 +1,4 @@
-//! Admission's ledger commands, and the rules for the voter chain.
+//! Admission's ledger commands.
 
 use std::collections::BTreeSet;
 
@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::containment::{REPORT_LIMIT, SHARED_REPORT_LIMIT};
 use super::draw::{Candidate, Contribution};
 use super::proposal::{FounderAction, Proposal};
-use super::signatures::{QuorumError, SignatureSet, get_majority_size};
+use super::signatures::{QuorumError, get_majority_size};
 use super::state::AdmissionStatus;
-use super::voter_chain::VOTER_SET_DOMAIN;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::metering::{MeteringCommand, is_future_label};
 use crate::{Command, Ledger, MemberId, Refusal};
@@ -21,12 +20,12 @@ const DRAW_VOTE_DOMAIN: &str = "shapeshift draw vote v1";
 pub enum AdmissionCommand {
     /// Spends the candidates' invitations. A candidate whose invitation is spent or revoked is skipped.
     Enqueue(Vec<Candidate>),
-    /// A voter's signed part in a draw.
+    /// A validator's signed part in a draw.
     Vote { round: u64, vote: DrawVote, voter: PublicKey, signature: Signature },
     /// The secret behind a commitment of the sealed draw.
     Reveal { round: u64, secret: [u8; 32] },
-    /// A voter's signature over the voter set that equals stage 0's replica set.
-    SignVoterSet { voter: PublicKey, signature: Signature },
+    /// A validator's signature of the statement that awaits its ratification.
+    Ratify { validator: PublicKey, signature: Signature },
     /// Queues an inactive member for its stage.
     RequestAccess(MemberId),
     /// Deactivates a learner that has been silent for the eviction timeout.
@@ -44,28 +43,26 @@ pub enum AdmissionCommand {
     Execute { proposal: Box<Proposal>, unix_time: u64 },
 }
 
-/// What a voter states about one round of the draw.
+/// What a validator states about one round of the draw.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum DrawVote {
     /// The digest of its secret, and its clock, against which invitations expire.
     Commit { commitment: [u8; 32], unix_time: u64 },
     /// It has not received this contributor's secret.
     ReportAbsence(PublicKey),
-    /// Too few of the voters that are not excluded have committed, so the exclusions must end.
+    /// Too few of the validators that are not excluded have committed, so the exclusions must end.
     ClearExclusions,
 }
 
 /// Why the ledger refused an [`AdmissionCommand`] or a replica set.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum AdmissionRefusal {
-    #[error("{0} is not a voter, or its signature is invalid or outdated")]
+    #[error("{0} is not a validator, or its signature is invalid or outdated")]
     InvalidVote(PublicKey),
     #[error("the command for draw round {round} does not fit the state of round {current_round}")]
     StaleDraw { round: u64, current_round: u64 },
-    #[error("{0:?} is not active, so it cannot become a replica")]
+    #[error("{0:?} is not active and ratified, so it cannot become a replica")]
     InactiveMember(MemberId),
-    #[error("the replica set keeps {retained_count} of the {voter_count} voters that must sign the change")]
-    VoterMajorityLost { retained_count: usize, voter_count: usize },
     #[error("the proposal lacks a majority of this run's founders: {0}")]
     UnsignedProposal(QuorumError),
     #[error("proposal {0} was already executed")]
@@ -95,7 +92,7 @@ impl From<AdmissionCommand> for Command {
 impl AdmissionCommand {
     pub fn sign_vote(ledger: &Ledger, vote: DrawVote, signer: &Signer) -> Self {
         let round = ledger.admission.draw.round;
-        let signature = signer.sign(DRAW_VOTE_DOMAIN, &(ledger.admission.voter_set.run_id, round, vote));
+        let signature = signer.sign(DRAW_VOTE_DOMAIN, &(ledger.get_run_id(), round, vote));
         Self::Vote { round, vote, voter: signer.get_public_key(), signature }
     }
 
@@ -117,7 +114,12 @@ impl AdmissionCommand {
                 }
                 unix_time <= proposal.terms.expires_at && proposal.verify_signatures(&ledger.genesis).is_ok()
             }
-            _ => ledger.get_member_stage(proposer) == Some(0),
+            Self::Ratify { validator, .. } => {
+                ledger.find_member_id(validator) == Some(proposer)
+                    && ledger.ratifications.list_missing_signers().any(|signer| signer == *validator)
+            }
+            Self::Vote { .. } | Self::Reveal { .. } => ledger.is_validator(proposer),
+            Self::Enqueue(_) => ledger.get_member_stage(proposer) == Some(0),
         }
     }
 }
@@ -127,9 +129,9 @@ impl Ledger {
         match *command {
             AdmissionCommand::Enqueue(ref candidates) => self.enqueue_candidates(candidates),
             AdmissionCommand::Vote { round, vote, voter, signature } => {
-                let voter_set = &self.admission.voter_set;
-                if !voter_set.contains(&voter)
-                    || !voter.verify(DRAW_VOTE_DOMAIN, &(voter_set.run_id, round, vote), &signature)
+                let majority_size = self.get_draw_majority_size();
+                if !self.find_member_id(&voter).is_some_and(|member_id| self.is_validator(member_id))
+                    || !voter.verify(DRAW_VOTE_DOMAIN, &(self.get_run_id(), round, vote), &signature)
                 {
                     return Err(AdmissionRefusal::InvalidVote(voter).into());
                 }
@@ -141,14 +143,19 @@ impl Ledger {
                             voter,
                             Contribution { commitment, unix_time, secret: None },
                             inputs,
+                            majority_size,
                         )?;
                     }
-                    DrawVote::ReportAbsence(absent) => self.admission.report_absence(round, voter, absent)?,
+                    DrawVote::ReportAbsence(absent) => {
+                        self.admission.report_absence(round, voter, absent, majority_size)?
+                    }
                     DrawVote::ClearExclusions => self.admission.clear_exclusions(round, voter)?,
                 }
             }
             AdmissionCommand::Reveal { round, secret } => self.reveal_secret(round, secret)?,
-            AdmissionCommand::SignVoterSet { voter, signature } => self.add_voter_set_signature(voter, signature)?,
+            AdmissionCommand::Ratify { validator, signature } => {
+                self.add_ratification_signature(validator, signature)?
+            }
             AdmissionCommand::RequestAccess(member_id) => self.enqueue_member(member_id),
             AdmissionCommand::ExpireLearner(member_id) if self.is_replica(member_id) => {}
             AdmissionCommand::ExpireLearner(member_id) => self.deactivate_member(member_id, AdmissionStatus::Inactive),
@@ -162,87 +169,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// Checks that every new replica is active, and that stage 0 keeps the voters that must sign its change.
-    pub fn check_replica_admission(
-        &self,
-        stage_index: usize,
-        replicas: &BTreeSet<MemberId>,
-    ) -> Result<(), AdmissionRefusal> {
-        if let Some(member_id) = replicas.iter().find(|id| !self.is_replica(**id) && !self.admission.is_active(**id)) {
-            return Err(AdmissionRefusal::InactiveMember(*member_id));
-        }
-        let voters = self.admission.get_voters();
-        let is_retained = |voter: &&PublicKey| self.find_member_id(voter).is_some_and(|id| replicas.contains(&id));
-        let retained_count = voters.iter().filter(is_retained).count();
-        if stage_index == 0 && retained_count < get_majority_size(voters.len()) {
-            return Err(AdmissionRefusal::VoterMajorityLost { retained_count, voter_count: voters.len() });
-        }
-        Ok(())
+    /// The number of validators that seal a draw, or exclude a contributor from it.
+    pub fn get_draw_majority_size(&self) -> usize {
+        get_majority_size(self.list_validators().count())
     }
 
-    /// Returns the identities by which the voters among `replicas` differ from the last set of the voter chain.
-    pub fn get_toggled_voters(&self, replicas: &BTreeSet<MemberId>) -> Vec<PublicKey> {
-        let replicas: BTreeSet<_> =
-            self.select_voting_machines(replicas).iter().map(|member_id| self.members[member_id].public_key).collect();
-        replicas.symmetric_difference(&self.admission.get_voters().iter().copied().collect()).copied().collect()
+    /// Whether `member_id` is active, and the validators have ratified its stage.
+    pub fn has_stage_access(&self, member_id: MemberId) -> bool {
+        self.admission.is_active(member_id) && self.ratifications.covers_member(member_id)
     }
 
-    /// Returns the change that the voters are to sign: the proposed replica set of stage 0, or else the present one.
-    pub fn get_voter_set_difference(&self) -> Vec<PublicKey> {
-        self.get_toggled_voters(self.get_proposed_voters().unwrap_or(&self.replicas[0]))
-    }
-
-    fn get_proposed_voters(&self) -> Option<&BTreeSet<MemberId>> {
-        let (base, proposed) = self.admission.proposed_voters.as_ref()?;
-        (*base == self.replicas[0]).then_some(proposed)
-    }
-
-    fn has_voter_signatures(&self, replicas: &BTreeSet<MemberId>) -> bool {
-        let (toggled, (signed, signatures)) = (self.get_toggled_voters(replicas), &self.admission.pending_change);
-        let majority_size = get_majority_size(self.admission.voter_set.voters.len());
-        toggled.is_empty() || (toggled == *signed && signatures.get_count() >= majority_size)
-    }
-
-    /// Whether `replicas` has been proposed for stage 0 and the voters have not signed it yet.
-    pub fn awaits_voter_signatures(&self, replicas: &BTreeSet<MemberId>) -> bool {
-        self.get_proposed_voters() == Some(replicas) && !self.has_voter_signatures(replicas)
-    }
-
-    /// Extends the voter chain to `replicas` if the voters have signed that, and asks them to otherwise. Returns
-    /// whether stage 0 may take the set.
-    ///
-    /// The two sets change at once. If the chain lagged, a minority of the replicas could be a majority of its last
-    /// set, and their loss would end all certification. Only a run that is still forming lets it lag.
-    pub(crate) fn authorize_voters(&mut self, replicas: &BTreeSet<MemberId>) -> bool {
-        if self.next_epoch == 0 {
-            return true;
-        }
-        let is_signed = self.has_voter_signatures(replicas);
-        self.admission.proposed_voters = (!is_signed).then(|| (self.replicas[0].clone(), replicas.clone()));
-        if is_signed && !self.get_toggled_voters(replicas).is_empty() {
-            self.admission.extend_voter_chain();
-        }
-        is_signed
-    }
-
-    fn add_voter_set_signature(&mut self, voter: PublicKey, signature: Signature) -> Result<(), AdmissionRefusal> {
-        let toggled = self.get_voter_set_difference();
-        let admission = &mut self.admission;
-        let next_set = admission.voter_set.derive_next(&toggled);
-        if toggled.is_empty()
-            || !admission.voter_set.contains(&voter)
-            || !voter.verify(VOTER_SET_DOMAIN, &next_set, &signature)
-        {
-            return Err(AdmissionRefusal::InvalidVote(voter));
-        }
-        if admission.pending_change.0 != toggled {
-            admission.pending_change = (toggled, SignatureSet::default());
-        }
-        admission.pending_change.1.insert(&admission.voter_set.voters, voter, signature);
-        if self.get_proposed_voters().is_none() && self.has_voter_signatures(&self.replicas[0]) {
-            self.admission.extend_voter_chain();
-        }
-        Ok(())
+    /// Checks that every new replica is active and ratified.
+    pub fn check_replica_admission(&self, replicas: &BTreeSet<MemberId>) -> Result<(), AdmissionRefusal> {
+        let refused = replicas.iter().find(|id| !self.is_replica(**id) && !self.has_stage_access(**id));
+        refused.map_or(Ok(()), |member_id| Err(AdmissionRefusal::InactiveMember(*member_id)))
     }
 
     /// Whether, for each of `senders`, two other operators have reported the rest. Otherwise one member's false reports

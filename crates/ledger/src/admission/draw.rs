@@ -1,8 +1,8 @@
-//! The ledger's rules for the placement draw, a commit-and-reveal round among the voters.
+//! The ledger's rules for the placement draw, a commit-and-reveal round among the validators.
 //!
-//! A majority of voters commits to secrets. The last commitment freezes the candidates and the stage sizes, and the
+//! A majority of them commits to secrets. The last commitment freezes the candidates and the stage sizes, and the
 //! draw completes when every committed secret is revealed. So nobody knows the outcome while the inputs can change.
-//! A contributor that withholds its secret is excluded from the next round by a majority of voters.
+//! A contributor that withholds its secret is excluded from the next round by a majority of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use super::claim::MachineClaim;
 use super::command::AdmissionRefusal;
 use super::invitation::InvitationTerms;
-use super::signatures::get_majority_size;
 use super::stage_capacities::StageCapacities;
 use super::state::AdmissionState;
 use crate::genesis::Contact;
@@ -57,9 +56,9 @@ pub struct Draw {
     pub round: u64,
     pub contributions: BTreeMap<PublicKey, Contribution>,
     inputs: Option<DrawInputs>,
-    /// For each contributor, the voters that have not received its secret.
+    /// For each contributor, the validators that have not received its secret.
     pub absence_reports: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
-    /// Voters that withheld a secret since the last completed draw.
+    /// Validators that withheld a secret since the last completed draw.
     pub excluded: BTreeSet<PublicKey>,
 }
 
@@ -88,7 +87,7 @@ impl Draw {
     }
 
     /// Forgets the exclusions, and the commitments of an unsealed draw, which counted toward another majority.
-    pub fn handle_voter_set_change(&mut self) {
+    pub fn handle_committee_change(&mut self) {
         self.excluded.clear();
         if !self.is_sealed() {
             self.contributions.clear();
@@ -112,11 +111,12 @@ impl AdmissionState {
         voter: PublicKey,
         contribution: Contribution,
         inputs: DrawInputs,
+        majority_size: usize,
     ) -> Result<(), AdmissionRefusal> {
         let (draw, candidate_count) = (&self.draw, self.candidates.len());
         self.check_draw(round, !draw.is_sealed() && !draw.excluded.contains(&voter) && candidate_count > 0)?;
         self.draw.contributions.entry(voter).or_insert(contribution);
-        if self.draw.contributions.len() >= get_majority_size(self.get_voters().len()) {
+        if self.draw.contributions.len() >= majority_size {
             self.draw.inputs = Some(inputs);
         }
         Ok(())
@@ -138,14 +138,14 @@ impl AdmissionState {
         round: u64,
         voter: PublicKey,
         absent: PublicKey,
+        majority_size: usize,
     ) -> Result<(), AdmissionRefusal> {
         let draw = &self.draw;
         self.check_draw(round, draw.is_sealed() && draw.contributions.contains_key(&absent))?;
-        let voter_count = self.get_voters().len();
         let draw = &mut self.draw;
         let reporters = draw.absence_reports.entry(absent).or_default();
         reporters.insert(voter);
-        if reporters.len() >= get_majority_size(voter_count) {
+        if reporters.len() >= majority_size {
             let mut excluded = std::mem::take(&mut draw.excluded);
             excluded.insert(absent);
             *draw = Draw { round: round + 1, excluded, ..Draw::default() };

@@ -1,5 +1,5 @@
 //! The replicated state of admission, and the signed values that change it: invitations, the draw, pacing,
-//! certificates, the voter chain and founders' proposals. `docs/security.md` gives the threat model.
+//! certificates and founders' proposals. `docs/security.md` gives the threat model.
 
 mod application;
 mod candidates;
@@ -25,12 +25,9 @@ mod state;
 mod text;
 mod vetters;
 mod vetting;
-mod voter_chain;
 
 pub use self::application::ApplicationToken;
-pub use self::certificate::{
-    Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
-};
+pub use self::certificate::{Certificate, CertificateError};
 pub use self::claim::{MachineClaim, compute_region_id};
 pub use self::command::{AdmissionCommand, AdmissionRefusal, DrawVote};
 pub use self::config::{MINIMUM_VOTER_COUNT, PlacementConfig, PlacementConfigError};
@@ -44,5 +41,4 @@ pub(crate) use self::text::decode_text;
 pub use self::text::{TextError, encode_text};
 pub use self::vetters::Appointment;
 pub use self::vetting::{Delegation, Vetting};
-pub use self::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VerifiedVoterChain, VoterSet, VoterSetChange};
 pub use shapeshift_model::compute::ContainmentConfig;

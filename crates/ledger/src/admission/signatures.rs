@@ -1,4 +1,4 @@
-//! Signatures by several members of a known list of signers: the founders or a voter set.
+//! Signatures by several members of a known list of signers: the founders or a committee.
 
 use std::collections::BTreeMap;
 
@@ -35,6 +35,11 @@ impl SignatureSet {
     /// Returns the number of signatures, valid or not.
     pub fn get_count(&self) -> usize {
         self.0.len()
+    }
+
+    /// Whether the signer with `index` has a signature, valid or not.
+    pub(crate) fn has_signer(&self, index: usize) -> bool {
+        u16::try_from(index).is_ok_and(|index| self.0.contains_key(&index))
     }
 
     /// Checks that at least `required_count` distinct members of `signers` signed `value` in `domain`.

@@ -4,15 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::certificate::Assignment;
 use super::claim::MachineClaim;
 use super::containment::Containment;
 use super::draw::{Candidate, Draw};
 use super::invitation::{InvitationError, InvitationTerms};
 use super::member_records::MemberRecords;
 use super::proposal::Proposal;
-use super::signatures::SignatureSet;
-use super::voter_chain::{VoterSet, VoterSetChange};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
 use crate::segments::Segmented;
@@ -99,13 +96,11 @@ pub struct AdmissionState {
     pub(super) executed_actions: Segmented<super::executed::ExecutedActions>,
     /// The proposal that removed each removed member, which proves the removal to that member.
     pub removals: Segmented<BTreeMap<MemberId, Proposal>>,
-    /// The last set of the voter chain. It follows stage 0's replica set.
-    pub voter_set: VoterSet,
-    pub voter_set_changes: Segmented<Vec<VoterSetChange>>,
-    /// A replica set of stage 0, and the one that is to replace it once the voters have signed that.
-    pub proposed_voters: Option<(BTreeSet<MemberId>, BTreeSet<MemberId>)>,
-    /// The identities that the next change toggles, and the signatures collected for it.
-    pub pending_change: (Vec<PublicKey>, SignatureSet),
+    /// The digest of the genesis.
+    pub(crate) run_id: [u8; 32],
+    /// The founders' restarts, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recoveries: Vec<Proposal>,
     /// Open members of an upgraded run that count toward quorums until their stage has enough vetted replicas.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub(crate) provisional_members: BTreeSet<MemberId>,
@@ -121,10 +116,6 @@ pub struct AdmissionState {
 }
 
 impl AdmissionState {
-    pub fn get_proposed_voter_ids(&self) -> impl Iterator<Item = &MemberId> {
-        self.proposed_voters.iter().flat_map(|(_, proposed)| proposed)
-    }
-
     /// The state in which the genesis voters, which take the first member IDs, are active.
     pub fn new(genesis: &Genesis) -> Self {
         let exposure = vec![ExposureInterval { first_epoch: 0, last_epoch: None }];
@@ -147,15 +138,21 @@ impl AdmissionState {
             executed_proposals: Segmented::default(),
             executed_actions: Segmented::default(),
             removals: Segmented::default(),
-            voter_set: VoterSet::from_genesis(genesis),
-            voter_set_changes: Segmented::default(),
-            proposed_voters: None,
-            pending_change: Default::default(),
+            run_id: genesis.get_run_id(),
+            recoveries: Vec::new(),
             provisional_members: BTreeSet::new(),
             secondary_replicas: BTreeSet::new(),
             revoked_machines: BTreeMap::new(),
             vetters: BTreeMap::new(),
         }
+    }
+
+    pub fn list_recoveries(&self) -> impl DoubleEndedIterator<Item = &Proposal> {
+        self.recoveries.iter()
+    }
+
+    pub fn find_last_recovery(&self) -> Option<&Proposal> {
+        self.recoveries.last()
     }
 
     /// Returns the status of `member_id`, or `None` if it is not a member.
@@ -181,11 +178,6 @@ impl AdmissionState {
     /// Returns the number of members that wait for the next epoch. Any such member makes a rotation due.
     pub fn get_waiting_count(&self) -> usize {
         self.queue.len()
-    }
-
-    /// Returns the voters that sign certificates.
-    pub fn get_voters(&self) -> &[PublicKey] {
-        &self.voter_set.voters
     }
 
     pub fn get_invitation(&self, member_id: MemberId) -> Option<InvitationTerms> {
@@ -250,12 +242,6 @@ impl Ledger {
         let first_voter = self.genesis.voters.iter().find(|voter| voter.public_key == member.public_key);
         contact.add_addresses(first_voter.into_iter().flat_map(|voter| &voter.addresses).chain(&member.addresses));
         Some(contact)
-    }
-
-    /// Returns what a certificate of `member_id` states. A genesis voter needs none.
-    pub fn get_assignment(&self, member_id: MemberId) -> Option<Assignment> {
-        let (member, terms) = (self.members.get(&member_id)?, self.admission.get_invitation(member_id)?);
-        Some(Assignment { identity: member.public_key, stage_index: member.stage_index, terms })
     }
 
     /// Queues an inactive member unless it is suspended or its stage has no vacancy for it.

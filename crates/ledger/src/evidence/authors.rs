@@ -58,7 +58,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
         | Command::Admission(
             AdmissionCommand::Vote { .. }
             | AdmissionCommand::Reveal { .. }
-            | AdmissionCommand::SignVoterSet { .. }
+            | AdmissionCommand::Ratify { .. }
             | AdmissionCommand::Execute { .. },
         ) => None,
         // The coordinator's own decisions. A false one costs time.
@@ -71,8 +71,8 @@ fn get_required_author(command: &Command) -> Option<Author> {
         | Command::Abort { .. }
         | Command::PenalizeLead(_)
         | Command::Admission(AdmissionCommand::ExpireLearner(_)) => None,
-        // These are trusted as far as consensus is.
-        Command::RetireWitnessSets { .. } | Command::AdoptState(_) => None,
+        // This is trusted as far as consensus is.
+        Command::AdoptState(_) => None,
     }
 }
 

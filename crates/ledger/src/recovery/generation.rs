@@ -4,7 +4,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use super::RestartSeal;
-use crate::admission::{AdmissionRefusal, AdmissionStatus, Proposal};
+use crate::admission::{AdmissionRefusal, AdmissionStatus, Draw, Proposal, get_majority_size};
+use crate::committee::Ratifications;
 use crate::identity::{PublicKey, Signer};
 use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, extend_history};
 
@@ -50,6 +51,23 @@ impl Ledger {
         Generation { number, voters, first_index: number * GENERATION_SPAN }
     }
 
+    /// Whether the founders have signed the restart that has begun this ledger's generation. With `own`, the receiver's
+    /// ledger, that must not need a key which `own` has replaced, and no such replacement may be undone without a restart.
+    pub fn verify_generation(&self, own: Option<&Self>) -> bool {
+        let recovery = self.admission.find_last_recovery();
+        if recovery.map_or(Some(0), Proposal::get_recovery_generation) != Some(self.get_generation_number()) {
+            return false;
+        }
+        let recovery = recovery.filter(|it| own.is_none_or(|own| !own.admission.recoveries.contains(it)));
+        let known_changes = own.map_or(&[][..], |own| &own.amendments.founder_changes);
+        let founder_sets = match self.amendments.founder_changes.strip_prefix(known_changes) {
+            Some(later_changes) => self.genesis.list_founder_sets().take(later_changes.len() + 1).collect(),
+            None if recovery.is_none() => return false,
+            None => Vec::from_iter(own.map(|own| &*own.genesis)),
+        };
+        recovery.is_none_or(|proposal| founder_sets.iter().any(|genesis| proposal.verify_signatures(genesis).is_ok()))
+    }
+
     /// Whether the saved version is of this generation. Until then, replicas keep the versions of the previous one.
     pub fn has_saved_in_generation(&self) -> bool {
         self.get_saved_position().is_some_and(|saved| saved.epoch >= self.generation_epoch)
@@ -81,12 +99,28 @@ impl Ledger {
             .filter(|index| self.count_answering_replicas(*index, &has_answered) < self.get_quorum_size(*index));
         let replicas = stages.flat_map(|stage_index| self.get_quorum_replicas(stage_index));
         replicas.filter(|id| !has_answered(*id)).for_each(|id| first.deactivate_lost_replica(id));
-        first.reset_witness_sets(self, has_answered);
+        first.reset_validators(self, has_answered);
         // The digest covers the whole state, so that two restarts from one ledger conflict.
         first.history_digest = extend_history(first.history_digest, first.index, &first.to_bytes());
         first.extend_lineage();
         first.restart_seal = Some(RestartSeal::new(proposal, first.history_digest, signer));
         Ok(first)
+    }
+
+    /// In a stage without a majority of its active replicas, those that an earlier restart has found lost replace the silent ones.
+    fn reset_validators(&mut self, base: &Self, has_answered: impl Fn(MemberId) -> bool) {
+        let lacks_majority = |stage_index: &usize| {
+            let active = base.get_quorum_replicas(*stage_index).filter(|id| base.admission.is_active(*id));
+            active.clone().filter(|id| has_answered(*id)).count() < get_majority_size(active.count())
+        };
+        let stages = (1..base.get_stage_count()).filter(lacks_majority);
+        for member_id in stages.flat_map(|stage_index| base.get_quorum_replicas(stage_index)) {
+            if has_answered(member_id) {
+                self.activate_returned_replica(member_id);
+            } else {
+                self.deactivate_lost_replica(member_id);
+            }
+        }
     }
 
     /// Withdraws work and access from a replica that did not answer a recovery. It may return.
@@ -149,8 +183,9 @@ impl Ledger {
         }
         // The entry that activated a survivor may have been lost too.
         survivors.iter().for_each(|survivor| self.activate_member(*survivor));
-        let toggled = self.get_toggled_voters(&self.replicas[0]);
-        self.admission.restart_voter_chain(proposal, toggled, generation_count * SKIPPED_NUMBER_COUNT);
+        self.admission.recoveries.push(proposal.clone());
+        self.admission.draw = Draw::new(self.admission.draw.round + generation_count * SKIPPED_NUMBER_COUNT);
+        self.ratifications = Ratifications::new(voters, self.ratifications.get_member_count());
         Ok(())
     }
 

@@ -5,11 +5,12 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::admission::{FounderAction, Proposal, TextError, VOTER_SET_DOMAIN, decode_text, encode_text};
+use crate::admission::{FounderAction, Proposal, TextError, decode_text, encode_text};
 use crate::identity::{PublicKey, compute_digest};
 use crate::version::Digest;
 use crate::{Ledger, Lineage, MemberId};
 
+const COMMITTEE_DOMAIN: &str = "shapeshift ratified committee v1";
 const LEDGER_ID_PREFIX: &str = "ledger1_";
 
 /// Names the ledger after one entry of one history. Its text form is one line.
@@ -35,7 +36,7 @@ impl LedgerSummary {
     pub fn from_ledger(ledger: &Ledger) -> Self {
         let (index, history_digest, lineage) = (ledger.index, ledger.history_digest, ledger.get_lineage().clone());
         let (saved_step, last_range) = (ledger.get_saved_step(), lineage.get_last_range());
-        let voter_set_digest = compute_digest(VOTER_SET_DOMAIN, &ledger.admission.voter_set);
+        let voter_set_digest = compute_digest(COMMITTEE_DOMAIN, ledger.ratifications.get_committee());
         Self { id: LedgerId { index, history_digest, saved_step, last_range, voter_set_digest }, lineage }
     }
 
@@ -111,9 +112,8 @@ impl Proposal {
 impl LedgerId {
     /// Whether `ledger` has the voters of this one, and `member_id` is among them.
     pub fn has_voter(&self, ledger: &Ledger, member_id: MemberId) -> bool {
-        let voter_set = &ledger.admission.voter_set;
-        compute_digest(VOTER_SET_DOMAIN, voter_set) == self.voter_set_digest
-            && ledger.members.get(&member_id).is_some_and(|member| voter_set.contains(&member.public_key))
+        compute_digest(COMMITTEE_DOMAIN, ledger.ratifications.get_committee()) == self.voter_set_digest
+            && ledger.is_voter(member_id)
     }
 
     /// Returns the description that a founder compares before signing.

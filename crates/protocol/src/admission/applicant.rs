@@ -224,7 +224,7 @@ impl Applicant {
             AdmissionMessage::Ledger(snapshot) if self.is_ledger_source(&peer) => {
                 let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
                 ledger.find_member_id(&environment.public_key)?;
-                match snapshot.verify(&ledger, self.run_id, None, &mut environment.gate) {
+                match snapshot.verify(&ledger, self.run_id, None) {
                     Ok(()) => return Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }),
                     Err(error) => environment.reject_message(peer, error),
                 }

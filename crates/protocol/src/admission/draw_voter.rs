@@ -1,12 +1,12 @@
-//! A voter's part in the placement draw. It keeps nothing that a restart would lose: secrets derive from its key.
+//! A validator's part in the placement draw. It keeps nothing that a restart would lose: secrets derive from its key.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::role::{RETRY_INTERVAL, send_to_voters};
+use super::role::{RETRY_INTERVAL, send_to_validators};
 use crate::context::Context;
 use crate::identity::PublicKey;
-use crate::ledger::admission::{AdmissionCommand, DrawVote, compute_commitment, get_majority_size};
+use crate::ledger::admission::{AdmissionCommand, DrawVote, compute_commitment};
 use crate::message::VoterMessage;
 
 /// How long a voter waits for the others before it reports them as absent.
@@ -44,7 +44,8 @@ impl DrawVoter {
     pub fn cast_due_votes(&mut self, context: &mut Context) {
         let (admission, now) = (&context.ledger.admission, context.now);
         let phase = (admission.draw.round, admission.draw.is_sealed());
-        if !context.ledger.is_draw_due() || !context.is_registered() {
+        if !context.ledger.is_draw_due() || !context.is_registered() || !context.ledger.is_validator(context.member_id)
+        {
             *self = Self::default();
             return;
         }
@@ -62,7 +63,7 @@ impl DrawVoter {
         let secret = context
             .environment
             .signer
-            .derive_secret("shapeshift draw secret v1", &(admission.voter_set.run_id, phase.0));
+            .derive_secret("shapeshift draw secret v1", &(context.ledger.get_run_id(), phase.0));
         if admission.draw.is_sealed() {
             self.reveal_secret(context, secret, is_overdue);
         } else {
@@ -91,9 +92,9 @@ impl DrawVoter {
             propose_vote(context, DrawVote::Commit { commitment: compute_commitment(&secret), unix_time });
         }
         if !draw.excluded.is_empty() {
-            send_to_voters(context, VoterMessage::Committed { round: draw.round });
+            send_to_validators(context, VoterMessage::Committed { round: draw.round });
             let committed_count = self.committed_voters.difference(&draw.excluded).count() + 1;
-            if is_overdue && committed_count < get_majority_size(admission.get_voters().len()) {
+            if is_overdue && committed_count < context.ledger.get_draw_majority_size() {
                 propose_vote(context, DrawVote::ClearExclusions);
             }
         }
@@ -104,20 +105,22 @@ impl DrawVoter {
         let round = draw.round;
         if draw.contributions.contains_key(&context.environment.public_key) {
             self.secrets.insert(secret);
-            send_to_voters(context, VoterMessage::Secret { round, secret });
+            send_to_validators(context, VoterMessage::Secret { round, secret });
         }
+        // Otherwise every validator would propose every secret.
+        let is_delayed = self.phase.is_some_and(|(_, start_time)| context.now - start_time >= 2 * RETRY_INTERVAL);
         for (voter, contribution) in draw.contributions.iter().filter(|(_, entry)| entry.secret.is_none()) {
             match self.secrets.iter().find(|secret| compute_commitment(secret) == contribution.commitment) {
-                Some(&secret) => context.propose(AdmissionCommand::Reveal { round, secret }.into()),
+                Some(&secret) if is_delayed || *voter == context.environment.public_key => {
+                    context.propose(AdmissionCommand::Reveal { round, secret }.into())
+                }
                 None if is_overdue => propose_vote(context, DrawVote::ReportAbsence(*voter)),
-                None => {}
+                _ => {}
             }
         }
     }
 }
 
 fn propose_vote(context: &mut Context, vote: DrawVote) {
-    if context.ledger.admission.voter_set.contains(&context.environment.public_key) {
-        context.propose(AdmissionCommand::sign_vote(context.ledger, vote, &context.environment.signer).into());
-    }
+    context.propose(AdmissionCommand::sign_vote(context.ledger, vote, &context.environment.signer).into());
 }

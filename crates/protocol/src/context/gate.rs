@@ -1,15 +1,16 @@
 //! The check in every node's send path: state, tensors and seeds go only to a peer whose certificate names a stage
 //! that may have them.
 //!
-//! The ledger is not enough for this, because a Byzantine coordinator writes the ledger. It can only withhold: a peer
-//! must also be active there. A certificate is fetched and verified once per peer; until then messages are held.
+//! A commit is not enough for this, because it tolerates few faulty validators. The peer must be active in the ledger,
+//! more than two thirds of the validators must have ratified its stage, and it must show its invitation. Its certificate
+//! is fetched and verified once; until then messages are held.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
 use crate::identity::PublicKey;
-use crate::ledger::admission::{Certificate, CertificateError, CertificateVerifier};
+use crate::ledger::admission::{Certificate, CertificateError};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Audience, Message};
 
@@ -45,10 +46,8 @@ struct CertificateRequest {
 
 #[derive(Default)]
 pub(crate) struct Gate {
-    verifier: Option<CertificateVerifier>,
-    /// The certified stage and operator of each verified identity, this node's own included.
-    assignments: BTreeMap<PublicKey, (usize, PublicKey)>,
-    own_certificate: Option<Certificate>,
+    /// The certified stage of each verified identity. It outlasts a change of the history.
+    stages: BTreeMap<PublicKey, usize>,
     requests: BTreeMap<MemberId, CertificateRequest>,
     held_messages: VecDeque<HeldMessage>,
     held_byte_count: usize,
@@ -57,60 +56,8 @@ pub(crate) struct Gate {
 impl Gate {
     /// Returns the stage that a certificate, or the genesis, assigns to `identity`.
     pub fn get_certified_stage(&self, ledger: &Ledger, identity: &PublicKey) -> Option<usize> {
-        self.get_assignment(ledger, identity).map(|(stage_index, _)| stage_index)
-    }
-
-    pub fn get_certified_operator(&self, ledger: &Ledger, identity: &PublicKey) -> Option<PublicKey> {
-        self.get_assignment(ledger, identity).map(|(_, operator)| operator)
-    }
-
-    fn get_assignment(&self, ledger: &Ledger, identity: &PublicKey) -> Option<(usize, PublicKey)> {
         let is_genesis_voter = ledger.genesis.voters.iter().any(|voter| voter.public_key == *identity);
-        if is_genesis_voter { Some((0, *identity)) } else { self.assignments.get(identity).copied() }
-    }
-
-    pub fn get_own_certificate(&self) -> Option<&Certificate> {
-        self.own_certificate.as_ref()
-    }
-
-    pub fn get_verifier(&mut self, ledger: &Ledger) -> &mut CertificateVerifier {
-        self.verifier.get_or_insert_with(|| CertificateVerifier::new(&ledger.genesis))
-    }
-
-    /// Whether `signer` may endorse `snapshot`, a ledger of this run, to a node whose own ledger is `current`.
-    pub fn verify_snapshot_signer(
-        &mut self,
-        current: Option<&Ledger>,
-        snapshot: &Ledger,
-        signer: PublicKey,
-        certificate: Option<&Certificate>,
-    ) -> bool {
-        if let Some(current) = current {
-            let member_id = current.find_member_id(&signer);
-            if member_id.is_some_and(|member_id| current.is_voter(member_id)) {
-                return true;
-            }
-            // The founders have signed both recoveries. A conflicting ledger only stops this node.
-            let is_rival =
-                snapshot.admission.has_rival_recovery(&current.admission) && snapshot.conflicts_with(current);
-            // A former voter could otherwise present the chain as it was when it voted.
-            if member_id.is_some_and(|member_id| current.admission.is_removed(member_id))
-                || snapshot.relies_on_replaced_founders(current)
-                || !(snapshot.admission.supersedes_voter_chain(&current.admission) || is_rival)
-            {
-                return false;
-            }
-        }
-        let verifier = self.get_verifier(snapshot);
-        let last_set = verifier.chain.verify_set(snapshot, snapshot.admission.voter_set_changes.len());
-        if last_set.is_some_and(|voter_set| voter_set.contains(&signer)) {
-            return true;
-        }
-        // While a run forms, the chain lags behind the replica set of stage 0.
-        let certificate = certificate.filter(|_| current.is_none_or(|current| current.next_epoch == 0));
-        certificate.is_some_and(|certificate| {
-            certificate.stage_index == 0 && verifier.verify(snapshot, signer, certificate).is_ok()
-        })
+        if is_genesis_voter { Some(0) } else { self.stages.get(identity).copied() }
     }
 }
 
@@ -118,18 +65,16 @@ impl Context<'_> {
     /// Sends `message` if `recipient` is certified for `audience`, or holds it until that is known.
     pub(super) fn send_restricted(&mut self, recipient: MemberId, audience: Audience, message: Message) {
         let ledger = self.ledger;
-        let Some(member) = ledger.members.get(&recipient).filter(|_| ledger.admission.is_active(recipient)) else {
+        let Some(member) = ledger.members.get(&recipient).filter(|_| ledger.has_stage_access(recipient)) else {
             return;
         };
         let gate = &mut self.environment.gate;
-        let own_stage = gate.get_certified_stage(ledger, &self.environment.outbox.public_key);
-        match own_stage.zip(gate.get_certified_stage(ledger, &member.public_key)) {
-            Some((own_stage, peer_stage))
-                if audience.includes_stage(own_stage, peer_stage, ledger.get_stage_count()) =>
-            {
+        let own_stage = self.stage_index;
+        match gate.get_certified_stage(ledger, &member.public_key) {
+            Some(peer_stage) if audience.includes_stage(own_stage, peer_stage, ledger.get_stage_count()) => {
                 self.environment.outbox.enqueue_message(member.public_key, message);
             }
-            Some((own_stage, peer_stage)) => self.reject_message(
+            Some(peer_stage) => self.reject_message(
                 recipient,
                 format_args!(
                     "stage {own_stage} may not send data for {audience:?} to a member certified for stage {peer_stage}"
@@ -163,7 +108,7 @@ impl Context<'_> {
         }
     }
 
-    /// Verifies the certificate of a peer or of this node, and sends the messages that waited for it.
+    /// Verifies the certificate of a peer, and sends the messages that waited for it.
     pub fn accept_certificate(
         &mut self,
         member_id: MemberId,
@@ -171,20 +116,12 @@ impl Context<'_> {
     ) -> Result<(), CertificateError> {
         let (ledger, gate) = (self.ledger, &mut self.environment.gate);
         let Some(identity) = ledger.members.get(&member_id).map(|member| member.public_key) else { return Ok(()) };
-        let is_own = member_id == self.member_id;
-        if !is_own && !gate.requests.contains_key(&member_id) {
+        if !gate.requests.contains_key(&member_id) {
             return Ok(());
         }
-        gate.get_verifier(ledger).verify(ledger, identity, certificate)?;
-        if is_own {
-            gate.own_certificate = Some(certificate.clone());
-        }
-        let operator = certificate.redemption.terms.get_operator(identity);
-        gate.assignments.entry(identity).or_insert((certificate.stage_index, operator));
+        ledger.verify_certificate(member_id, certificate)?;
+        gate.stages.entry(identity).or_insert(certificate.stage_index);
         gate.requests.remove(&member_id);
-        if gate.get_certified_stage(ledger, &self.environment.outbox.public_key).is_none() {
-            return Ok(());
-        }
         let held_messages = std::mem::take(&mut gate.held_messages);
         let is_released = |held: &HeldMessage| {
             let recipient = ledger.members.get(&held.recipient);

@@ -20,7 +20,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shapeshift_model::compute::{Job, JobError};
 
-pub(crate) use self::gate::Gate;
+use self::gate::Gate;
 use self::outbox::Outbox;
 use self::record_writes::RecordWrite;
 use crate::event::Event;
@@ -35,7 +35,6 @@ use crate::ledger::{Command, Ledger, MemberId};
 use crate::memory_limits::MemoryLimits;
 use crate::message::{Message, PublicMessage};
 use crate::protocol_version::{UnsupportedProtocolVersion, check_protocol_version};
-use crate::version::Position;
 
 /// Assumed for a peer whose round trip is not measured yet.
 const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
@@ -45,30 +44,12 @@ const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 pub(crate) struct LedgerLogState {
     /// A power loss leaves the ledger at this index or a later one.
     pub durable_index: u64,
-    /// No confirmation relies on this disk for a later entry. It covers what earlier processes have stored, and what this
-    /// one has called durable.
-    pub attested_index: u64,
     /// A role waits until `durable_index` has reached this.
     pub required_index: u64,
     /// The saved position of the last ledger that this process has written, with or without a sync.
     pub written_position: Option<crate::version::Position>,
     /// The error of the last write, if it failed.
     pub failure: Option<String>,
-}
-
-/// What no restart within the bound on old disks can lose, so that it may be reported to users.
-#[derive(Default)]
-pub(crate) struct Confirmation {
-    pub ledger_index: u64,
-    pub saved_position: Option<Position>,
-    /// Somebody waits for the confirmation of the present ledger.
-    pub is_requested: bool,
-    /// A deletion waits until `ledger_index` has reached this.
-    pub deletion_index: u64,
-    /// Later saves show that a majority of the present replicas of every stage has synced this entry.
-    pub witnessed_index: u64,
-    /// An unretired replica set has saved no position after this one, and could restart the run from its last save.
-    pub replaced_set_position: Option<Position>,
 }
 
 /// The part of the context that exists before the node is admitted.
@@ -100,7 +81,6 @@ pub(crate) struct Environment {
     pub proposals: Vec<Submission>,
     pub gate: Gate,
     pub ledger_log: LedgerLogState,
-    pub confirmation: Confirmation,
     /// The last generation that this node has promised a recovery to stop.
     pub promised_generation: Option<u64>,
     /// The unfinished jobs for which a step may wait, oldest first.
@@ -135,7 +115,6 @@ impl Environment {
             proposals: Vec::new(),
             gate: Gate::default(),
             ledger_log: LedgerLogState::default(),
-            confirmation: Confirmation::default(),
             promised_generation: None,
             job_submission_times: BTreeMap::new(),
             next_request_id: 0,

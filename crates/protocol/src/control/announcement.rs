@@ -9,14 +9,10 @@ use std::time::{Duration, Instant};
 
 use crate::context::Context;
 use crate::identity::Signer;
-use crate::io::{ConsensusRequest, StoredContents};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Message};
-use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const ANNOUNCEMENT_DOMAIN: &str = "shapeshift coordinator hint v1";
-/// Holds an announcement of the highest term, so that a node stays a witness of that term across a restart.
-const ANNOUNCEMENT_LOG_NAME: &str = "hint.log";
 /// Every node verifies one signature per interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -34,12 +30,6 @@ impl CoordinatorAnnouncement {
     }
 }
 
-pub(crate) fn read_stored_announcement(
-    contents: &StoredContents,
-) -> Result<Option<CoordinatorAnnouncement>, RecordError> {
-    Ok(contents.read_records(ANNOUNCEMENT_LOG_NAME)?.pop())
-}
-
 /// The newest announcement that this node has verified or signed.
 #[derive(Default)]
 pub(crate) struct AnnouncementTracker {
@@ -47,34 +37,9 @@ pub(crate) struct AnnouncementTracker {
     /// The term and the leader that consensus has named to this node.
     consensus_leader: Option<(u64, MemberId)>,
     renewal_time: Option<Instant>,
-    stored_announcement: Option<CoordinatorAnnouncement>,
 }
 
 impl AnnouncementTracker {
-    pub fn load_stored_announcement(&mut self, contents: &StoredContents) {
-        self.stored_announcement = read_stored_announcement(contents).expect(CHECKED_AT_START);
-    }
-
-    /// Writes the announcement to disk once per term.
-    pub fn store_announcement(&mut self, context: &mut Context) {
-        let get_term = |announcement: Option<CoordinatorAnnouncement>| {
-            announcement
-                .filter(|announcement| context.ledger.is_voter(announcement.signer))
-                .map(|announcement| announcement.version.term)
-        };
-        if let Some(announcement) =
-            self.announcement.filter(|_| get_term(self.announcement) > get_term(self.stored_announcement))
-        {
-            context.environment.store_record(ANNOUNCEMENT_LOG_NAME, &announcement);
-            self.stored_announcement = Some(announcement);
-        }
-    }
-
-    /// Returns the announcement with the highest term that this node has seen, before or since its restart.
-    pub fn get_witnessed_announcement(&self) -> Option<CoordinatorAnnouncement> {
-        self.announcement.into_iter().chain(self.stored_announcement).max_by_key(|announcement| announcement.version)
-    }
-
     pub fn get_announcement(&self) -> Option<&CoordinatorAnnouncement> {
         self.announcement.as_ref()
     }
@@ -129,7 +94,7 @@ impl AnnouncementTracker {
         }
     }
 
-    /// Adopts `announcement` if it is newer and a voter has signed it. At stage 0 its term then becomes witnessed.
+    /// Adopts `announcement` if it is newer and a voter has signed it.
     pub fn handle_announcement(
         &mut self,
         context: &mut Context,
@@ -150,8 +115,5 @@ impl AnnouncementTracker {
                 .reject_message(sender, format_args!("the announcement for term {term} has an invalid signature"));
         }
         self.announcement = Some(announcement);
-        if context.stage_index == 0 && version.term > current.term {
-            context.environment.outbox.request_consensus(ConsensusRequest::SetWitnessedTerm(version.term));
-        }
     }
 }

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::certificates::CertificatePool;
-use super::confirmation::decide_retirement;
 use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
@@ -18,8 +17,7 @@ use super::succession::Succession;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
-use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, SettledVoters};
+use crate::io::ConsensusRequest;
 use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
 use crate::message::{MemberSummary, StageMetrics, StageReport};
@@ -35,7 +33,6 @@ const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Coordinator {
-    term: u64,
     membership: Membership,
     certificates: CertificatePool,
     schedule: Schedule,
@@ -52,14 +49,12 @@ pub(crate) struct Coordinator {
     proposal_time: Option<Instant>,
     /// The last proposal timed out, so this node may have lost its quorum.
     is_commit_overdue: bool,
-    requested_voters: BTreeSet<PublicKey>,
     poll_time: Instant,
 }
 
 impl Coordinator {
-    pub fn new(ledger: &Ledger, term: u64, now: Instant, last_rotation_time: Instant) -> Self {
+    pub fn new(ledger: &Ledger, now: Instant, last_rotation_time: Instant) -> Self {
         Self {
-            term,
             membership: Membership::new(ledger, now),
             certificates: CertificatePool::default(),
             schedule: Schedule::new(ledger, now, last_rotation_time),
@@ -73,7 +68,6 @@ impl Coordinator {
             removals: PendingRemovals::default(),
             proposal_time: None,
             is_commit_overdue: false,
-            requested_voters: BTreeSet::new(),
             poll_time: now,
         }
     }
@@ -121,10 +115,6 @@ impl Coordinator {
         self.queued_commands.extend(submissions.into_iter().take(capacity));
     }
 
-    pub fn record_settled_voters(&mut self, context: &Context, voters: Option<SettledVoters>) {
-        self.removals.voter_survey.record_result(context, voters);
-    }
-
     /// Returns the targets of each removal that is withheld.
     pub fn list_removal_targets(&self) -> impl Iterator<Item = &BTreeSet<MemberId>> {
         self.removals.list_targets()
@@ -153,7 +143,6 @@ impl Coordinator {
         if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD + margin / 4 || self.is_commit_overdue {
             self.membership.restart_timeouts(now);
         }
-        self.request_voters(context);
         if let Some(proposal_time) = self.proposal_time {
             if now - proposal_time < COMMIT_TIMEOUT + margin {
                 return;
@@ -230,7 +219,6 @@ impl Coordinator {
         entry.extend(self.schedule.decide_epoch_start(context).map(Submission::from));
         entry.append(&mut commands);
         entry.extend(self.lead_penalties.take_commands().map(Submission::from));
-        entry.extend(decide_retirement(context).map(Submission::from));
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_submission(ledger));
         // The replicas of stage 0 repeat a dropped command.
@@ -239,7 +227,7 @@ impl Coordinator {
         entry.extend(registrations.chain(queued).filter(reserve_bytes));
         // An overdue entry may still commit, and may hold a removal too.
         if !self.is_commit_overdue {
-            entry.extend(self.removals.take_safe_removal(context, &mut self.membership, &entry).map(Submission::from));
+            entry.extend(self.removals.take_safe_removal(context, &self.membership, &entry).map(Submission::from));
         }
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
@@ -249,16 +237,6 @@ impl Coordinator {
         if let Some(successor) = self.succession.choose_successor(context, &self.membership) {
             let request = ConsensusRequest::TransferLeadership(ledger.members[&successor].public_key);
             context.environment.outbox.request_consensus(request);
-        }
-    }
-
-    /// Keeps the consensus membership equal to the replica set of stage 0.
-    fn request_voters(&mut self, context: &mut Context) {
-        let ledger = context.ledger;
-        let voters: BTreeSet<_> = ledger.get_voter_ids().map(|voter| ledger.members[&voter].public_key).collect();
-        if voters != self.requested_voters {
-            self.requested_voters.clone_from(&voters);
-            context.environment.outbox.request_consensus(ConsensusRequest::SetVoters { voters, term: self.term });
         }
     }
 

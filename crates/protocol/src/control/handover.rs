@@ -118,7 +118,7 @@ pub(super) fn select_checkpoint_sources(
 }
 
 /// Selects one of `leavers` for each dataset that only they can supply, because an evicted member supplies none. A selected
-/// voter may exit with its vote, so one with a partial copy, or a second one, is selected only if the others keep a majority.
+/// replica may exit, so one with a partial copy, or a second one, is selected only if the others keep a majority.
 pub(super) fn select_dataset_sources(ledger: &Ledger, leavers: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
     if leavers.is_empty() {
         return BTreeSet::new();

@@ -12,7 +12,7 @@ use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
-use crate::ledger::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
+use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::evidence::{Evidence, Submission, VersionCertificate};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::{MemberSummary, Performance, StageReport};
@@ -41,8 +41,6 @@ pub(super) struct Membership {
     pub withholding: WithholdingIncidents,
     grace_periods: GracePeriods,
     pub timeout_margin: Duration,
-    /// The members whose removal the coordinator withholds. They leave their replica set, but work until then.
-    pub removal_targets: BTreeSet<MemberId>,
     /// Since when each silent learner has been silent.
     learner_silence_times: BTreeMap<MemberId, Instant>,
     learner_check_time: Instant,
@@ -60,7 +58,6 @@ impl Membership {
             withholding: WithholdingIncidents::default(),
             grace_periods: GracePeriods::default(),
             timeout_margin: Duration::ZERO,
-            removal_targets: BTreeSet::new(),
             learner_silence_times,
             learner_check_time: now,
         }
@@ -75,7 +72,7 @@ impl Membership {
         received.report.members.retain(|member| ledger.get_member_stage(member.member_id) == Some(stage_index));
         received.report.silent_members.retain(|member_id| ledger.get_member_stage(*member_id) == Some(stage_index));
         // A member without access to its stage is neither promoted nor available, whatever it reports.
-        for member in received.report.members.iter_mut().filter(|it| !ledger.admission.is_active(it.member_id)) {
+        for member in received.report.members.iter_mut().filter(|it| !ledger.has_stage_access(it.member_id)) {
             (member.health.is_current, member.health.missing_input) = (false, None);
         }
         let missing_input = waive_missing_input(ledger, &mut received.report);
@@ -262,8 +259,7 @@ impl Membership {
         certificates.retain(|certificate| ledger.is_saved_record(stage_index, &certificate.record));
         let choose_replicas = |certificates: &[VersionCertificate]| {
             let holders = list_holders(ledger, stage_index, &members, certificates);
-            let replicas = self.choose_replicas(ledger, now, stage_index, &members, &holders)?;
-            (!ledger.awaits_voter_signatures(&replicas)).then_some((replicas, holders))
+            Some((self.choose_replicas(ledger, now, stage_index, &members, &holders)?, holders))
         };
         // Few reports lead to a change, so only their signatures are verified.
         let changed_replicas = choose_replicas(&certificates).and_then(|_| {
@@ -321,7 +317,7 @@ impl Membership {
         // It is promoted once it keeps up, as long as the holders remain a majority.
         let leavers = members.iter().filter(|member| member.health.is_leaving);
         let leavers = BTreeSet::from_iter(leavers.map(|member| member.member_id));
-        let is_leaving = |id: &MemberId| leavers.contains(id) || self.removal_targets.contains(id);
+        let is_leaving = |id: &MemberId| leavers.contains(id);
         let followers = members.iter().filter(|member| can_be_live(member.health) && !is_leaving(&member.member_id));
         let (promoted, trailing): (Vec<_>, Vec<_>) =
             followers.map(|member| member.member_id).partition(|member_id| holders.contains(member_id));
@@ -335,7 +331,7 @@ impl Membership {
             replicas
         };
 
-        let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &(&leavers | &self.removal_targets));
+        let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &leavers);
         let dataset_sources = select_dataset_sources(ledger, &leavers);
         let stays = |id: &MemberId| {
             (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id))
@@ -354,8 +350,8 @@ impl Membership {
         let mut departing =
             Vec::from_iter(current.iter().copied().filter(|id| !stays(id) && ledger.is_quorum_member(*id)));
         departing.sort_by_key(|id| (ledger.admission.is_removed(*id), !members.iter().any(|it| it.member_id == *id)));
-        let reduced = retain_required_replicas(ledger, stage_index, retain_replicas(&stays), &departing, &successors);
-        let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(stage_index, replicas).is_ok();
+        let reduced = retain_required_replicas(ledger, retain_replicas(&stays), &departing, &successors);
+        let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(replicas).is_ok();
         let replicas = reduced
             .into_iter()
             .chain(std::iter::once_with(|| retain_replicas(&|id| stays(id) || ledger.is_quorum_member(*id))))
@@ -391,17 +387,16 @@ fn list_holders(
     signers.chain(saved.stages[stage_index].holders.iter().copied()).collect()
 }
 
-/// Adds to the `staying` replicas those of `departing` that the stage cannot drop in this step, earlier ones first.
-/// Returns `None` if that is all of them, or if `successors` would lack a majority after the last step.
+/// Adds to the `staying` replicas those of `departing` that the stage cannot drop, earlier ones first.
+/// Returns `None` if that is all of them, or if `successors` would lack a majority.
 fn retain_required_replicas(
     ledger: &Ledger,
-    stage_index: usize,
     staying: BTreeSet<MemberId>,
     departing: &[MemberId],
     successors: &BTreeSet<MemberId>,
 ) -> Option<BTreeSet<MemberId>> {
     // A smaller set could not save either, and would only forget who holds the stage.
-    let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
+    let min_size = 2;
     let count_operators = |replicas: &BTreeSet<_>| ledger.count_votes(replicas, replicas).0;
     let mut replicas = staying;
     for member_id in departing {
@@ -412,12 +407,6 @@ fn retain_required_replicas(
     }
     if count_operators(&replicas) < min_size || !contains_majority(ledger, successors, &replicas) {
         return None;
-    }
-    // A majority of the voters must remain to sign the change, so many departures take several steps.
-    for member_id in departing.iter().filter(|member_id| ledger.is_voter(**member_id)) {
-        if ledger.check_replica_admission(stage_index, &replicas).is_err() {
-            replicas.insert(*member_id);
-        }
     }
     departing.iter().any(|member_id| !replicas.contains(member_id)).then_some(replicas)
 }

@@ -5,7 +5,6 @@ mod announcement;
 mod broken_links;
 mod certificates;
 mod clone_detector;
-mod confirmation;
 mod coordinator;
 mod coordinator_route;
 mod delay_monitor;
@@ -28,16 +27,12 @@ mod stage_metrics;
 mod stage_summary;
 mod standby_links;
 mod succession;
-mod voter_survey;
-mod witnesses;
 mod work_limits;
 
 use std::time::Duration;
 
-pub(crate) use self::announcement::read_stored_announcement;
 pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
-pub(crate) use self::confirmation::LedgerConfirmer;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::coordinator_route::{ProposalRouter, is_bulk_command, relay_bulk_commands};
 pub(crate) use self::delay_monitor::DelayMonitor;
@@ -51,8 +46,6 @@ pub(crate) use self::removals::{describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
 pub(crate) use self::standby_links::StandbyLinks;
-pub(crate) use self::voter_survey::VoterSurvey;
-pub(crate) use self::witnesses::{PendingReports, TOLERATED_OLD_DISK_COUNT, WitnessSurvey};
 
 /// The period of heartbeats and stage reports. A change that a commit waits for is sent at once.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(240);

@@ -12,13 +12,13 @@ const OUTAGE_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// Adds the reasons for an outage that has lasted for `duration`.
 pub(crate) fn describe_outage(status: &mut Status, ledger: &Ledger, duration: Duration) {
-    let reason = "no coordinator is reachable; it needs a majority of the replicas of stage 0";
+    let reason = "no coordinator is reachable; it needs a replica of stage 0 and a quorum of the validators";
     status.wait_reasons.insert(0, reason.to_owned());
     status.is_availability_unknown = true;
     if duration < OUTAGE_THRESHOLD || status.ledger_index == 0 {
         return;
     }
-    // Without a coordinator, the ledger cannot record that a voter has failed.
+    // Without a coordinator, the ledger cannot record that a replica has failed.
     (status.stages[0].available_replica_count, status.stages[0].available_quorum_replica_count) = (0, 0);
     status.stages[0].members.iter_mut().for_each(|member| member.is_available = false);
     if !status.is_registered {
@@ -27,21 +27,19 @@ pub(crate) fn describe_outage(status: &mut Status, ledger: &Ledger, duration: Du
             .wait_reasons
             .push(format!("the run has not confirmed this node's ledger, so it may have saved steps after {step}"));
     }
-    let condition = if ledger.get_voter_ids().count() == 1 {
-        "its sole voter runs and has a quorum of witnesses, in which the replicas that a recovery has found lost do not \
-         count; otherwise"
-    } else {
-        "the missing voters return; if they or their disks are lost for good,"
-    };
+    let committee = ledger.get_committee();
     status.wait_reasons.push(format!(
-        "the run resumes when {condition} the founders can continue it with `shapeshift propose recover`"
+        "the run resumes when {} of its {} validators run, which are the vetted replicas of its first stages; if they or \
+         their disks are lost for good, the founders can continue it with `shapeshift propose recover`",
+        committee.get_quorum(),
+        committee.get_validators().len()
     ));
 }
 
-/// Adds the reason for an outage in which consensus has a `leader`, so that no voter is missing for a majority.
+/// Adds the reason for an outage in which consensus has a `leader`, so that no validator is missing for a quorum.
 pub(crate) fn describe_late_coordinator(status: &mut Status, leader: PublicKey) {
     let reason = format!(
-        "no coordinator answers in time, although the voters have elected {leader}; if this lasts, check the load and \
+        "no coordinator answers in time, although the validators have chosen {leader}; if this lasts, check the load and \
          the links of that node"
     );
     status.wait_reasons.insert(0, reason);

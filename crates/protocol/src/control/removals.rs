@@ -1,4 +1,4 @@
-//! Withholds a removal or a revocation while it would take the ledger's majority, or the last copies of the saved version or
+//! Withholds a removal or a revocation while it would take the validators' quorum, or the last copies of the saved version or
 //! a checkpoint. A revocation also waits for another source of each dataset. Its target exits at the entry.
 
 use std::collections::BTreeSet;
@@ -6,17 +6,15 @@ use std::time::{Duration, Instant};
 
 use super::handover::{describe_copy_shortage, describe_dataset_shortage};
 use super::membership::{Membership, ReceivedReport};
-use super::voter_survey::VoterSurvey;
 use crate::context::Context;
-use crate::io::SettledVoters;
-use crate::ledger::admission::{AdmissionCommand, FounderAction, MINIMUM_VOTER_COUNT, Proposal};
+use crate::ledger::admission::{AdmissionCommand, FounderAction, Proposal};
 use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, Ledger, MemberId};
 
 /// Submitters repeat the proposals beyond this count.
 const MAX_REMOVAL_COUNT: usize = 256;
-/// A removal that keeps a majority waits at most this long for its target's eviction, which the target could obstruct.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A validator's removal waits at most this long for the ratification of the previous change of the committee.
+const RATIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the members that `proposal` removes.
 pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTreeSet<MemberId> {
@@ -38,7 +36,7 @@ pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTre
 
 /// Says why the removal of `targets` is withheld, if the ledger shows it.
 pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
-    describe_majority_wait(ledger, targets).or_else(|| {
+    describe_quorum_wait(ledger, targets).or_else(|| {
         let key = ledger.members[targets.iter().find(|id| ledger.admission.is_active(**id))?].public_key;
         if let Some(shortage) = describe_copy_shortage(ledger, targets, &BTreeSet::new(), &BTreeSet::new()) {
             return Some(format!("the removal of member {key} waits, because without it {shortage}"));
@@ -48,15 +46,14 @@ pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId
     })
 }
 
-fn describe_majority_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
-    let voter = ledger.get_voter_ids().find(|voter| targets.contains(voter) && !ledger.admission.is_removed(*voter))?;
-    let remaining = ledger.get_voter_ids().filter(|id| !targets.contains(id) && ledger.is_live(*id)).collect();
-    let (vote_count, majority_size) = ledger.count_votes(&remaining, &ledger.replicas[0]);
-    (vote_count < majority_size).then(|| {
+fn describe_quorum_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
+    let validator = ledger.list_validators().find(|member_id| targets.contains(member_id))?;
+    let (vote_count, quorum) = ledger.count_votes_after_removal(targets, |id| ledger.is_live(id));
+    (vote_count < quorum).then(|| {
         format!(
-            "the removal of voter {} waits, because the ledger would keep {vote_count} of the {majority_size} \
-             reachable voters that it needs; stage 0 needs another vetted machine",
-            ledger.members[&voter].public_key
+            "the removal of validator {} waits, because the ledger would keep {vote_count} of the {quorum} reachable \
+             validators that it needs",
+            ledger.members[&validator].public_key
         )
     })
 }
@@ -65,17 +62,13 @@ struct Removal {
     proposal: Box<Proposal>,
     unix_time: u64,
     targets: BTreeSet<MemberId>,
-    /// Since when the removal would keep a majority.
-    majority_time: Option<Instant>,
+    /// Since when the removal would keep a quorum.
+    quorum_time: Option<Instant>,
     /// Whether the stage still needs a copy that one of `targets` holds.
     awaits_copies: bool,
 }
 
 impl Removal {
-    fn get_stage_index(&self, ledger: &Ledger) -> Option<usize> {
-        ledger.get_member_stage(*self.targets.first()?)
-    }
-
     fn into_command(self) -> Command {
         AdmissionCommand::Execute { proposal: self.proposal, unix_time: self.unix_time }.into()
     }
@@ -84,7 +77,6 @@ impl Removal {
 #[derive(Default)]
 pub(super) struct PendingRemovals {
     removals: Vec<Removal>,
-    pub voter_survey: VoterSurvey,
 }
 
 impl PendingRemovals {
@@ -107,7 +99,7 @@ impl PendingRemovals {
                 proposal: proposal.clone(),
                 unix_time: *unix_time,
                 targets,
-                majority_time: None,
+                quorum_time: None,
                 awaits_copies: false,
             });
         }
@@ -145,81 +137,33 @@ impl PendingRemovals {
         }
     }
 
-    /// Returns one removal that may follow the commands of `entry`, and lets the targets of the others leave.
+    /// Returns one removal that may follow the commands of `entry`.
     pub fn take_safe_removal(
         &mut self,
-        context: &mut Context,
-        membership: &mut Membership,
+        context: &Context,
+        membership: &Membership,
         entry: &[Submission],
     ) -> Option<Command> {
         if self.removals.is_empty() {
-            membership.removal_targets.clear();
             return None;
         }
         let Context { ledger, now, .. } = *context;
         self.check_copies(context, membership);
-        let ready = self.removals.iter().filter(|removal| !removal.awaits_copies);
-        let ready_targets = BTreeSet::from_iter(ready.flat_map(|removal| &removal.targets).copied());
-        membership.removal_targets.retain(|id| ready_targets.contains(id));
-        let needs_no_votes = |removal: &Removal| !removal.awaits_copies && removal.get_stage_index(ledger) != Some(0);
-        if let Some(index) = self.removals.iter().position(needs_no_votes) {
-            return Some(self.removals.remove(index).into_command());
-        }
-        self.voter_survey.send_due_request(context);
-        let settled = self.voter_survey.get_result(now)?;
-        let (_, received) = membership.get_reports(now).find(|(stage_index, _)| *stage_index == 0)?;
-        let members = received.report.members.iter();
+        let members = membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
         let members = members.filter(|member| !member.health.is_leaving && !member.health.has_storage_failed);
-        let successors =
-            members.clone().filter(|member| member.health.is_current || ledger.is_replica(member.member_id));
-        let successors = BTreeSet::from_iter(successors.map(|member| member.member_id));
-        let running: BTreeSet<_> =
-            members.map(|member| member.member_id).filter(|id| !ledger.admission.is_removed(*id)).collect();
-        let timeout = HANDOVER_TIMEOUT + context.environment.timeout_margin;
-        let index = self.removals.iter_mut().position(|Removal { targets, majority_time, awaits_copies, .. }| {
-            let spare_count = count_spare_votes(ledger, settled, entry, &running, targets);
-            let Some(spare_count) = spare_count.filter(|_| !*awaits_copies) else { return false };
-            let staying = &(&successors & &running) - targets;
-            // Without a spare vote, one crash before the voters have changed would stop a stage that can tolerate it.
-            let awaits_handover = (spare_count == 0 || has_evicted_witness(ledger, targets))
-                && ledger.count_votes(&staying, &staying).0 >= MINIMUM_VOTER_COUNT;
-            !awaits_handover || now - *majority_time.get_or_insert(now) >= timeout
-        });
-        let removal = index.map(|index| self.removals.remove(index));
-        // A report lists a crashed voter until its timeout, and an eviction would count that voter as a successor.
-        let silent_voters = settled.voters.difference(&settled.responders);
-        if !silent_voters.filter_map(|key| ledger.find_member_id(key)).any(|id| running.contains(&id)) {
-            membership.removal_targets = &ready_targets - removal.as_ref().map_or(&BTreeSet::new(), |it| &it.targets);
-        }
-        removal.map(Removal::into_command)
+        let running = BTreeSet::from_iter(members.map(|member| member.member_id));
+        let changes_replicas = entry.iter().any(|it| matches!(it.command, Command::SetReplicas { .. }));
+        let timeout = RATIFICATION_TIMEOUT + context.environment.timeout_margin;
+        let index = self.removals.iter_mut().position(|Removal { targets, quorum_time, awaits_copies, .. }| {
+            if *awaits_copies || changes_replicas || !targets.iter().any(|id| ledger.is_validator(*id)) {
+                return !*awaits_copies && !changes_replicas;
+            }
+            let (vote_count, quorum) = ledger.count_votes_after_removal(targets, |id| running.contains(&id));
+            // A removed validator signs nothing, so several removals at once could stop all ratifications.
+            vote_count >= quorum
+                && (ledger.ratifications.get_pending_index().is_none()
+                    || now - *quorum_time.get_or_insert(now) >= timeout)
+        })?;
+        Some(self.removals.remove(index).into_command())
     }
-}
-
-/// Whether one of `targets` belongs to a replaced set of stage 0 that has yet to confirm its replacement.
-fn has_evicted_witness(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> bool {
-    let sets = ledger.get_witness_sets();
-    targets.iter().any(|id| !ledger.is_replica(*id) && sets.list_members(0).contains(id))
-}
-
-/// Returns by how many votes the `running` members other than `targets` exceed a majority of the voters in consensus, in
-/// the ledger, and in the replica set that `entry` proposes. Returns `None` if they lack one of these majorities.
-fn count_spare_votes(
-    ledger: &Ledger,
-    settled: &SettledVoters,
-    entry: &[Submission],
-    running: &BTreeSet<MemberId>,
-    targets: &BTreeSet<MemberId>,
-) -> Option<usize> {
-    if !targets.iter().any(|id| ledger.is_replica(*id) || settled.contains_member(ledger, *id)) {
-        return Some(usize::MAX);
-    }
-    let remaining = running - targets;
-    let proposed_sets = entry.iter().filter_map(|submission| match &submission.command {
-        Command::SetReplicas { stage_index: 0, replicas, .. } => Some(replicas),
-        _ => None,
-    });
-    let vote_counts =
-        proposed_sets.chain([&ledger.replicas[0]]).map(|replicas| ledger.count_votes(&remaining, replicas));
-    let vote_counts = vote_counts.chain([settled.count_remaining_votes(ledger, |id| remaining.contains(&id))]);
-    vote_counts.map(|(vote_count, majority_size)| vote_count.checked_sub(majority_size)).min().flatten()
 }

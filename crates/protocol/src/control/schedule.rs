@@ -180,8 +180,7 @@ impl Schedule {
             return None;
         }
         if ledger.saved.is_none() {
-            let has_voter_chain = ledger.next_epoch > 0 || ledger.get_voter_set_difference().is_empty();
-            return (ledger.is_formed() && has_voter_chain).then(|| begin(0));
+            return ledger.is_formed().then(|| begin(0));
         }
         let step_duration = self.step_duration.filter(|_| waits_for_step).unwrap_or_default();
         let get_after_step =

@@ -3,7 +3,6 @@
 //! It covers the hash chain of all entries and the digest of the serialized state. One signature therefore
 //! authenticates any number of entries that end at that state, and also a snapshot of it.
 
-use crate::context::Gate;
 use crate::encoding::DecodeError;
 use crate::identity::{PublicKey, Signer};
 use crate::ledger::{Ledger, MemberId, extend_history};
@@ -35,12 +34,7 @@ impl Endorsement {
     pub fn new(ledger: &Ledger, signer_id: MemberId, signer: &Signer) -> Self {
         let state_digest = ledger.compute_state_digest();
         let content = (ledger.get_run_id(), ledger.index, ledger.history_digest, state_digest);
-        Self {
-            signer: signer_id,
-            state_digest,
-            signature: signer.sign(ENDORSEMENT_DOMAIN, &content),
-            certificate: None,
-        }
+        Self { signer: signer_id, state_digest, signature: signer.sign(ENDORSEMENT_DOMAIN, &content) }
     }
 
     fn verify_signature(
@@ -92,9 +86,8 @@ impl Snapshot {
         decoded: &Ledger,
         run_id: [u8; 32],
         current: Option<&Ledger>,
-        gate: &mut Gate,
     ) -> Result<(), EndorsementError> {
-        let Endorsement { signer, state_digest, ref certificate, .. } = self.endorsement;
+        let Endorsement { signer, state_digest, .. } = self.endorsement;
         let index = decoded.index;
         if decoded.genesis.get_run_id() != run_id {
             return Err(EndorsementError::WrongRun { received: decoded.genesis.get_run_id(), expected: run_id });
@@ -104,7 +97,9 @@ impl Snapshot {
             return Err(EndorsementError::InvalidSignature { index, signer });
         }
         self.endorsement.verify_signature(identity, run_id, index, decoded.history_digest)?;
-        let is_authorized = gate.verify_snapshot_signer(current, decoded, identity, certificate.as_deref());
+        let is_authorized = decoded.verify_generation(current)
+            && (current.is_some_and(|it| it.is_voter(signer))
+                || (decoded.is_voter(signer) && decoded.verify_ratifications(current).is_some()));
         is_authorized.then_some(()).ok_or(EndorsementError::NotVoter { index, signer })
     }
 }

@@ -19,14 +19,12 @@ pub use self::stored::{LEDGER_LOG_NAME, StoredLedger, StoredRecord, read_stored_
 pub(crate) use self::stored::{read_endorsed_ledger, read_last_copy, store_copy};
 pub(crate) use self::transfer::{SnapshotDownloads, SnapshotUploads, create_offer};
 use self::writer::LedgerWriter;
-pub(crate) use self::writer::MAX_UNSYNCED_ENTRY_COUNT;
 use crate::context::Environment;
 use crate::identity::PublicKey;
 use crate::io::ExitReason;
 use crate::ledger::{Command, Entry, Ledger, MemberId};
-use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, SnapshotKind};
+use crate::message::{Endorsement, EntryBatch, FeedMessage, Snapshot, SnapshotKind};
 
-const MAX_RECENT_STATE_COUNT: usize = 1024;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
 /// The tail must cover the time in which a peer copies the ledger, so it grows to an eighth of that, up to this size.
@@ -54,8 +52,6 @@ pub(crate) struct LedgerFeed {
     was_voter: bool,
     tail: VecDeque<Entry>,
     tail_byte_count: usize,
-    /// The latest states of the ledger, oldest first.
-    recent_states: VecDeque<LedgerStateId>,
     pub writer: LedgerWriter,
     claims: IndexClaims,
     /// When each recipient of an extended tail may get another.
@@ -65,7 +61,6 @@ pub(crate) struct LedgerFeed {
 impl LedgerFeed {
     pub fn new(environment: &mut Environment, member_id: MemberId, endorsed: EndorsedLedger) -> Self {
         let mut feed = Self {
-            recent_states: [LedgerStateId::from_ledger(&endorsed.ledger)].into(),
             ledger: endorsed.ledger,
             endorsement: endorsed.endorsement,
             member_id,
@@ -76,7 +71,7 @@ impl LedgerFeed {
             claims: IndexClaims::default(),
             resend_times: BTreeMap::new(),
         };
-        feed.flush_log(environment, false);
+        feed.flush_log(environment);
         feed
     }
 
@@ -126,9 +121,7 @@ impl LedgerFeed {
             }
             self.tail_byte_count += entry.bytes.len();
             self.tail.push_back(entry.clone());
-            self.recent_states.push_back(LedgerStateId::from_ledger(&self.ledger));
         }
-        self.recent_states.drain(..self.recent_states.len().saturating_sub(MAX_RECENT_STATE_COUNT));
         let max_tail_bytes = (self.writer.snapshot_byte_count / 8).clamp(MAX_TAIL_BYTES, MAX_EXTENDED_TAIL_BYTES);
         while self.tail_byte_count > max_tail_bytes {
             self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
@@ -137,21 +130,17 @@ impl LedgerFeed {
         // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
         let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
         self.writer.append_entries(environment, &self.ledger, (entries, &self.endorsement), sync);
-        self.flush_log(environment, false);
+        self.flush_log(environment);
         Ok(())
     }
 
     /// Decodes `snapshot`, and returns its ledger if that is newer than this node's or conflicts with it.
-    pub fn verify_snapshot(
-        &self,
-        environment: &mut Environment,
-        snapshot: &Snapshot,
-    ) -> Result<Option<EndorsedLedger>, EndorsementError> {
+    pub fn verify_snapshot(&self, snapshot: &Snapshot) -> Result<Option<EndorsedLedger>, EndorsementError> {
         let ledger = Ledger::from_bytes(&snapshot.bytes)?;
         if ledger.index <= self.ledger.index && !ledger.conflicts_with(&self.ledger) {
             return Ok(None);
         }
-        snapshot.verify(&ledger, self.ledger.get_run_id(), Some(&self.ledger), &mut environment.gate)?;
+        snapshot.verify(&ledger, self.ledger.get_run_id(), Some(&self.ledger))?;
         Ok(Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement.clone()) }))
     }
 
@@ -167,13 +156,8 @@ impl LedgerFeed {
     }
 
     /// See [`LedgerWriter::flush_log`].
-    pub fn flush_log(&mut self, environment: &mut Environment, is_sync_requested: bool) {
-        self.writer.flush_log(environment, (&self.ledger, &self.endorsement), is_sync_requested);
-    }
-
-    /// Whether the ledger is in `state`, or has recently been.
-    pub fn has_recent_state(&self, state: LedgerStateId) -> bool {
-        self.recent_states.binary_search(&state).is_ok()
+    pub fn flush_log(&mut self, environment: &mut Environment) {
+        self.writer.flush_log(environment, (&self.ledger, &self.endorsement));
     }
 
     /// Returns an endorsement of the present state. A voter signs one unless it has another voter's.
@@ -184,10 +168,7 @@ impl LedgerFeed {
             None => self.was_voter || ledger.is_voter(self.member_id),
         };
         if should_sign {
-            let is_in_chain = ledger.admission.get_voters().contains(&environment.public_key);
-            let certificate = environment.gate.get_own_certificate().filter(|_| !is_in_chain).cloned().map(Box::new);
-            let endorsement = Endorsement::new(ledger, self.member_id, &environment.signer);
-            self.endorsement = Some(Endorsement { certificate, ..endorsement });
+            self.endorsement = Some(Endorsement::new(ledger, self.member_id, &environment.signer));
         }
         self.endorsement.clone()
     }

@@ -15,9 +15,9 @@ use crate::version::Position;
 const MAX_STORED_ENTRY_COUNT: usize = 256;
 /// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
 const MAX_STORAGE_BACKLOG: u64 = 64;
-/// A node is a witness of an entry across a power loss after this delay, or after this many more entries.
+/// An entry survives a power loss after this delay, or after this many more entries.
 const MAX_SYNC_DELAY: Duration = Duration::from_secs(1);
-pub(crate) const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
+const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -59,14 +59,8 @@ impl LedgerWriter {
         );
     }
 
-    /// Replaces a log that lacks entries, and syncs entries that are overdue or required. With `is_sync_requested`, it
-    /// also syncs if that delays no other write.
-    pub fn flush_log(
-        &mut self,
-        environment: &mut Environment,
-        (ledger, endorsement): (&Ledger, &Option<Endorsement>),
-        is_sync_requested: bool,
-    ) {
+    /// Replaces a log that lacks entries, and syncs entries that are overdue or required.
+    pub fn flush_log(&mut self, environment: &mut Environment, (ledger, endorsement): (&Ledger, &Option<Endorsement>)) {
         let (now, backlog) = (environment.now, environment.get_storage_backlog());
         if self.stored_entry_count.is_none() {
             if backlog <= MAX_STORAGE_BACKLOG && self.retry_time.is_none_or(|time| now >= time) {
@@ -77,9 +71,7 @@ impl LedgerWriter {
                 self.write_record(environment, ledger, &record, Some(ledger.index));
             }
         } else if let Some((write_time, _)) = self.unsynced
-            && (now - write_time >= MAX_SYNC_DELAY
-                || environment.ledger_log.required_index > self.synced_index
-                || (is_sync_requested && backlog == 0))
+            && (now - write_time >= MAX_SYNC_DELAY || environment.ledger_log.required_index > self.synced_index)
         {
             self.write_record(environment, ledger, &StoredRecord::Entries(Vec::new(), None), Some(ledger.index));
         }

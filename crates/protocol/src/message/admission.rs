@@ -6,12 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Priority, Snapshot, SnapshotKind, SnapshotTransfer};
 use crate::genesis::{Contact, Genesis};
-use crate::identity::Signature;
 use crate::introduction::IntroductionDetails;
-use crate::ledger::MemberId;
-use crate::ledger::admission::{
-    Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, Redemption,
-};
+use crate::ledger::admission::{Certificate, InvitationError, MachineClaim, Proposal, Redemption};
 use crate::ledger::serving::FinalCharges;
 use crate::message::Message;
 
@@ -47,9 +43,6 @@ pub enum AdmissionMessage {
     Ledger(Box<Snapshot>),
     /// The answer to any message from a removed identity: the proposal that removed it.
     Removed(Box<Proposal>),
-    /// Asks a voter for the voters' part of the sender's certificate.
-    AttestationRequest,
-    Attestation(Box<Attestation>),
     /// Asks a peer for its certificate.
     CertificateRequest,
     Certificate(Box<Certificate>),
@@ -60,8 +53,6 @@ pub enum AdmissionMessage {
     NoVacancy {
         open_limit: usize,
     },
-    /// The answer to a voter's `CertificateRequest` from a vetted replica that has lost its certificate.
-    Vetting(Box<Redemption>),
     SnapshotTransfer(SnapshotKind, SnapshotTransfer),
     /// To a voter, from a temporary identity of a gateway's replaced process.
     FinalCharges(Box<FinalCharges>),
@@ -71,37 +62,13 @@ pub enum AdmissionMessage {
     },
 }
 
-/// A message between voters. Pledges also go to witnesses.
+/// A message between validators about the draw.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum VoterMessage {
     /// The sender has proposed its commitment for this round of the draw.
-    Committed {
-        round: u64,
-    },
+    Committed { round: u64 },
     /// The sender's secret, so that the coordinator cannot claim that it was withheld.
-    Secret {
-        round: u64,
-        secret: [u8; 32],
-    },
-    /// Asks for a signature over the assignments that the receiver's ledger has for `member_ids`.
-    SignatureRequest {
-        voter_set_index: usize,
-        member_ids: Vec<MemberId>,
-    },
-    BatchSignature {
-        root: [u8; 32],
-        signature: Signature,
-    },
-    /// The assignments that the sender is about to sign, or with `round` 0, a part of all that it has recorded.
-    Pledge {
-        round: u64,
-        assignments: Vec<Assignment>,
-    },
-    /// The pledged assignments that contradict the sender's records.
-    PledgeReply {
-        round: u64,
-        conflicts: Vec<Assignment>,
-    },
+    Secret { round: u64, secret: [u8; 32] },
 }
 
 impl AdmissionMessage {
@@ -109,7 +76,6 @@ impl AdmissionMessage {
         match self {
             Self::Ledger(_) => Priority::Serving,
             Self::SnapshotTransfer(_, SnapshotTransfer::Chunk { .. }) => Priority::Bulk,
-            Self::Voter(VoterMessage::Pledge { round: 0, .. }) => Priority::Bulk,
             _ => Priority::Control,
         }
     }

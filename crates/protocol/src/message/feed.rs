@@ -3,10 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::CoordinatorAnnouncement;
 use crate::identity::Signature;
-use crate::ledger::admission::Certificate;
-use crate::ledger::{Entry, Ledger, Lineage, MemberId};
+use crate::ledger::{Entry, Lineage, MemberId};
 use crate::version::Digest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,36 +17,10 @@ pub enum FeedMessage {
     SnapshotRequest,
     Entries(Box<EntryBatch>),
     Snapshot(Box<Snapshot>),
-    /// A restarted voter asks what the recipient knows to be committed.
-    WitnessRequest {
-        survey_id: u64,
-    },
-    WitnessReport(Box<WitnessReport>),
     /// The sender has stopped because of a fork. It answers a `SnapshotRequest` with both ledgers.
     ForkNotice {
         generation_number: u64,
     },
-    /// Asks for `Durable` once the recipient's disk holds this state or a descendant.
-    DurabilityRequest(LedgerStateId),
-    Durable(LedgerStateId),
-    /// Asks which side of a fork the recipient is on.
-    LineageRequest,
-    Lineage(Lineage),
-    /// Replaces `Durable` while the sender cannot rule out that its disk has lost a promise to a recovery.
-    DurableAfterRestart(LedgerStateId),
-}
-
-/// Identifies the ledger after one entry of one history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LedgerStateId {
-    pub index: u64,
-    pub history_digest: Digest,
-}
-
-impl LedgerStateId {
-    pub fn from_ledger(ledger: &Ledger) -> Self {
-        Self { index: ledger.index, history_digest: ledger.history_digest }
-    }
 }
 
 /// The statement of `signer` that a ledger state is committed.
@@ -58,8 +30,6 @@ pub struct Endorsement {
     /// The result of `Ledger::compute_state_digest`.
     pub state_digest: Digest,
     pub signature: Signature,
-    /// Present only if `signer` votes but is not in the voter chain yet, which happens while a run forms.
-    pub(crate) certificate: Option<Box<Certificate>>,
 }
 
 /// Consecutive entries, and the endorsement of the state after the last one.
@@ -118,16 +88,4 @@ impl SnapshotKind {
     pub(crate) fn is_for_restart(self) -> bool {
         matches!(self, Self::Restart | Self::Archive)
     }
-}
-
-/// What a member knew to be committed when it received the request of the survey `survey_id`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WitnessReport {
-    pub survey_id: u64,
-    pub ledger_index: u64,
-    /// The announcement with the highest term that the member has seen.
-    #[serde(rename = "hint")]
-    pub announcement: Option<CoordinatorAnnouncement>,
-    /// The member's ledger names its present process, so it is newer than anything that its disk may have lost.
-    pub is_registered: bool,
 }

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use super::{LEAVE_TIMEOUT, Participant};
 use crate::context::{Context, Environment};
-use crate::control::{VoterSurvey, describe_handover_wait, describe_removal_wait, list_removal_targets};
+use crate::control::{describe_handover_wait, describe_removal_wait, list_removal_targets};
 use crate::held_copies::{HeldDatasets, describe_sourceless_dataset};
-use crate::io::{SettledVoters, StoredContents};
+use crate::io::StoredContents;
 use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
 
@@ -25,9 +25,6 @@ pub(super) struct Departure {
     had_archives: bool,
     /// A copy of `Environment::held_datasets`.
     held_datasets: HeldDatasets,
-    /// Whether a ledger of this process has named it as a voter, so that consensus may still count on it.
-    was_voter: bool,
-    voter_survey: VoterSurvey,
     /// The targets of the last removal of a member that was submitted through this node, and when.
     submitted_removal: Option<(BTreeSet<MemberId>, Instant)>,
 }
@@ -49,33 +46,19 @@ impl Participant {
     /// Returns whether this node is leaving and may exit now.
     pub(super) fn advance_departure(&mut self, environment: &mut Environment) -> bool {
         self.departure.held_datasets.clone_from(&environment.held_datasets);
-        let context = &mut self.process.get_context(environment);
-        let Context { ledger, now, member_id, .. } = *context;
-        self.departure.was_voter |= ledger.is_consensus_member(member_id);
+        let (ledger, now, member_id) = (self.get_ledger(), environment.now, self.process.member_id);
         let Some(deadline) = self.leave_deadline else { return false };
-        if self.departure.was_voter && ledger.saved.is_some() {
-            self.departure.voter_survey.send_due_request(context);
-        }
-        let is_voter =
-            self.departure.voter_survey.get_result(now).is_some_and(|it| it.contains_member(ledger, member_id));
         let is_promotable = self.replica.follows_saved_version() && ledger.admission.is_active(member_id);
-        // The entry that has replaced a set is confirmed only with that set's members.
-        let is_witness = ledger.get_witness_sets().list_members(context.stage_index).contains(&member_id);
-        let has_waited = match (ledger.is_replica(member_id) || is_voter || is_witness, is_promotable) {
+        let is_signer = ledger.ratifications.awaits_signer(environment.public_key);
+        let has_waited = match (ledger.is_replica(member_id) || is_signer, is_promotable) {
             (true, _) => now >= deadline,
             (false, true) => now + LEAVE_TIMEOUT >= deadline + PROMOTION_TIMEOUT,
             (false, false) => true,
         };
-        has_waited && self.describe_handover_wait(now).is_none()
+        has_waited && self.describe_handover_wait().is_none()
     }
 
-    pub(super) fn record_settled_voters(&mut self, environment: &mut Environment, voters: Option<SettledVoters>) {
-        let context = &self.process.get_context(environment);
-        self.coordinator.iter_mut().for_each(|coordinator| coordinator.record_settled_voters(context, voters.clone()));
-        self.departure.voter_survey.record_result(context, voters);
-    }
-
-    pub(super) fn describe_handover_wait(&self, now: Instant) -> Option<String> {
+    pub(super) fn describe_handover_wait(&self) -> Option<String> {
         let held_datasets = &self.departure.held_datasets;
         let is_ledger_current = self.departure_barrier.is_passed;
         let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
@@ -88,8 +71,7 @@ impl Participant {
         self.describe_charge_wait()
             .or_else(|| describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current))
             .or_else(|| self.describe_dataset_wait(held_datasets))
-            .or_else(|| self.describe_vote_wait(now))
-            .or_else(|| self.describe_retirement_wait())
+            .or_else(|| self.describe_vote_wait())
     }
 
     /// Covers the shards that the ledger does not record, because this node is evicted or has not reported them yet.
@@ -115,32 +97,13 @@ impl Participant {
         (charge_count > 0).then(|| format!("the ledger has not committed the charges of {charge_count} answers"))
     }
 
-    /// Says why the confirmation that retires a replaced set may still need this node.
-    fn describe_retirement_wait(&self) -> Option<String> {
-        let ledger = self.get_ledger();
-        let sets = ledger.get_witness_sets();
-        let retirement_index = sets.find_retirement_index().filter(|_| ledger.saved.is_some())?;
-        sets.list_members(self.process.stage_index).contains(&self.process.member_id).then(|| {
-            format!("too few replicas have confirmed the change of a replica set at ledger index {retirement_index}")
-        })
-    }
-
-    /// Says why consensus may still need this node's vote.
-    fn describe_vote_wait(&self, now: Instant) -> Option<String> {
+    /// Says why the validators still need this node's vote.
+    fn describe_vote_wait(&self) -> Option<String> {
         let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
-        ledger.saved.as_ref().filter(|_| self.departure.was_voter)?;
-        let Some(settled) = self.departure.voter_survey.get_result(now) else {
-            return Some(
-                "no majority of the voters confirms that the ledger can continue without this node".to_owned(),
-            );
-        };
-        let is_voter = ledger.is_consensus_member(member_id) || settled.contains_member(ledger, member_id);
-        let (vote_count, majority_size) =
-            settled.count_remaining_votes(ledger, |id| id != member_id && ledger.is_live(id));
-        (is_voter && vote_count < majority_size).then(|| {
-            format!(
-                "without this node, the ledger has {vote_count} of the {majority_size} reachable voters that it needs"
-            )
+        ledger.saved.as_ref().filter(|_| ledger.is_validator(member_id))?;
+        let (vote_count, quorum) = ledger.count_validator_votes(|id| id != member_id && ledger.is_live(id));
+        (vote_count < quorum).then(|| {
+            format!("without this node, the ledger has {vote_count} of the {quorum} reachable validators that it needs")
         })
     }
 

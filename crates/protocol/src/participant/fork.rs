@@ -14,15 +14,13 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use super::Participant;
-use super::fork_survey::{ForkSurvey, Verdict};
 use crate::context::{Context, Environment};
 use crate::event::Event;
 use crate::feed::{EndorsedLedger, create_offer};
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, StorageRequest, StoredContents};
-use crate::ledger::{DeliveredHistory, Ledger, Lineage, MemberId};
+use crate::io::StoredContents;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapshot, SnapshotKind};
-use crate::recovery::announce_newer_addresses;
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
@@ -115,64 +113,13 @@ impl Participant {
     /// Stops this node alone, because its history cannot continue.
     pub(super) fn stop_at_fork(&mut self, environment: &mut Environment) {
         if self.fork.is_none() {
-            (self.fork, self.coordinator, self.witness_survey) = (Some(Fork::new(None)), None, None);
+            (self.fork, self.coordinator) = (Some(Fork::new(None)), None);
             self.group.announcements.set_consensus_leader(&self.process.get_context(environment), None);
-            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(false));
         }
-    }
-
-    /// Handles the authentic ledger `other`, which `peer` has sent and which conflicts with this node's.
-    pub(super) fn handle_conflicting_ledger(
-        &mut self,
-        environment: &mut Environment,
-        peer: PublicKey,
-        other: EndorsedLedger,
-    ) {
-        // Ledgers without overlapping lineages do not show where they have split.
-        let has_known_split = other.ledger.get_lineage().conflicts_with(self.get_ledger().get_lineage());
-        let is_surveyed = self.has_recorded_fork() || self.has_fork_notice;
-        let is_other_restart = other.ledger.admission.has_rival_recovery(&self.get_ledger().admission)
-            || other.ledger.restart_seal != self.get_ledger().restart_seal;
-        if is_surveyed || is_other_restart || !has_known_split {
-            self.record_fork(environment, other);
-        } else if let Some(survey) = &mut self.fork_survey {
-            survey.replace_ledger(other, environment.now);
-        } else {
-            announce_newer_addresses(environment, self.process.feed.get_ledger(), &other.ledger);
-            self.fork_survey = Some(ForkSurvey::new(other, environment.now));
-            self.process.feed.answer_request(environment, peer, None);
-        }
-    }
-
-    /// Accepts the answers of members that only the other history has admitted, too.
-    pub(super) fn record_lineage(&mut self, peer: &PublicKey, lineage: Lineage) {
-        if let Some(survey) = &mut self.fork_survey
-            && let Some(member_id) =
-                survey.other.ledger.find_member_id(peer).or(self.process.feed.get_ledger().find_member_id(peer))
-        {
-            survey.record_lineage(member_id, lineage);
-        }
-    }
-
-    pub(super) fn advance_fork_survey(&mut self, environment: &mut Environment) {
-        self.fork_survey.take_if(|survey| self.fork.is_none() && survey.is_expired(environment.now));
-        let has_recorded_fork = self.has_recorded_fork();
-        let Some(survey) = &mut self.fork_survey else { return };
-        let verdict = survey.poll_verdict(&mut self.process.get_context(environment));
-        // A node's ledger index never decreases, so it waits until the other history is the longer one.
-        let is_other_longer = survey.other.ledger.index > self.process.feed.get_ledger().index;
-        let resolve_fork = match verdict {
-            None | Some(Verdict::Undecided | Verdict::OtherMayBeConfirmed) => return,
-            Some(Verdict::BothConfirmed) if has_recorded_fork => return,
-            Some(Verdict::BothConfirmed) => Self::record_fork,
-            Some(Verdict::OnlyOtherConfirmed) if is_other_longer => Self::set_history_aside,
-            Some(_) => return self.stop_at_fork(environment),
-        };
-        self.fork_survey.take().into_iter().for_each(|survey| resolve_fork(self, environment, survey.other));
     }
 
     /// Stops this node across restarts, and through its notices the run.
-    fn record_fork(&mut self, environment: &mut Environment, other: EndorsedLedger) {
+    pub(super) fn record_fork(&mut self, environment: &mut Environment, other: EndorsedLedger) {
         if !self.has_recorded_fork() {
             let ledger = self.get_ledger();
             let (saved, other_saved) = (ledger.get_saved_position(), other.ledger.get_saved_position());
@@ -182,18 +129,8 @@ impl Participant {
             environment.store_record(FORK_LOG_NAME, &record);
             environment.emit_event(Event::ForkDetected { saved, other_saved });
             self.stop_at_fork(environment);
-            (self.fork, self.fork_survey) = (Some(Fork::new(Some(record))), None);
+            self.fork = Some(Fork::new(Some(record)));
         }
-    }
-
-    fn set_history_aside(&mut self, environment: &mut Environment, other: EndorsedLedger) {
-        if self.has_recorded_fork() {
-            environment.store(StorageRequest::Delete { name: FORK_LOG_NAME.to_owned() });
-        }
-        environment.outbox.request_consensus(ConsensusRequest::DiscardLog);
-        self.stop_at_fork(environment);
-        self.delivered_history = DeliveredHistory::EMPTY;
-        self.replace_history(environment, other);
     }
 
     /// Handles every message but those of admission and recovery while this node is stopped.
@@ -217,12 +154,7 @@ impl Participant {
                     }
                 }
             }
-            Message::Feed(
-                message @ (FeedMessage::Snapshot(_)
-                | FeedMessage::ForkNotice { .. }
-                | FeedMessage::LineageRequest
-                | FeedMessage::Lineage(_)),
-            ) => {
+            Message::Feed(message @ (FeedMessage::Snapshot(_) | FeedMessage::ForkNotice { .. })) => {
                 self.handle_feed_message(environment, peer, sender, message);
             }
             _ => {}
@@ -256,8 +188,6 @@ impl Participant {
         if generation_number < self.get_ledger().get_generation_number() {
             self.process.feed.answer_request(environment, peer, None);
         } else if !self.has_recorded_fork() {
-            let ledger = self.get_ledger();
-            self.has_fork_notice |= ledger.find_member_id(&peer).is_some_and(|id| ledger.is_quorum_member(id));
             environment.send_public_message(peer, FeedMessage::SnapshotRequest);
         }
     }

@@ -2,13 +2,13 @@
 
 use super::{Participant, Process};
 use crate::context::{Context, Environment};
-use crate::control::{Coordinator, WitnessSurvey};
+use crate::control::Coordinator;
 use crate::event::{Event, omit_zero_loss};
 use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
-use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason};
+use crate::io::{ConsensusEvent, ExitReason};
 use crate::ledger::{Command, DeliveredHistory, Entry, Ledger, MemberId};
-use crate::message::{Endorsement, EntryBatch, FeedMessage, Message, Snapshot, WitnessReport};
+use crate::message::{Endorsement, EntryBatch, FeedMessage, Message, Snapshot};
 
 impl Participant {
     pub(super) fn handle_feed_message(
@@ -22,51 +22,6 @@ impl Participant {
         match message {
             FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
             FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
-            FeedMessage::WitnessRequest { .. }
-                if sender_stage != 0 || self.recovery.is_generation_suspended(self.get_ledger(), environment.now) => {}
-            FeedMessage::WitnessRequest { survey_id } => {
-                let (ledger_index, announcement) =
-                    (self.get_ledger().index, self.group.announcements.get_witnessed_announcement());
-                if self.pending_reports.record_survey(sender, survey_id)
-                    && let Some(registration_count) = self.request_read_barrier()
-                {
-                    self.pending_reports.record_report(ledger_index, registration_count);
-                }
-                let report = WitnessReport { survey_id, ledger_index, announcement, is_registered: self.is_registered };
-                environment.send_public_message(peer, FeedMessage::WitnessReport(Box::new(report)));
-            }
-            FeedMessage::WitnessReport(report) => {
-                let Some(survey) = &mut self.witness_survey else { return };
-                if let Some(announcement) = report.announcement {
-                    self.group.announcements.handle_announcement(
-                        &mut self.process.get_context(environment),
-                        sender,
-                        announcement,
-                    );
-                }
-                self.process.feed.observe_peer_index(environment, peer, report.ledger_index);
-                survey.record_report(sender, *report);
-            }
-            FeedMessage::LineageRequest => {
-                let lineage = self.pending_reports.get_attested_lineage(&self.process.get_context(environment));
-                environment.send_public_message(peer, FeedMessage::Lineage(lineage))
-            }
-            FeedMessage::Lineage(lineage) => {
-                let is_unexamined = self.coordinator.is_some() && self.fork_survey.is_none() && sender_stage == 0;
-                if is_unexamined && lineage.is_bounded() && lineage.conflicts_with(self.get_ledger().get_lineage()) {
-                    environment.send_public_message(peer, FeedMessage::SnapshotRequest);
-                }
-                self.record_lineage(&peer, lineage)
-            }
-            FeedMessage::DurabilityRequest(state) if self.get_ledger().compare_generation(state.index).is_gt() => {
-                self.recovery.send_handshake(&mut self.process.get_context(environment), peer, true);
-            }
-            FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),
-            FeedMessage::Durable(state) | FeedMessage::DurableAfterRestart(state) => {
-                let is_verified = matches!(message, FeedMessage::Durable(_));
-                self.confirmer.record_holder(&mut self.process.get_context(environment), sender, state, is_verified);
-                self.serving.handle_confirmation(&mut self.process.get_context(environment));
-            }
             _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {
                 environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
             }
@@ -106,10 +61,6 @@ impl Participant {
                 }
                 Err(error) => environment.reject_message(environment.public_key, error),
             },
-            ConsensusEvent::WitnessesRequired => {
-                self.witness_survey = Some(WitnessSurvey::new(&mut self.process.get_context(environment)));
-            }
-            ConsensusEvent::Voters(voters) => self.record_settled_voters(environment, voters),
             // A late event from the generation that a founders' recovery has ended.
             ConsensusEvent::Leader { term, .. } if term < self.get_ledger().get_generation().first_index => {}
             ConsensusEvent::Leader { peer, term } => {
@@ -119,7 +70,7 @@ impl Participant {
                 self.group.announcements.set_consensus_leader(&self.process.get_context(environment), leader);
                 self.coordinator = (member_id == Some(self.process.member_id)).then(|| {
                     environment.emit_event(Event::BecameCoordinator { term });
-                    Coordinator::new(ledger, term, environment.now, self.last_rotation.1)
+                    Coordinator::new(ledger, environment.now, self.last_rotation.1)
                 });
                 if self.coordinator.is_some() {
                     for (lead_id, report) in self.standby_reports.take_reports(environment.now) {
@@ -132,9 +83,9 @@ impl Participant {
     }
 
     pub(super) fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
-        match self.process.feed.verify_snapshot(environment, &snapshot) {
+        match self.process.feed.verify_snapshot(&snapshot) {
             Ok(Some(other)) if other.ledger.conflicts_with(self.get_ledger()) => {
-                self.handle_conflicting_ledger(environment, peer, other);
+                self.record_fork(environment, other);
             }
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}
@@ -210,8 +161,6 @@ impl Participant {
         if self.last_rotation.0 != rotation_count {
             self.last_rotation = (rotation_count, context.now);
         }
-        self.pending_reports.handle_ledger_change(context);
-        self.confirmer.handle_ledger_change(context);
         self.admission.handle_ledger_change(context);
         self.recovery.handle_ledger_change(context);
         self.serving.handle_ledger_change(context, |version| self.replica.find_weights(version));
@@ -219,24 +168,6 @@ impl Participant {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_ledger_change(context);
         }
-        let ledger_index = ledger.index;
-        self.record_witness(environment, ledger_index);
         self.advance_control(environment);
-    }
-
-    /// Tells consensus that an entry is committed, so that a voter with an old disk cannot help to lose it.
-    fn record_witness(&mut self, environment: &mut Environment, index: u64) {
-        if self.process.stage_index == 0 && index > self.witnessed_index {
-            self.witnessed_index = index;
-            environment.outbox.request_consensus(ConsensusRequest::SetWitnessedIndex(index));
-        }
-    }
-
-    pub(super) fn advance_witness_survey(&mut self, environment: &mut Environment) {
-        let context = &mut self.process.get_context(environment);
-        if self.witness_survey.take_if(|survey| survey.describe_wait(context.ledger).is_none()).is_some() {
-            context.environment.outbox.request_consensus(ConsensusRequest::ConfirmWitnessQuorum);
-        }
-        self.witness_survey.iter_mut().for_each(|survey| survey.send_requests(context));
     }
 }

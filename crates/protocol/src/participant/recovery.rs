@@ -6,7 +6,7 @@ use super::Participant;
 use crate::context::Environment;
 use crate::feed::{EndorsedLedger, create_offer};
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, ExitReason};
+use crate::io::ExitReason;
 use crate::message::{RecoveryMessage, Snapshot, SnapshotKind};
 use crate::recovery::{CoordinatorContact, RecoveryOutcome};
 use crate::status::LedgerQueryResult;
@@ -40,13 +40,10 @@ impl Participant {
     pub(super) fn handle_recovery_outcome(&mut self, environment: &mut Environment, outcome: Option<RecoveryOutcome>) {
         let context = &mut self.process.get_context(environment);
         match outcome {
-            Some(RecoveryOutcome::SendReport { has_promised, peer, version }) => {
+            Some(RecoveryOutcome::SendReport { peer, version }) => {
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
-                let is_restarted = !self.is_registered || self.confirmer.needs_verification();
+                let is_restarted = !self.is_registered;
                 self.recovery.send_report(context, peer, retained_version, is_restarted);
-                if has_promised {
-                    self.confirmer.record_promise();
-                }
             }
             Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),
             Some(RecoveryOutcome::RequestLedger { peer, index }) => {
@@ -99,9 +96,7 @@ impl Participant {
             {
                 return self.request_exit(environment, ExitReason::AdmissionLost);
             }
-            (self.coordinator, self.witness_survey) = (None, None);
-            (self.fork, self.fork_survey, self.has_fork_notice) = (None, None, false);
-            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(true));
+            (self.coordinator, self.fork) = (None, None);
             // The new history may lack this process's registration, although no other has replaced it.
             self.is_registered &= self.process.get_context(environment).is_registered();
             self.address_book.clear();

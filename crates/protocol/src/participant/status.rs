@@ -20,19 +20,14 @@ impl Participant {
             is_registered: self.is_registered,
             is_lead: self.group.is_lead(),
             history_id: self.history_id,
-            confirmed_ledger_index: environment.confirmation.ledger_index,
-            confirmed_step: environment
-                .confirmation
-                .saved_position
-                .filter(|position| position.epoch >= ledger.checkpoints.timeline_epoch)
-                .map(|position| position.step),
+            confirmed_ledger_index: if self.is_registered { ledger.index } else { 0 },
+            confirmed_step: ledger.get_saved_position().filter(|_| self.is_registered).map(|position| position.step),
             is_coordinator: self.coordinator.is_some(),
             coordinator: coordinator.map(|member| member.public_key),
             serving: self.serving.get_status(ledger, environment),
             ..Status::from_ledger(ledger)
         };
         if !self.group.has_coordinator_contact(environment.now) {
-            status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
             status.wait_reasons.extend(self.describe_lost_ledger());
             match self.group.announcements.get_consensus_leader().and_then(|leader_id| ledger.members.get(&leader_id)) {
                 Some(leader) if !self.recovery.is_generation_suspended(ledger, environment.now) => {
@@ -46,7 +41,6 @@ impl Participant {
                 .warnings
                 .push("this node's event loop stalls repeatedly; check the machine's load and memory".into());
         }
-        status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));
         status.warnings.extend(self.false_evidence.as_ref().map(|(ledger_index, error)| {
             format!("the voters have refused a command of the coordinator in ledger entry {ledger_index}: {error}")
         }));
@@ -79,7 +73,7 @@ impl Participant {
         status.wait_reasons.extend(self.list_removal_waits(environment.now));
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);
-            status.handover_wait_reason = self.describe_handover_wait(environment.now);
+            status.handover_wait_reason = self.describe_handover_wait();
             status.wait_reasons.splice(..0, status.handover_wait_reason.clone());
         }
         status

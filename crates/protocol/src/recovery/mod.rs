@@ -20,7 +20,6 @@ mod suspension;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-pub(crate) use self::base::announce_newer_addresses;
 pub(crate) use self::handshakes::CoordinatorContact;
 use self::handshakes::{HandshakeSchedule, select_ledger_sources};
 use self::query::LedgerQuery;
@@ -51,9 +50,8 @@ pub(crate) fn check_recovery_records(contents: &StoredContents) -> Result<(), Re
 
 /// What the rest of the node must do after the role has handled an input.
 pub(crate) enum RecoveryOutcome {
-    /// Archive `version`, and call [`RecoveryRole::send_report`]. With `has_promised`, this process has just promised
-    /// to a restart that has not begun, so no earlier process can have ended that restart's generation.
-    SendReport { has_promised: bool, peer: PublicKey, version: Option<Version> },
+    /// Archive `version`, and call [`RecoveryRole::send_report`].
+    SendReport { peer: PublicKey, version: Option<Version> },
     /// The first voter of a restart asks for the present or the archived ledger.
     SendLedger { peer: PublicKey, is_archived: bool },
     /// `peer` claims a ledger with `index`, which supersedes this node's.
@@ -149,7 +147,7 @@ impl RecoveryRole {
         let is_first_voter = |proposal: &Proposal| proposal.get_recovery_voters().and_then(<[_]>::first) == Some(&peer);
         match message {
             RecoveryMessage::Query if is_member => {
-                return Some(RecoveryOutcome::SendReport { has_promised: false, peer, version: None });
+                return Some(RecoveryOutcome::SendReport { peer, version: None });
             }
             RecoveryMessage::Submit(proposal) if is_member => self.handle_submission(context, peer, *proposal),
             RecoveryMessage::Refused(refusal) => {
@@ -222,10 +220,10 @@ impl RecoveryRole {
         }
         if self.suspension.prepare_restart(context, proposal, requires_promise) {
             self.restart.take_if(|restart| restart.get_proposal().terms.id != proposal.terms.id);
-            return Some(RecoveryOutcome::SendReport { has_promised: requires_promise, peer, version });
+            return Some(RecoveryOutcome::SendReport { peer, version });
         }
         // The report shows which restart has used the generation.
-        Some(RecoveryOutcome::SendReport { has_promised: false, peer, version: None })
+        Some(RecoveryOutcome::SendReport { peer, version: None })
     }
 
     pub fn send_report(

@@ -104,7 +104,7 @@ impl Restart {
         let needs_known_ledger =
             self.base.get_ledger().is_some() || !self.terms.ledger.as_ref().is_some_and(is_named_voter);
         let known_ledger = needs_known_ledger.then(|| self.base.get_ledger().unwrap_or(own));
-        match snapshot.verify(&ledger, own.get_run_id(), known_ledger, &mut environment.gate) {
+        match snapshot.verify(&ledger, own.get_run_id(), known_ledger) {
             Err(error) => environment.reject_message(peer, error),
             // This node follows that generation through its handshakes.
             Ok(()) if ledger.get_generation_number() >= self.terms.generation => {}

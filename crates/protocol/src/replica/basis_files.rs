@@ -87,6 +87,8 @@ impl BasisFiles {
     }
 
     pub fn has_deletable_file(&self, context: &Context) -> bool {
-        self.files.values().any(|state| matches!(state, FileState::Unused(deletion) if deletion.is_permitted(context)))
+        self.files
+            .values()
+            .any(|state| matches!(state, FileState::Unused(deletion) if deletion.is_ledger_durable(context)))
     }
 }

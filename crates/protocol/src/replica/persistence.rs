@@ -369,7 +369,7 @@ impl Persistence {
         result: Result<(), String>,
     ) -> bool {
         let (Activity::Writing { request_id, .. } | Activity::WritingBases { request_id, .. }) = self.activity else {
-            return self.unused_segments.values().any(|deletion| deletion.is_permitted(context))
+            return self.unused_segments.values().any(|deletion| deletion.is_ledger_durable(context))
                 || self.basis_files.has_deletable_file(context);
         };
         if request_id != finished_id {

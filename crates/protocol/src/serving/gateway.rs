@@ -13,7 +13,6 @@ use shapeshift_data::GrammarError;
 
 pub(super) use self::admission::Slot;
 use self::admission::{QUEUE_TIMEOUT_FACTOR, find_client_id, select_payer_identities};
-use super::authority::Authority;
 use super::charge_replication::ChargeSender;
 use super::draft_jobs::DraftOutput;
 use super::draft_model::MAX_MODEL_ANSWER_COUNT;
@@ -35,7 +34,7 @@ use crate::context::{Context, Environment};
 use crate::inference::{Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use crate::ledger::MemberId;
 use crate::ledger::serving::{Lease, get_cache_bytes, get_row_bytes};
-use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
+use crate::message::{Chunk, ServingMessage, StreamId};
 use crate::metering::{ReservationRequest, TokenCounts};
 use crate::version::Position;
 
@@ -61,10 +60,7 @@ pub(super) struct Gateway {
     /// When the prefix caches are next checked for their expiry.
     cache_check_time: Option<Instant>,
     stream_count: u64,
-    /// Results, with their senders, from versions whose save is not confirmed yet.
-    deferred_results: Vec<(MemberId, Position, ChunkResult)>,
     pub lease: LeaseHolder,
-    authority: Authority,
     charge_sender: ChargeSender,
     pacing: Pacing,
     prompt_window: PromptWindow,
@@ -244,7 +240,6 @@ impl Gateway {
             slot,
             group_id,
             admission_time: context.now,
-            admission_index: ledger.index,
             progress_time: context.now,
             response_time: context.now,
             origin: None,
@@ -398,9 +393,6 @@ impl Gateway {
                 _ if context.now - request.progress_time <= timeout => return None,
                 (Phase::AwaitingFinish | Phase::Settling(_), _) => return None,
                 (Phase::Queued, _) => self.explain_queueing(context.ledger.get_config(), request),
-                (Phase::Running(_), _) if !self.authority.permits_request(request) => {
-                    ServingError::UnconfirmedLedger { timeout }
-                }
                 (Phase::AwaitingPin, None) => {
                     let group = self.requests.range(request.group_id..).map(|(_, other)| other);
                     let group = group.take_while(|other| other.group_id == request.group_id);
@@ -465,12 +457,6 @@ impl Gateway {
         self.charge_sender.send_charges(context, &self.requests);
         self.lease.stored_charges.store_charges(context, &self.requests);
         self.lease.propose_update(context, &mut self.requests, &self.prefix_caches);
-        // The confirmation overlaps a request's first traversal.
-        let confirmation = &mut context.environment.confirmation;
-        let confirmed = confirmation.saved_position;
-        confirmation.is_requested |= (self.requests.values())
-            .any(|request| matches!(request.phase, Phase::Running(position) if Some(position) > confirmed));
-        self.authority.renew_authority(confirmation, &self.requests);
         self.send_chunks(context, worker);
         worker.start_job(context);
     }
@@ -482,9 +468,9 @@ impl Gateway {
         let mut decoding_streams = Vec::new();
         let mut clients: BTreeMap<u64, ClientQueue> = BTreeMap::new();
         let mut answer_count = 0;
-        for (&request_id, request) in self.requests.iter().filter(|(_, request)| {
-            matches!(request.phase, Phase::Running(_)) && self.authority.permits_request(request)
-        }) {
+        for (&request_id, request) in
+            self.requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Running(_)))
+        {
             answer_count += usize::from(request.task.is_answer());
             let client = clients.entry(request.slot.client_id).or_default();
             for (stream_index, stream) in request.task.streams.iter().enumerate() {

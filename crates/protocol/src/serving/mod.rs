@@ -6,7 +6,6 @@
 //! take two routes of different operators, and the gateway accepts only what both attest.
 
 mod attestation;
-mod authority;
 mod charge_replication;
 mod compute;
 mod draft_jobs;
@@ -38,7 +37,6 @@ use std::time::{Duration, Instant};
 
 use shapeshift_data::Dataset;
 
-pub use self::authority::AUTHORITY_DURATION;
 use self::charge_replication::PeerCharges;
 pub(crate) use self::charge_replication::read_peer_charges;
 use self::compute::BatchOutput;
@@ -150,12 +148,6 @@ impl Serving {
             }
             _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this serving message")),
         }
-    }
-
-    /// Must run after the confirmed position may have changed.
-    pub fn handle_confirmation(&mut self, context: &mut Context) {
-        self.gateway.handle_deferred_results(context);
-        self.advance_gateway(context);
     }
 
     /// Must precede `handle_ledger_change` if the new ledger need not descend from the previous one.

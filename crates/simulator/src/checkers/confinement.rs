@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shapeshift_protocol::io::StorageRequest;
-use shapeshift_protocol::message::{AdmissionMessage, SeedMessage, StepBody, StepMessage, TransferMessage};
+use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TransferMessage};
 use shapeshift_protocol::{Ledger, Message};
 
 use super::{Checkers, Promise};
@@ -39,7 +39,6 @@ impl World {
     }
 
     pub(crate) fn check_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: &Message) {
-        self.record_attested_index(sender, message);
         if let Message::Step(StepMessage { body: StepBody::Shard(part), .. }) = message {
             self.statistics.delegated_sum_count += u64::from(part.delegation.is_some());
         }
@@ -80,10 +79,6 @@ impl World {
                     (present_stage.is_some() || *exposure.stages.entry(recipient).or_insert(stage) == stage)
                         && (stage == *boundary_index || (is_rotation && stage + 1 == *boundary_index))
                 })
-            }
-            // A certificate from an ended generation gives access to that stage.
-            Message::Admission(AdmissionMessage::Attestation(_)) if present_stage.is_none() => {
-                ended_stage.is_none_or(|stage| *exposure.stages.entry(recipient).or_insert(stage) == stage)
             }
             _ => true,
         };

@@ -3,23 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rand::Rng;
 use shapeshift_model::StageState;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::ledger::Save;
 use shapeshift_protocol::version::{Digest, Position, Version};
-use shapeshift_protocol::{Input, Ledger, StoredContents, restore_stored_version};
+use shapeshift_protocol::{Ledger, StoredContents, restore_stored_version};
 use shapeshift_storage::{FileSystem, read_contents};
 
 use super::Promise;
-use crate::PlantedBug;
 use crate::machine::MachineIndex;
 use crate::world::World;
 
 /// How many of the newest saved versions are looked for on a recovering disk.
 const MAX_DISK_LAG: usize = 8;
-/// The probability that a user queries some node in one world tick.
-const QUERY_PROBABILITY: f64 = 0.1;
 
 fn contains_version(models: &BTreeMap<Position, Vec<Arc<StageState>>>, stage_index: usize, version: Version) -> bool {
     models.get(&version.position).is_some_and(|stages| stages[stage_index].get_digest() == version.digest.0)
@@ -69,31 +65,12 @@ impl World {
         Some(stages)
     }
 
-    /// Acts as users do: queries a random node, and relies on whatever any node has confirmed.
-    pub(super) fn poll_confirmations(&mut self) {
-        if self.rng.random_bool(QUERY_PROBABILITY) {
-            let index = self.rng.random_range(0..self.machines.len());
-            self.handle_input(index, Input::ConfirmLedger);
-        }
-        let has_planted_bug = self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
-        for node in self.machines.iter().filter_map(|machine| Some(&machine.process.as_ref()?.node)) {
-            let unconfirmed = node.get_ledger().filter(|_| has_planted_bug);
-            let index = unconfirmed.map_or(node.get_confirmed_index(), |ledger| ledger.index);
-            self.checkers.reported_index = self.checkers.reported_index.max(index);
-        }
-        self.check_lost_confirmations();
-        self.check_abandoned_confirmations();
+    /// Acts as users do: relies on the ledger of every node.
+    pub(super) fn poll_ledgers(&mut self) {
+        let indices = (0..self.machines.len()).filter_map(|index| Some(self.get_node_ledger(index)?.index));
+        self.checkers.reported_index = indices.fold(self.checkers.reported_index, u64::max);
         let reported_save = self.checkers.save_indices.range(..=self.checkers.reported_index).next_back();
         self.checkers.reported_position = reported_save.map(|(_, position)| *position);
-    }
-
-    /// No node confirms an entry after a recovery has given it up.
-    fn check_abandoned_confirmations(&mut self) {
-        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        let mut confirmed_indices = processes.map(|process| process.node.get_confirmed_index());
-        if let Some(index) = confirmed_indices.find(|index| self.checkers.abandoned_indices.contains(index)) {
-            self.report_violation(Promise::Durability, format!("a node has confirmed the abandoned index {index}"));
-        }
     }
 
     /// After every deletion, a surviving machine of that stage still holds the saved version.

@@ -61,8 +61,6 @@ pub(crate) struct Checkers {
     pub reported_position: Option<Position>,
     /// The saved position after each entry that has changed it.
     save_indices: BTreeMap<u64, Position>,
-    /// The highest ledger index that each process has reported as synced, by machine and `Machine::generation`.
-    pub attested_indices: BTreeMap<(MachineIndex, u64), u64>,
     /// A restart has lost entries in a way that the consensus model cannot continue from.
     pub has_unmodeled_loss: bool,
     /// When each machine's ledger moved to a later generation. A `HistorySetAside` at that time consumes the entry.
@@ -103,7 +101,7 @@ impl World {
     pub(crate) fn advance_checkers(&mut self) {
         self.record_recovered_disks();
         self.check_ledger_copies();
-        self.poll_confirmations();
+        self.poll_ledgers();
         self.check_spooled_files();
         self.send_random_request();
         self.check_progress();

@@ -18,8 +18,6 @@ use crate::version::Position;
 const MAX_FAILURES_PER_VERSION: u32 = 3;
 /// After more consecutive failures, rebuilding the caches that a stream had before is no progress.
 const MAX_REBUILD_COUNT: u32 = 3;
-/// A result beyond this limit is dropped, and its stream times out.
-const MAX_DEFERRED_RESULT_COUNT: usize = 4096;
 
 impl Gateway {
     /// Follows a ledger that lacks entries of its predecessor, and fails the requests that have relied on that one.
@@ -46,14 +44,6 @@ impl Gateway {
         if request.phase != Phase::Running(position) {
             return context
                 .reject_message(sender, format_args!("a result for {position:?} is not of its request's version"));
-        }
-        if Some(position) > context.environment.confirmation.saved_position {
-            self.deferred_results
-                .retain(|(_, _, result)| self.open_streams.contains_key(&split_stream_number(result.stream_number).0));
-            if self.deferred_results.len() < MAX_DEFERRED_RESULT_COUNT {
-                self.deferred_results.push((sender, position, result));
-            }
-            return;
         }
         let stream = &mut request.task.streams[stream_index];
         let Some(attempt) = &mut stream.attempt else { return };
@@ -140,14 +130,6 @@ impl Gateway {
         }
         if is_stream_complete {
             self.close_stream(request_id, stream_index);
-        }
-    }
-
-    pub fn handle_deferred_results(&mut self, context: &mut Context) {
-        let confirmed = context.environment.confirmation.saved_position;
-        let results = self.deferred_results.extract_if(.., |(_, position, _)| Some(*position) <= confirmed);
-        for (sender, position, result) in results.collect::<Vec<_>>() {
-            self.handle_result(context, sender, position, result);
         }
     }
 

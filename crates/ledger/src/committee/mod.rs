@@ -1,0 +1,91 @@
+//! The validators, which order the ledger, and their ratifications (`docs/consensus.md`).
+
+mod ratification;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+pub use shapeshift_bft::Committee;
+use shapeshift_bft::{MAX_VALIDATOR_COUNT, NodeId, Stage};
+
+pub use self::ratification::Ratifications;
+use crate::identity::PublicKey;
+use crate::{Ledger, MemberId};
+
+/// The operators of this many stages validate. Four stages tolerate three faulty validators at any width.
+pub const VALIDATOR_STAGE_COUNT: usize = 4;
+
+fn list_keys(committee: &Committee) -> impl Iterator<Item = PublicKey> + Clone + '_ {
+    committee.get_validators().iter().map(|validator| PublicKey(validator.0))
+}
+
+impl Ledger {
+    /// While a run forms, its later stages may lack a quorum, so stage 0 orders the ledger alone.
+    fn count_validator_stages(&self) -> usize {
+        if self.next_epoch == 0 { 1 } else { self.get_stage_count().min(VALIDATOR_STAGE_COUNT) }
+    }
+
+    /// Omits the replicas without access, such as removed ones and those that a restart has found lost.
+    fn list_stage_validators(&self, stage_index: usize) -> impl Iterator<Item = MemberId> + Clone + '_ {
+        let replicas = self.get_quorum_replicas(stage_index).filter(|member_id| self.admission.is_active(*member_id));
+        replicas.take(MAX_VALIDATOR_COUNT / VALIDATOR_STAGE_COUNT)
+    }
+
+    pub fn list_validators(&self) -> impl Iterator<Item = MemberId> + Clone + '_ {
+        (0..self.count_validator_stages()).flat_map(|stage_index| self.list_stage_validators(stage_index))
+    }
+
+    pub fn is_validator(&self, member_id: MemberId) -> bool {
+        let stage_index = self.get_member_stage(member_id).filter(|index| *index < self.count_validator_stages());
+        stage_index.is_some_and(|stage_index| self.list_stage_validators(stage_index).any(|id| id == member_id))
+    }
+
+    /// Returns the committee that this state requires. A save quorum of each of its stages is a quorum of it.
+    pub fn get_committee(&self) -> Committee {
+        self.create_committee(&BTreeSet::new()).unwrap_or_else(|| self.ratifications.get_committee().clone())
+    }
+
+    /// Returns `None` if no validator remains without `excluded_ids`.
+    fn create_committee(&self, excluded_ids: &BTreeSet<MemberId>) -> Option<Committee> {
+        let create_stage = |stage_index| {
+            let members = self.list_stage_validators(stage_index).filter(|member_id| !excluded_ids.contains(member_id));
+            let validators = Vec::from_iter(members.map(|member_id| NodeId(self.members[&member_id].public_key.0)));
+            Stage { save_quorum: self.get_quorum_size(stage_index).min(validators.len()), validators }
+        };
+        let stages = Vec::from_iter((0..self.count_validator_stages()).map(create_stage));
+        let committee = match &stages[..] {
+            // A first voter that has lost its disk must not form a second run with one that has never started.
+            [Stage { validators, .. }] if self.index == 0 => Committee::new(validators.clone(), validators.len()),
+            _ => Committee::from_stages(&stages),
+        };
+        committee.ok()
+    }
+
+    /// Returns the number of validators that satisfy `is_counted`, and the size of a quorum.
+    pub fn count_validator_votes(&self, is_counted: impl Fn(MemberId) -> bool) -> (usize, usize) {
+        (self.list_validators().filter(|member_id| is_counted(*member_id)).count(), self.get_committee().get_quorum())
+    }
+
+    /// Like [`Self::count_validator_votes`], for the committee that the removal of `targets` leaves.
+    pub fn count_votes_after_removal(
+        &self,
+        targets: &BTreeSet<MemberId>,
+        is_counted: impl Fn(MemberId) -> bool,
+    ) -> (usize, usize) {
+        let vote_count = self.list_validators().filter(|id| !targets.contains(id) && is_counted(*id)).count();
+        (vote_count, self.create_committee(targets).map_or(1, |committee| committee.get_quorum()))
+    }
+
+    /// Whether no later entry is committed, or ever will be once the members that satisfy `has_answered` have stopped.
+    /// They have precommitted no such entry. Up to `f` of those that do not satisfy `is_current` may have an old disk.
+    pub fn rules_out_later_entries(
+        &self,
+        has_answered: impl Fn(MemberId) -> bool,
+        is_current: impl Fn(MemberId) -> bool,
+    ) -> bool {
+        let (silent_count, quorum) = self.count_validator_votes(|id| !has_answered(id));
+        let (restarted_count, _) = self.count_validator_votes(|id| has_answered(id) && !is_current(id));
+        silent_count + restarted_count.min(self.get_committee().get_fault_tolerance()) < quorum
+    }
+}

@@ -1,0 +1,1 @@
+//! Tests of the committee and its ratifications.

@@ -1,0 +1,47 @@
+//! A validator's part in ratifications: it signs the statement of its own ledger, once that ledger is durable.
+
+use std::time::Instant;
+
+use super::role::{RETRY_INTERVAL, take_timeout};
+use crate::context::Context;
+use crate::ledger::Ledger;
+
+#[derive(Default)]
+pub(super) struct Ratifier {
+    /// The ledger index of the pending statement.
+    pending_index: Option<u64>,
+    proposal_time: Option<Instant>,
+}
+
+impl Ratifier {
+    pub fn sign_pending_statement(&mut self, context: &mut Context) {
+        let (ratifications, environment) = (&context.ledger.ratifications, &mut *context.environment);
+        let is_awaited = ratifications.list_missing_signers().any(|signer| signer == environment.public_key);
+        let Some(index) = ratifications.get_pending_index().filter(|_| is_awaited) else { return };
+        if self.pending_index.replace(index) != Some(index) {
+            self.proposal_time = None;
+        }
+        environment.ledger_log.required_index = environment.ledger_log.required_index.max(index);
+        if environment.ledger_log.durable_index >= index
+            && take_timeout(&mut self.proposal_time, context.now, RETRY_INTERVAL + environment.timeout_margin)
+            && let Some(command) = context.ledger.sign_ratification(&environment.signer)
+        {
+            context.propose(command.into());
+        }
+    }
+}
+
+/// Says why no newcomer receives its stage, if too few validators of the last ratified committee are reachable.
+pub(super) fn describe_ratification_wait(ledger: &Ledger) -> Option<String> {
+    let committee = ledger.ratifications.get_committee();
+    let is_absent = |key: &_| ledger.find_member_id(key).is_none_or(|member_id| !ledger.is_live(member_id));
+    let absent_keys = Vec::from_iter(ledger.ratifications.list_missing_signers().filter(is_absent));
+    let (validator_count, required_count) = (committee.get_validators().len(), committee.get_supermajority());
+    (validator_count - absent_keys.len() < required_count).then(|| {
+        format!(
+            "newcomers wait, because their admission needs {required_count} of the last {validator_count} ratified \
+             validators, and these are absent: {}; start some of them, or use `shapeshift propose recover`",
+            Vec::from_iter(absent_keys.iter().map(ToString::to_string)).join(", ")
+        )
+    })
+}
