@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT};
 use crate::error::check_limit;
-use crate::{ChainPoint, Command, Committee, Digest, Error, NodeId, Signer, VoteSet, hash_commands};
+use crate::{ChainPoint, Command, Committee, Digest, Error, NodeId, Signer, VoteKind, VoteSet, hash_commands};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -14,7 +14,7 @@ pub struct Header {
     pub parent_digest: Digest,
     /// The median clock of a quorum that precommitted the parent, and at least the parent's time.
     pub unix_time_ms: u64,
-    /// The application's state before this block. A snapshot of the parent's height is verified against it.
+    /// The application's state after this block, so the block's certificate also authenticates a snapshot.
     pub state_digest: Digest,
     pub proposers: ProposerOrder,
     pub commands_digest: Digest,
@@ -32,11 +32,37 @@ pub struct ProposerOrder {
     /// The last validator that has replaced a failed proposer. Later rounds go to its successors in key order. No choice
     /// moves it, so faulty validators cannot keep the role among themselves.
     pub anchor: NodeId,
+    /// The height of the block that has given the role to `first`. It rises with every change and every failed round.
+    pub since_height: u64,
 }
 
 impl Header {
     pub fn compute_digest(&self) -> Digest {
         Digest::compute("header", self)
+    }
+
+    /// Checks that a quorum of `committee` has precommitted this header.
+    pub fn verify_certificate(
+        &self,
+        certificate: &VoteSet,
+        chain_id: Digest,
+        committee: &Committee,
+        signer: &dyn Signer,
+    ) -> Result<(), Error> {
+        certificate.check_commit(self.height, self.compute_digest(), committee)?;
+        certificate.verify_signatures(chain_id, committee, signer, |_| false)
+    }
+
+    /// Checks that a quorum of `committee` has prevoted this header in one round.
+    pub fn verify_prevotes(
+        &self,
+        prevotes: &VoteSet,
+        chain_id: Digest,
+        committee: &Committee,
+        signer: &dyn Signer,
+    ) -> Result<(), Error> {
+        prevotes.check_quorum(VoteKind::Prevote, self.height, self.compute_digest(), committee)?;
+        prevotes.verify_signatures(chain_id, committee, signer, |_| false)
     }
 }
 
@@ -81,8 +107,7 @@ impl Segment {
                 return Err(Error::InvalidSegment { height: parent.height });
             }
         }
-        self.certificate.check_commit(last.height, last.compute_digest(), committee)?;
-        self.certificate.verify_signatures(chain_id, committee, signer, |_| false)?;
+        last.verify_certificate(&self.certificate, chain_id, committee, signer)?;
         self.blocks.iter().try_for_each(|block| block.check_integrity())
     }
 
@@ -138,7 +163,7 @@ impl ChainTip {
             height: 0,
             digest: chain_id,
             unix_time_ms,
-            proposers: ProposerOrder { first: first_proposer, anchor: first_proposer },
+            proposers: ProposerOrder { first: first_proposer, anchor: first_proposer, since_height: 0 },
             committee,
             last_commit: None,
         }
@@ -150,12 +175,18 @@ impl ChainTip {
 
     /// Advances past `segment`, which must be verified and must extend this tip.
     pub fn apply_segment(&mut self, segment: &Segment) {
-        let Some(Block { header, .. }) = segment.blocks.last().map(Arc::as_ref) else { return };
+        if let Some(block) = segment.blocks.last() {
+            self.apply_header(&block.header, &segment.certificate);
+        }
+    }
+
+    /// Advances to the block with `header`, which this tip's committee has decided with `certificate`.
+    pub fn apply_header(&mut self, header: &Header, certificate: &VoteSet) {
         self.height = header.height;
         self.digest = header.compute_digest();
         self.unix_time_ms = header.unix_time_ms;
         self.proposers = header.proposers;
-        self.last_commit = Some((self.committee.clone(), segment.certificate.clone()));
+        self.last_commit = Some((self.committee.clone(), certificate.clone()));
         if let Some(committee) = &header.next_committee {
             self.committee = committee.clone();
         }
@@ -163,7 +194,7 @@ impl ChainTip {
 
     /// Returns the proposer of `round` at the next height.
     pub fn get_proposer(&self, round: u32) -> NodeId {
-        let (validators, ProposerOrder { first, anchor }) = (self.committee.get_validators(), self.proposers);
+        let (validators, ProposerOrder { first, anchor, .. }) = (self.committee.get_validators(), self.proposers);
         let get_validator = |index: usize| validators[index % validators.len()];
         let first = get_validator(validators.partition_point(|validator| *validator < first));
         let successor_index = validators.partition_point(|validator| *validator <= anchor);

@@ -16,7 +16,7 @@ pub enum Error {
     InvalidSignature { height: u64, round: u32 },
     #[error("the signature of a height report for nonce {nonce} is invalid")]
     InvalidHeightReport { nonce: u64 },
-    #[error("the certificate does not have {quorum} precommits for block {digest} at height {height}")]
+    #[error("the certificate does not have {quorum} votes for block {digest} at height {height}")]
     InvalidCertificate { height: u64, digest: Digest, quorum: usize },
     #[error(
         "the commands of the block at height {height} do not match its commands_digest, or their evidence its evidence_digest"

@@ -28,13 +28,18 @@ pub trait Application {
     /// otherwise it does not vote.
     fn has_private_state(&self) -> bool;
 
-    /// All nodes with the private state must return the same digest.
-    fn compute_state_digest(&self) -> Digest;
+    /// Returns what a next block with the valid `commands` would lead to.
+    fn preview_block(&self, commands: &[Command]) -> BlockResult;
 
     fn apply_block(&mut self, block: &Block);
+}
 
-    /// Returns the committee that the state requires. The next block announces it, and it decides the block after.
-    fn get_committee(&self) -> Committee;
+/// The application's state after a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockResult {
+    pub state_digest: Digest,
+    /// It decides the following block.
+    pub committee: Committee,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -31,7 +31,7 @@ pub use committee::{Committee, Stage};
 pub use config::{Config, MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT, MAX_EVIDENCE_BYTE_COUNT, MAX_VALIDATOR_COUNT};
 pub use engine::Engine;
 pub use error::Error;
-pub use host::{Application, Input, Outputs, Record, Step, Time};
+pub use host::{Application, BlockResult, Input, Outputs, Record, Step, Time};
 pub use message::{HeightQuery, HeightReport, Inventory, Message, Proposal};
 pub use misbehavior::{DoubleVote, Misbehavior};
 pub use ratification::{ChainPoint, Ratification};

@@ -3,13 +3,14 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 use shapeshift_formats::identity;
 
 const SIGNATURE_DOMAIN: &str = "shapeshift consensus";
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Digest(pub [u8; 32]);
+pub struct Digest(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 impl Digest {
     /// Hashes the encoding of `value`. Each type of value has its own `domain`.
@@ -33,7 +34,7 @@ impl fmt::Debug for Digest {
 
 /// A node's public key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub [u8; 32]);
+pub struct NodeId(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 impl fmt::Debug for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -43,7 +44,20 @@ impl fmt::Debug for NodeId {
 
 /// The `R` and `s` components of a signature.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "ByteArray<64>", into = "ByteArray<64>")]
 pub struct Signature(pub [[u8; 32]; 2]);
+
+impl From<ByteArray<64>> for Signature {
+    fn from(bytes: ByteArray<64>) -> Self {
+        Self([0, 32].map(|offset| std::array::from_fn(|index| bytes[offset + index])))
+    }
+}
+
+impl From<Signature> for ByteArray<64> {
+    fn from(signature: Signature) -> Self {
+        Self::new(std::array::from_fn(|index| signature.0[index / 32][index % 32]))
+    }
+}
 
 /// One item of a batch verification.
 #[derive(Clone, Copy, Debug, Serialize)]

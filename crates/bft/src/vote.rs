@@ -31,10 +31,24 @@ impl VoteSubject {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u16, u64, Signature)", into = "(u16, u64, Signature)")]
 pub struct Vote {
     pub validator_index: u16,
     pub unix_time_ms: u64,
     pub signature: Signature,
+}
+
+// In a tagged encoding, the field names would take a third of a certificate.
+impl From<(u16, u64, Signature)> for Vote {
+    fn from((validator_index, unix_time_ms, signature): (u16, u64, Signature)) -> Self {
+        Self { validator_index, unix_time_ms, signature }
+    }
+}
+
+impl From<Vote> for (u16, u64, Signature) {
+    fn from(vote: Vote) -> Self {
+        (vote.validator_index, vote.unix_time_ms, vote.signature)
+    }
 }
 
 /// Votes on one subject, in ascending order of `validator_index`.
@@ -76,7 +90,17 @@ impl VoteSet {
 
     /// Checks the subject and the size of a commit certificate, but not its signatures.
     pub(crate) fn check_commit(&self, height: u64, digest: Digest, committee: &Committee) -> Result<(), Error> {
-        let expected = VoteSubject { height, kind: VoteKind::Precommit, block_digest: Some(digest), ..self.subject };
+        self.check_quorum(VoteKind::Precommit, height, digest, committee)
+    }
+
+    pub(crate) fn check_quorum(
+        &self,
+        kind: VoteKind,
+        height: u64,
+        digest: Digest,
+        committee: &Committee,
+    ) -> Result<(), Error> {
+        let expected = VoteSubject { height, kind, block_digest: Some(digest), ..self.subject };
         if self.subject != expected || self.votes.len() < committee.get_quorum() {
             return Err(Error::InvalidCertificate { height, digest, quorum: committee.get_quorum() });
         }

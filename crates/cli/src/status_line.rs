@@ -6,7 +6,6 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use shapeshift_node::{NodeHandle, NodeMetrics, NodeStatus, Standby, WorkSummary};
-use shapeshift_protocol::Input;
 use shapeshift_protocol::status::{DownloadProgress, Status};
 use shapeshift_testbed::units::ByteCount;
 
@@ -15,8 +14,6 @@ use crate::progress::{create_terminal_bar, print_line, write_with_timeout};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Without a terminal, a line whose numbers alone have changed is printed this rarely.
 const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(10);
-/// Each confirmation costs a message to every replica of the stage.
-const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Draws the line on a thread of its own, because standard output can block, as after Ctrl-S.
 pub struct StatusDisplay {
@@ -33,13 +30,8 @@ impl StatusDisplay {
 
     /// Follows the status of the node. Lines are dropped while standard output blocks.
     pub async fn show_status_line(&self, handle: &NodeHandle) -> Infallible {
-        let mut confirmation_time = Instant::now();
         loop {
             if let Ok(NodeStatus { status, metrics, .. }) = handle.get_status().await {
-                if status.is_registered && status.has_unconfirmed_step() && Instant::now() >= confirmation_time {
-                    handle.send_input(Input::ConfirmLedger);
-                    confirmation_time = Instant::now() + CONFIRMATION_INTERVAL;
-                }
                 let _ = self.lines.try_send(format_status_line(&status, &metrics));
             }
             tokio::time::sleep(REFRESH_INTERVAL).await;

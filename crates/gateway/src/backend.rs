@@ -86,8 +86,6 @@ pub enum ReadConsistency {
     Local,
     /// It shows every change that was committed before the call.
     Current,
-    /// No restart within the fault bound can lose what it shows.
-    Confirmed,
 }
 
 /// The body of `/v1/balance`.

@@ -128,7 +128,7 @@ fn format_model(model: &ServedModel, created: u64) -> Value {
 }
 
 async fn get_balance(State(state): SharedState, ApiKey(api_key): ApiKey) -> Result<Json<AccountStatus>, ApiError> {
-    Ok(Json(state.backend.get_account(&api_key, ReadConsistency::Confirmed).await?))
+    Ok(Json(state.backend.get_account(&api_key, ReadConsistency::Current).await?))
 }
 
 /// Refuses more top log-probabilities than the founders have granted the account. The backend checks the grant again

@@ -27,7 +27,18 @@ impl Ledger {
 
     /// Like [`Self::apply_entry`], with the `commands` that the caller has decoded from `bytes`.
     pub fn apply_commands(&mut self, index: u64, bytes: &[u8], commands: Vec<Command>) -> Vec<CommandResult> {
-        let (previous_index, previous_committee) = (self.index, self.get_committee());
+        self.apply_filtered_commands(index, bytes, commands, |ledger, _, apply_command| apply_command(ledger))
+    }
+
+    /// Like [`Self::apply_commands`]. `filter` gets each command, and the function that applies it.
+    pub fn apply_filtered_commands(
+        &mut self,
+        index: u64,
+        bytes: &[u8],
+        commands: Vec<Command>,
+        mut filter: impl FnMut(&mut Self, &Command, &dyn Fn(&mut Self) -> Result<(), Refusal>) -> Result<(), Refusal>,
+    ) -> Vec<CommandResult> {
+        let previous_committee = self.get_committee();
         (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
         self.extend_lineage();
         // A step was finished before the entry that saves it, so that entry's changes of the plans do not move its credit.
@@ -35,7 +46,7 @@ impl Ledger {
         let has_late_save = commands.iter().skip_while(|command| is_save(command)).any(is_save);
         let earlier_plans = has_late_save.then(|| self.plans.clone());
         let apply = |command: Command| {
-            let result = self.apply_command(&command, previous_index, earlier_plans.as_deref());
+            let result = filter(self, &command, &|ledger| ledger.apply_command(&command, earlier_plans.as_deref()));
             (command, result)
         };
         let results = commands.into_iter().map(apply).collect();
@@ -43,20 +54,17 @@ impl Ledger {
         self.cancel_impossible_rollback();
         self.release_waiting_members();
         let committee = self.get_committee();
-        if committee.get_validators() != previous_committee.get_validators() {
-            self.admission.draw.handle_committee_change();
+        if !self.awaits_upgrade() {
+            if committee.get_validators() != previous_committee.get_validators() {
+                self.admission.draw.handle_committee_change();
+            }
+            self.request_ratification(&committee);
         }
-        self.request_ratification(&committee);
         self.update_paid_holders();
         results
     }
 
-    fn apply_command(
-        &mut self,
-        command: &Command,
-        previous_index: u64,
-        earlier_plans: Option<&[Plan]>,
-    ) -> Result<(), Refusal> {
+    fn apply_command(&mut self, command: &Command, earlier_plans: Option<&[Plan]>) -> Result<(), Refusal> {
         match command {
             Command::Register { member_id, registration_count, incarnation, addresses } => {
                 self.register_process(*member_id, *registration_count, *incarnation, addresses.as_deref())
@@ -67,7 +75,6 @@ impl Ledger {
             Command::SetReplicas { stage_index, replicas, position, holders, ledger_index } => {
                 self.set_replicas(*stage_index, replicas, *position, holders, *ledger_index)
             }
-            Command::AdoptState(chunk) => self.adopt_state(chunk, previous_index),
             Command::SetPlan(plan) => self.set_plan(plan),
             Command::SetDepth(depth) => self.set_depth(*depth),
             Command::SetEpochStart { unix_seconds } => {

@@ -61,8 +61,6 @@ pub enum Command {
         attempt: u64,
     },
     Admission(AdmissionCommand),
-    /// Replaces the state of a migrated ledger with the coordinator's.
-    AdoptState(crate::adoption::StateChunk),
     Checkpoint(CheckpointCommand),
     /// Sets the number of steps in flight, from the first step that no replica can have started.
     SetDepth(u64),
@@ -216,8 +214,6 @@ pub enum Refusal {
     Amendment(#[from] AmendmentRefusal),
     #[error("lease command {received_number} is not the expected command {expected_number}")]
     WrongLeaseNumber { expected_number: u64, received_number: u64 },
-    #[error("the state chunk at offset {offset} of ledger index {ledger_index} does not continue a migration")]
-    UnexpectedStateChunk { ledger_index: u64, offset: usize },
     #[error("attempt {received_attempt} is not the current attempt {expected_attempt}")]
     WrongAttempt { expected_attempt: u64, received_attempt: u64 },
     #[error("position {received:?} is not the expected position {expected:?}")]

@@ -1,17 +1,44 @@
 //! Access to the ledger's private state for the `migration` crate. No rule calls these methods.
 
+use std::collections::BTreeSet;
+
 use crate::admission::{FounderAction, Proposal};
+use crate::committee::Ratifications;
+use crate::identity::PublicKey;
 use crate::metering::{MeteringCommand, MeteringError};
 use crate::protocol_version::PROTOCOL_VERSION;
-use crate::{Ledger, Refusal};
+use crate::{Ledger, MemberId, Refusal};
+
+impl Ledger {
+    /// Whether an earlier release has stored this ledger. No certificate covers it, and each node has converted its own
+    /// copy, so only a signed restart continues it.
+    pub fn awaits_upgrade(&self) -> bool {
+        self.is_migrated
+    }
+}
 
 /// Changes a ledger that an earlier release has stored.
 pub struct LedgerConverter<'a>(pub &'a mut Ledger);
 
 impl LedgerConverter<'_> {
-    /// Sets the present protocol version, and makes the ledger await [`crate::Command::AdoptState`].
-    pub fn require_adoption(&mut self) {
-        (self.0.protocol_version, self.0.adopted_bytes) = (PROTOCOL_VERSION, Some(Default::default()));
+    /// Sets the present protocol version and [`Ledger::awaits_upgrade`].
+    pub fn require_upgrade(&mut self) {
+        (self.0.protocol_version, self.0.is_migrated) = (PROTOCOL_VERSION, true);
+    }
+
+    /// Makes `voters` the validators during a replay, in which every member counts as ratified.
+    pub fn set_released_voters(&mut self, voters: &[PublicKey]) {
+        self.0.ratifications = Ratifications::new(voters, u32::MAX);
+    }
+
+    pub fn list_voting_machines(&self, replicas: &BTreeSet<MemberId>) -> BTreeSet<PublicKey> {
+        self.0.select_voting_machines(replicas).iter().map(|member_id| self.0.members[member_id].public_key).collect()
+    }
+
+    /// Ends a replay. The founders' signatures of the upgrade vouch for the stages of the existing members.
+    pub fn ratify_members(&mut self) {
+        let voters = Vec::from_iter(self.0.list_validators().map(|member_id| self.0.members[&member_id].public_key));
+        self.0.ratifications = Ratifications::new(&voters, self.0.next_member_id);
     }
 
     pub fn seal_account_names(&mut self) {

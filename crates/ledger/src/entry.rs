@@ -13,7 +13,7 @@ use crate::version::Digest;
 /// A committed batch of commands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
-    /// The index of the preceding entry. Consensus uses some indices itself, so they are not consecutive.
+    /// The index of the preceding entry. Indices are not consecutive (see `Lineage`).
     pub previous_index: u64,
     pub index: u64,
     pub bytes: Bytes,

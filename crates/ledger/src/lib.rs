@@ -4,7 +4,6 @@
 //! number of steps or rotations.
 
 pub mod admission;
-mod adoption;
 pub mod amendments;
 mod apply;
 pub mod checkpoints;
@@ -50,7 +49,7 @@ pub use self::contradictions::Contradiction;
 pub use self::conversion::LedgerConverter;
 pub use self::entry::{Entry, extend_history};
 pub use self::genesis::{Genesis, GenesisContents};
-pub use self::lineage::{DeliveredHistory, Lineage};
+pub use self::lineage::Lineage;
 pub use self::overlap::StaleSource;
 pub use self::plan::{Interleaving, Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
@@ -147,9 +146,9 @@ impl Transition {
 pub struct Ledger {
     #[serde(default = "get_base_protocol_version")]
     protocol_version: u32,
-    /// The committed chunks of the coordinator's state. Present from a migration until the last [`Command::AdoptState`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    adopted_bytes: Option<bytes::Bytes>,
+    /// See [`Self::awaits_upgrade`].
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    is_migrated: bool,
     pub genesis: Arc<Genesis>,
     /// The consensus index of the last applied entry.
     pub index: u64,
@@ -232,7 +231,7 @@ impl Ledger {
         let config = &genesis.config;
         let mut ledger = Self {
             protocol_version: PROTOCOL_VERSION,
-            adopted_bytes: None,
+            is_migrated: false,
             index: 0,
             history_digest: Digest([0; 32]),
             lineage: Lineage::default(),

@@ -2,15 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Ledger};
-use crate::entry::extend_history;
-use crate::version::Digest;
+use super::Ledger;
 
 const MAX_RANGE_COUNT: usize = 128;
 
 /// Entries with consecutive indices: the first index, a prefix of the history digest there, and the last index.
 ///
-/// An election takes an index of its own, so one leader has written all entries of a range, and a fork starts a range.
+/// A process skips an index unless it has proposed the previous entry too. One process has therefore written all entries
+/// of a range, and a fork starts a range.
 type EntryRange = (u64, u64, u64);
 
 /// The newest ranges of a ledger's entries, oldest first.
@@ -51,36 +50,11 @@ impl Lineage {
     }
 }
 
-/// The end of the history that a voter's consensus member has delivered. The voter's ledger may be ahead of it.
-pub struct DeliveredHistory {
-    index: u64,
-    digest: Digest,
-}
-
-impl DeliveredHistory {
-    pub const EMPTY: Self = Self { index: 0, digest: Digest([0; 32]) };
-
-    pub fn from_ledger(ledger: &Ledger) -> Self {
-        Self { index: ledger.index, digest: ledger.history_digest }
-    }
-
-    /// Appends `entry` if it is next. Returns false if this history thereby passes the index of `ledger` without
-    /// having had its state.
-    pub fn append_entry(&mut self, entry: &Entry, ledger: &Ledger) -> bool {
-        if entry.previous_index != self.index {
-            return true;
-        }
-        let is_consistent = !(self.index..entry.index).contains(&ledger.index) || self.digest == ledger.history_digest;
-        *self = Self { index: entry.index, digest: extend_history(self.digest, entry.index, &entry.bytes) };
-        is_consistent
-    }
-}
-
 impl Ledger {
     /// Records the entry that was just applied.
     pub(crate) fn extend_lineage(&mut self) {
         // Release 0.1.0 had no lineage, and its nodes begin their replays at different indices.
-        if self.awaits_adoption() && self.lineage.0.is_empty() {
+        if self.awaits_upgrade() && self.lineage.0.is_empty() {
             return;
         }
         let Lineage(ranges) = &mut self.lineage;

@@ -324,19 +324,3 @@ fn detect_a_lost_save_that_predates_the_lineage() {
     save_next_position(&mut holder).unwrap();
     assert!(holder.conflicts_with(&fork));
 }
-
-#[test]
-fn detect_a_fork_in_the_entries_from_consensus() {
-    let ledger = extend_ledger(&Ledger::new(create_ledger().genesis), &[2, 1, 1]);
-    for (indices, expected) in [([2, 3, 4, 5], true), ([2, 4, 5, 6], false), ([2, 3, 5, 6], false)] {
-        let (mut history, mut previous_index) = (DeliveredHistory::EMPTY, 0);
-        let is_consistent = indices.into_iter().all(|index| {
-            let bytes = encode_versioned(&Vec::<Command>::new()).into();
-            history.append_entry(
-                &Entry { previous_index: std::mem::replace(&mut previous_index, index), index, bytes },
-                &ledger,
-            )
-        });
-        assert_eq!(is_consistent, expected, "{indices:?}");
-    }
-}

@@ -6,32 +6,37 @@ use shapeshift_protocol::encoding::{DecodeError, POSITIONAL_FORMAT, decode_versi
 use shapeshift_protocol::ledger::Command;
 
 use crate::logs::transcode_record;
+use crate::tagged::{decode_value, read_value, write_value};
 use crate::version1;
+use crate::voter_chain::VoterSignature;
 
 /// The contents of an entry of any release.
 pub struct ReleasedEntry {
     pub commands: Vec<Command>,
     /// The protocol version to which the entry upgraded a running run.
     pub activated_version: Option<u32>,
+    /// Each with the number of `commands` that precede it.
+    pub(crate) voter_signatures: Vec<(usize, VoterSignature)>,
 }
 
 impl ReleasedEntry {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut record = match bytes {
+        let record = match bytes {
             [POSITIONAL_FORMAT, ..] => transcode_record::<Vec<version1::Command>>(bytes)?.to_vec(),
             _ => decompress_record(bytes, usize::MAX)?.into_owned(),
         };
-        let mut activated_version = None;
-        // `decode_versioned` reports a record that is not a list.
-        if let [_, content @ ..] = &record[..]
-            && let Ok(Value::Array(mut commands)) = rmpv::decode::read_value(&mut &*content)
-        {
-            let get_version = |command: &Value| u32::try_from(command["ActivateProtocolVersion"].as_u64()?).ok();
-            activated_version = commands.iter().filter_map(get_version).max();
-            commands.retain(|command| get_version(command).is_none());
-            record.truncate(1);
-            rmpv::encode::write_value(&mut record, &Value::Array(commands)).expect("a vector accepts every write");
+        let Value::Array(values) = read_value(&record)? else { return Err(DecodeError::Inconsistent("ledger entry")) };
+        let mut entry = Self { commands: Vec::new(), activated_version: None, voter_signatures: Vec::new() };
+        for value in values {
+            let (version, signature) = (&value["ActivateProtocolVersion"], &value["Admission"]["SignVoterSet"]);
+            if !version.is_nil() {
+                entry.activated_version = entry.activated_version.max(Some(decode_value(version)?));
+            } else if !signature.is_nil() {
+                entry.voter_signatures.push((entry.commands.len(), decode_value(signature)?));
+            } else if value["RetireWitnessSets"].is_nil() {
+                entry.commands.push(decode_versioned(&write_value(&value))?);
+            }
         }
-        Ok(Self { commands: decode_versioned(&record)?, activated_version })
+        Ok(entry)
     }
 }

@@ -1,29 +1,33 @@
 //! Converts a released ledger snapshot, and replays the entries after it under the present rules.
 
-use shapeshift_protocol::encoding::decode_versioned;
+use shapeshift_protocol::encoding::{DecodeError, decode_versioned};
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, AdmissionRefusal};
+use shapeshift_protocol::ledger::committee::Ratifications;
 use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, Refusal};
 use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 
 use crate::MigrationError;
 use crate::entry::ReleasedEntry;
 use crate::logs::transcode_snapshot;
+use crate::tagged::{decode_value, get_fields, insert_field, read_value, take_fields, write_value};
+use crate::voter_chain::{VOTER_CHAIN_FIELDS, VoterChain};
 
 // The first protocol version whose ledger has each kind of state.
 const SEALED_NAMES_VERSION: u32 = 4;
 const VETTED_QUORUMS_VERSION: u32 = 5;
 const OPERATION_CREDIT_VERSION: u32 = 17;
 const CHECKPOINTS_VERSION: u32 = 23;
-const WITNESS_SETS_VERSION: u32 = 34;
+const CHECKPOINT_EXPOSURE_VERSION: u32 = 34;
 const CHECKPOINT_ANCESTORS_VERSION: u32 = 34;
 const SKIPPED_BATCHES_VERSION: u32 = 35;
 
 /// Returns the ledger after a `snapshot` of an earlier protocol version and the `entries` that follow it.
 pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, MigrationError> {
-    let mut ledger = decode_versioned::<Ledger>(&transcode_snapshot(snapshot)?)?.validate_snapshot()?;
+    let (mut ledger, mut voter_chain) = decode_snapshot(snapshot)?;
     let mut version = ledger.get_protocol_version();
     let converter = &mut LedgerConverter(&mut ledger);
-    converter.require_adoption();
+    converter.require_upgrade();
+    converter.set_released_voters(voter_chain.get_voters());
     if version < CHECKPOINT_ANCESTORS_VERSION {
         converter.infer_checkpoint_ancestors();
     }
@@ -33,15 +37,35 @@ pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, Migr
     converter.mark_unchecked_versions();
     emulate_release(converter, version);
     for entry in entries {
-        let ReleasedEntry { commands, activated_version } = ReleasedEntry::decode(&entry.bytes)?;
-        replay_entry(converter.0, entry.index, &entry.bytes, commands)?;
+        let released = ReleasedEntry::decode(&entry.bytes)?;
+        let activated_version = released.activated_version;
+        replay_entry(converter.0, &mut voter_chain, entry, released)?;
         emulate_release(converter, version);
         if let Some(newer_version) = activated_version.filter(|newer_version| *newer_version > version) {
             convert_state(converter, std::mem::replace(&mut version, newer_version), newer_version);
         }
     }
     convert_state(converter, version, PROTOCOL_VERSION);
+    converter.ratify_members();
     Ok(ledger)
+}
+
+/// Separates the voter chain from a released `snapshot`, and drops its witness sets.
+fn decode_snapshot(snapshot: &[u8]) -> Result<(Ledger, VoterChain), DecodeError> {
+    let mut value = read_value(&transcode_snapshot(snapshot)?)?;
+    take_fields(&mut value, &["witness_sets"])?;
+    let admission = get_fields(&mut value)?.iter_mut().find(|(name, _)| name.as_str() == Some("admission"));
+    let (_, admission) = admission.ok_or(DecodeError::Inconsistent("ledger snapshot"))?;
+    let voter_chain: VoterChain = decode_value(&take_fields(admission, &VOTER_CHAIN_FIELDS)?)?;
+    if voter_chain.get_voters().is_empty() {
+        return Err(DecodeError::Inconsistent("ledger snapshot"));
+    }
+    insert_field(admission, "run_id", &voter_chain.get_run_id())?;
+    if !voter_chain.list_recoveries().is_empty() {
+        insert_field(admission, "recoveries", &voter_chain.list_recoveries())?;
+    }
+    insert_field(&mut value, "ratifications", &Ratifications::new(voter_chain.get_voters(), 0))?;
+    Ok((decode_versioned::<Ledger>(&write_value(&value))?.validate_snapshot()?, voter_chain))
 }
 
 /// Reverts the effects of the present rules on state that protocol `version` lacks.
@@ -64,18 +88,18 @@ fn convert_state(converter: &mut LedgerConverter, older_version: u32, newer_vers
     if is_added(OPERATION_CREDIT_VERSION) {
         converter.weight_credit_by_operations();
     }
-    if is_added(WITNESS_SETS_VERSION) {
+    if is_added(CHECKPOINT_EXPOSURE_VERSION) {
         converter.record_checkpoint_exposure();
     }
 }
 
 /// Applies an entry of an earlier release. Fails if the present rules drop a save, a charge or a proposal that the
 /// release may have accepted; `ledger` then has the effects of the other commands.
-pub(crate) fn replay_entry(
+fn replay_entry(
     ledger: &mut Ledger,
-    index: u64,
-    bytes: &[u8],
-    commands: Vec<Command>,
+    voter_chain: &mut VoterChain,
+    &Entry { index, ref bytes, .. }: &Entry,
+    ReleasedEntry { commands, voter_signatures, .. }: ReleasedEntry,
 ) -> Result<(), MigrationError> {
     // A save that was built on the preceding entry shows the release's state, whose rules aborted at other times.
     let previous_index = ledger.index;
@@ -89,7 +113,15 @@ pub(crate) fn replay_entry(
     let unreserved_flags = Vec::from_iter(commands.iter().map(lacks_reservation));
     // Releases up to 0.4.0 served the saved version without a check.
     ledger.accept_saved_version();
-    let results = ledger.apply_commands(index, bytes, commands);
+    let (mut signatures, mut command_index) = (voter_signatures.iter().peekable(), 0);
+    let results = ledger.apply_filtered_commands(index, bytes, commands, |ledger, command, apply_command| {
+        while let Some((_, signature)) = signatures.next_if(|(preceding_count, _)| *preceding_count <= command_index) {
+            voter_chain.add_signature(ledger, signature);
+        }
+        command_index += 1;
+        voter_chain.filter_command(ledger, command, apply_command)
+    });
+    signatures.for_each(|(_, signature)| voter_chain.add_signature(ledger, signature));
     LedgerConverter(ledger).mark_unchecked_versions();
     let mut failure = None;
     for (command_index, (command, result)) in results.into_iter().enumerate() {

@@ -6,15 +6,15 @@
 mod entry;
 mod ledger;
 mod logs;
-mod state_machine;
+mod tagged;
 mod version1;
+mod voter_chain;
 
 use shapeshift_protocol::encoding::DecodeError;
 
 pub use self::entry::ReleasedEntry;
 pub use self::ledger::migrate_ledger;
-pub use self::logs::migrate_contents;
-pub use self::state_machine::MigratingLedger;
+pub use self::logs::{ReleasedLedger, migrate_contents};
 
 /// Why stored data cannot be converted.
 #[derive(Debug, thiserror::Error)]

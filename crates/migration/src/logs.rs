@@ -4,13 +4,16 @@
 //! type and written in the tagged encoding, so that it gets the defaults of later fields like any other record.
 
 use bytes::Bytes;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use shapeshift_formats::released_genesis::version1::Genesis;
-use shapeshift_protocol::encoding::{DecodeError, POSITIONAL_FORMAT, encode_versioned};
-use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger, StoredRecord};
-use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
-use shapeshift_protocol::{Ledger, StoredContents};
+use shapeshift_protocol::StoredContents;
+use shapeshift_protocol::encoding::{DecodeError, POSITIONAL_FORMAT, decode_known_fields, encode_versioned};
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredRecord};
+use shapeshift_protocol::ledger::Entry;
+use shapeshift_protocol::message::Snapshot;
 
+use crate::tagged::{read_value, take_fields, write_value};
 use crate::{MigrationError, migrate_ledger, version1};
 
 /// Converts what an earlier release has stored in `contents`, and leaves the rest unchanged.
@@ -20,18 +23,64 @@ pub fn migrate_contents(mut contents: StoredContents) -> Result<StoredContents, 
             *record = transcode_log_record(log_name, record)?;
         }
     }
-    if let Some(stored) = StoredLedger::from_contents(&contents)?
-        && is_released_snapshot(&stored.snapshot)?
-    {
+    if let Some(stored) = ReleasedLedger::from_contents(&contents)? {
         // The stored endorsement does not cover the converted state.
-        let record = StoredRecord::Snapshot(migrate_ledger(&stored.snapshot, &stored.entries)?.to_bytes().into(), None);
+        let bytes = migrate_ledger(&stored.snapshot, &stored.entries)?.to_bytes().into();
+        let record = StoredRecord::State(Box::new(Snapshot { bytes, endorsement: None }));
         contents.logs.insert(LEDGER_LOG_NAME.to_owned(), vec![encode_versioned(&record).into()]);
+    }
+    for record in contents.logs.get_mut("certificate.log").into_iter().flatten() {
+        let Ok(mut certificate) = read_value(record) else { continue };
+        if take_fields(&mut certificate, &["attestation"]).is_ok() {
+            *record = write_value(&certificate).into();
+        }
     }
     Ok(contents)
 }
 
-pub(crate) fn is_released_snapshot(snapshot: &[u8]) -> Result<bool, DecodeError> {
-    Ok(snapshot.starts_with(&[POSITIONAL_FORMAT]) || Ledger::read_protocol_version(snapshot)? < PROTOCOL_VERSION)
+/// A record of a released `ledger.log`, with its endorsement.
+#[derive(Deserialize)]
+enum ReleasedRecord {
+    Snapshot(Bytes, IgnoredAny),
+    Entries(Vec<Entry>, IgnoredAny),
+}
+
+/// The last snapshot of a released `ledger.log`, and the entries that continue it.
+pub struct ReleasedLedger {
+    pub snapshot: Bytes,
+    pub entries: Vec<Entry>,
+}
+
+impl ReleasedLedger {
+    /// Returns `None` unless an earlier release has written the log. Every start replaces it, so none is mixed.
+    pub fn from_contents(contents: &StoredContents) -> Result<Option<Self>, DecodeError> {
+        #[derive(Deserialize)]
+        struct SnapshotHeader {
+            index: u64,
+        }
+        let records = contents.logs.get(LEDGER_LOG_NAME).map_or(&[][..], Vec::as_slice);
+        if records.first().is_none_or(|record| decode_known_fields::<ReleasedRecord>(record).is_err()) {
+            return Ok(None);
+        }
+        let (mut stored, mut index) = (None, 0);
+        for record in records {
+            match (decode_known_fields(record)?, &mut stored) {
+                (ReleasedRecord::Snapshot(snapshot, _), _) => {
+                    index = decode_known_fields::<SnapshotHeader>(&snapshot)?.index;
+                    stored = Some(Self { snapshot, entries: Vec::new() });
+                }
+                // Entries do not continue the log if an earlier write has failed.
+                (ReleasedRecord::Entries(entries, _), Some(stored))
+                    if entries.first().is_some_and(|first| first.previous_index == index) =>
+                {
+                    index = entries[entries.len() - 1].index;
+                    stored.entries.extend(entries);
+                }
+                (ReleasedRecord::Entries(..), _) => {}
+            }
+        }
+        Ok(stored)
+    }
 }
 
 fn transcode_log_record(log_name: &str, record: &Bytes) -> Result<Bytes, DecodeError> {
@@ -45,7 +94,6 @@ fn transcode_log_record(log_name: &str, record: &Bytes) -> Result<Bytes, DecodeE
         }
         "invitation.log" => transcode_record::<version1::InvitationToken>(record),
         "certificate.log" => transcode_record::<version1::Certificate>(record),
-        "assignments.log" => transcode_record::<Vec<version1::Assignment>>(record),
         "download.log" => transcode_record::<version1::DownloadRecord>(record),
         _ if log_name.starts_with("stage-") => transcode_record::<version1::StoredUpdate>(record),
         _ => Ok(record.clone()),

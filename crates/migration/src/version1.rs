@@ -147,7 +147,6 @@ derive_serde! {
     pub struct Certificate { stage_index: u64, redemption: Redemption, attestation: Attestation }
     struct Redemption { terms: InvitationTerms, founder_signatures: SignatureSet, bearer_signature: Option<Signature> }
     struct Attestation { voter_set_index: u64, proof: Vec<Digest>, signatures: SignatureSet }
-    pub struct Assignment { identity: PublicKey, stage_index: u64, terms: InvitationTerms }
     pub struct InvitationToken {
         run_id: Digest, contacts: Vec<Contact>, holder: Holder, expires_at: u64, signatures: SignatureSet,
     }

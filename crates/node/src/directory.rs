@@ -43,13 +43,19 @@ impl NodeDirectory {
         self.0.join("deliveries")
     }
 
-    /// A voter's consensus log. Each founders' recovery starts a generation with a log of its own.
-    pub fn get_consensus_path(&self, generation_number: u64) -> PathBuf {
-        self.0.join(if generation_number == 0 {
-            "consensus".to_owned()
-        } else {
-            format!("consensus-{generation_number}")
-        })
+    /// Deletes the directories `consensus` and `consensus-N` of releases up to 0.4.0, which may hold account names.
+    pub(crate) fn delete_raft_logs(&self) {
+        let is_raft_log = |name: &str| {
+            name == "consensus" || name.strip_prefix("consensus-").is_some_and(|number| number.parse::<u64>().is_ok())
+        };
+        let entries = std::fs::read_dir(&self.0).into_iter().flatten().flatten();
+        for path in
+            entries.filter(|entry| entry.file_name().to_str().is_some_and(is_raft_log)).map(|entry| entry.path())
+        {
+            if let Err(error) = std::fs::remove_dir_all(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot delete the consensus log of an earlier release");
+            }
+        }
     }
 
     /// The token shards that a replica of stage 0 has fetched.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc;
 
-use shapeshift_protocol::feed::LEDGER_LOG_NAME;
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
 use shapeshift_protocol::io::{Input, StorageRequest, StoredContents};
 use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
 
@@ -35,9 +35,9 @@ impl StorageThread {
             for request in receiver {
                 handle.send_input(match request {
                     DiskRequest::Store(request_id, request) => {
-                        // Ledger entries are small and frequent.
+                        // Ledger entries and votes are small and frequent.
                         let is_entry =
-                            matches!(&request, StorageRequest::AppendLog { name, .. } if name == LEDGER_LOG_NAME);
+                            matches!(&request, StorageRequest::AppendLog { name, .. } if name == LEDGER_LOG_NAME || name == VOTE_LOG_NAME);
                         let result = store.execute_request(request);
                         if !is_entry {
                             let free_bytes = store.count_free_bytes();

@@ -13,7 +13,6 @@ use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL, TransferSpool};
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::version::Version;
-use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
 
 use crate::breakpoint::Breakpoints;
@@ -58,7 +57,6 @@ pub(crate) struct Driver {
     pub compute: ComputePool,
     pub inference: Arc<Inference>,
     pub storage: StorageThread,
-    pub disk_emulator: DiskEmulator,
     pub memory_budget: MemoryBudget,
     pub history: HistoryWriter,
     pub breakpoints: Breakpoints,
@@ -81,6 +79,7 @@ pub(crate) struct DriverState {
     /// The amended genesis that the transport and the memory budget follow.
     applied_genesis: Option<Arc<Genesis>>,
     incompatibility: Option<String>,
+    has_deleted_raft_logs: bool,
     malformed_message_count: u64,
     link_sample_time: Option<Instant>,
     /// Postpones each tick while the node is overloaded.
@@ -92,7 +91,7 @@ impl Driver {
     /// Runs until the node has left or failed.
     ///
     /// The loop shares the network's thread, so that a message costs no wake-up. A member of stage 0 moves the loop to
-    /// a thread of its own, where a coordinator's work cannot delay consensus messages.
+    /// a thread of its own, where a coordinator's work cannot delay the network.
     pub async fn run_to_exit(mut self) -> Result<(), NodeError> {
         let mut result = self.run_loop(true).await;
         let submission;
@@ -218,9 +217,6 @@ impl Driver {
 
     fn handle_tick(&mut self) {
         self.node.set_unix_time(Duration::from_secs_f64(crate::history::get_unix_seconds()));
-        if std::mem::take(&mut self.state.overview.needs_confirmation) {
-            self.handle_input(Input::ConfirmLedger);
-        }
         let timeout_margin = self.node.set_timeout_margin(self.transport.network.get_timeout_margin());
         self.state.tick_delay = timeout_margin / MARGIN_PER_TICK_DELAY;
         if self
@@ -246,6 +242,11 @@ impl Driver {
             }
             if let Some(ledger) = self.node.get_ledger() {
                 self.contact_files.follow_ledger(ledger);
+                let is_upgraded = !ledger.awaits_upgrade() && ledger.index > ledger.get_generation().first_index;
+                if is_upgraded && !std::mem::replace(&mut self.state.has_deleted_raft_logs, true) {
+                    let directory = self.directory.clone();
+                    tokio::task::spawn_blocking(move || directory.delete_raft_logs());
+                }
             }
             let addresses = self.transport.network.get_local_addresses();
             if addresses != self.addresses {

@@ -66,8 +66,6 @@ pub enum NodeError {
     Storage(#[from] shapeshift_storage::StorageError),
     #[error(transparent)]
     Network(#[from] shapeshift_network::NetworkError),
-    #[error(transparent)]
-    Consensus(#[from] shapeshift_consensus::ConsensusError),
 }
 
 impl NodeError {

@@ -9,7 +9,6 @@ mod background_writer;
 mod breakpoint;
 mod capacity;
 mod compute;
-mod confirmed_progress;
 mod contact_client;
 mod contacts;
 pub mod control;

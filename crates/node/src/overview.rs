@@ -12,7 +12,6 @@ use shapeshift_protocol::ledger::admission::AdmissionStatus;
 use shapeshift_protocol::ledger::{Ledger, MemberId, StageLoad};
 use shapeshift_protocol::status::{MemberStatus, StageStatus, Status};
 
-use crate::confirmed_progress::ConfirmedProgress;
 use crate::dataset::DATASET_WAIT_REASON;
 use crate::handle::NodeStatus;
 use crate::history::get_unix_seconds;
@@ -32,9 +31,6 @@ pub(crate) struct OverviewState {
     training_deadline: Option<Instant>,
     /// The number of received bytes, and when it last changed.
     last_receipt: Option<(u64, Instant)>,
-    progress: ConfirmedProgress,
-    /// The last overview had an unconfirmed step. The driver resets this when it requests a confirmation.
-    pub needs_confirmation: bool,
 }
 
 impl OverviewState {
@@ -43,11 +39,7 @@ impl OverviewState {
     }
 
     pub fn create_overview(&mut self, status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
-        self.needs_confirmation = status.status.has_unconfirmed_step();
-        let (progress, is_confirmed) = self.progress.record_status(&status.status);
         let (mut overview, now) = (describe_run(status, ledger), Instant::now());
-        (overview.saved_step, overview.saved_tokens) = (progress.step, progress.token_count);
-        (overview.training_loss, overview.is_saved_step_unconfirmed) = (progress.training_loss, !is_confirmed);
         overview.serving_error = match ledger.filter(|ledger| ledger.get_served_position().is_some()) {
             None => Some("the run has no version that has passed a check".to_owned()),
             Some(_) if overview.is_availability_unknown => Some("this node reaches no coordinator".to_owned()),
@@ -106,7 +98,7 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
         is_availability_unknown: status.is_availability_unknown,
         is_initialized: status.is_initialized,
         saved_step: status.saved_step,
-        is_saved_step_unconfirmed: false,
+        is_saved_step_unconfirmed: status.has_unconfirmed_step(),
         saved_tokens: status.saved_tokens,
         batch_tokens: status.batch_tokens,
         is_joining: false,

@@ -13,6 +13,7 @@ use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::io::{ExitReason, NodeOptions};
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
+use shapeshift_protocol::validator::Formation;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 
@@ -39,6 +40,9 @@ use crate::transport::{Transport, list_addresses};
 
 const MESSAGE_QUEUE_CAPACITY: usize = 4096;
 const APPLICATION_QUEUE_CAPACITY: usize = 256;
+/// A first voter without any files does not vote for this long, so the run cannot form. If the run already exists, its
+/// coordinator reaches the node meanwhile: its dials are at most 3.5 s apart.
+const FORMATION_DELAY: Duration = Duration::from_secs(6);
 /// Below the ports that Linux assigns to other programs.
 const DEFAULT_PORTS: Range<u16> = 16_384..32_768;
 
@@ -118,6 +122,12 @@ impl StartedNode {
         inference.open_delivery_log(&directory.get_deliveries_path(), settings.http.is_some(), &mut contents);
         let mut node = Node::new(node_options, contents, Instant::now())?;
         node.add_fallback_contacts(&contact_files.read_contacts());
+        // A supervisor creates the genesis itself, and keeps each key with the node's files.
+        node.set_formation(match (contact_files.has_run_begun(), &settings.supervision) {
+            (true, _) => Formation::Never,
+            (false, Some(_)) => Formation::NotBefore(Instant::now()),
+            (false, None) => Formation::NotBefore(Instant::now() + FORMATION_DELAY),
+        });
         let has_lost_ledger = contact_files.has_run_begun() && node.get_ledger().is_none_or(|ledger| ledger.index == 0);
         let mut dataset_paths = [directory.get_dataset_path()].into_iter().chain(settings.dataset_directory.clone());
         if has_lost_ledger && dataset_paths.any(|path| crate::dataset::contains_shard(&path, 2)) {
@@ -153,7 +163,6 @@ impl StartedNode {
             messages,
             transport,
             network_config,
-            disk_emulator,
             memory_budget,
             history,
             addresses,

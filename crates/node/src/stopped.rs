@@ -1,7 +1,7 @@
 //! Reads the state of a node that is not running.
 
 use shapeshift_migration::migrate_contents;
-use shapeshift_protocol::feed::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME, read_stored_index, read_stored_ledger};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
 use shapeshift_protocol::ledger::Ledger;
@@ -56,7 +56,9 @@ fn decode_ledger_log<T, E: ToString>(
     decode: impl FnOnce(&StoredContents) -> Result<T, E>,
 ) -> Result<T, NodeError> {
     let path = directory.get_state_path().join(LEDGER_LOG_NAME);
-    let logs = [(LEDGER_LOG_NAME.to_owned(), read_log(&path)?)].into();
+    // A running validator drops an entry from its votes only once the other log has it.
+    let votes = read_log(&path.with_file_name(VOTE_LOG_NAME))?;
+    let logs = [(VOTE_LOG_NAME.to_owned(), votes), (LEDGER_LOG_NAME.to_owned(), read_log(&path)?)].into();
     decode(&migrate_contents(StoredContents { logs, ..StoredContents::default() })?)
         .map_err(|error| NodeError::InvalidFile { path, reason: error.to_string() })
 }

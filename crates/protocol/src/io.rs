@@ -21,7 +21,7 @@ use crate::ledger::Entry;
 use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
 use crate::ledger::evidence::{EvidenceError, Submission};
 use crate::memory_limits::MemoryLimits;
-use crate::message::Message;
+use crate::message::{EntryBatch, Message, Snapshot};
 use crate::protocol_version::UnsupportedProtocolVersion;
 
 /// How often the driver feeds `Input::Tick`, unless `Node::get_max_tick_interval` allows a longer interval.
@@ -149,20 +149,25 @@ pub struct LinkState {
     pub required_protocol_version: Option<u32>,
 }
 
-/// An output of the consensus module, which runs on the members of stage 0.
+/// An output of this node's validator. As an input it is trusted, which only tests use.
 #[derive(Clone, Debug)]
 pub enum ConsensusEvent {
-    /// An entry that `Ledger::verify_entry` has returned.
-    Committed(Entry),
-    /// Follows `Committed` if a command was removed from that entry, because its evidence was false.
-    EvidenceRejected { ledger_index: u64, error: EvidenceError },
-    /// The bytes of `Ledger::to_bytes`.
-    Restored(Bytes),
+    Committed(Box<EntryBatch>),
+    /// This validator has refused a proposal for the entry after `ledger_index`, because a command's evidence was false.
+    EvidenceRejected {
+        ledger_index: u64,
+        error: EvidenceError,
+    },
+    /// Replaces the ledger with a later one.
+    Restored(Box<Snapshot>),
     /// A node is named as leader to itself only after every earlier entry was delivered.
-    Leader { peer: Option<PublicKey>, term: u64 },
+    Leader {
+        peer: Option<PublicKey>,
+        term: u64,
+    },
 }
 
-/// An input of the consensus module.
+/// A request of the coordinator to this node's validator.
 #[derive(Clone, Debug)]
 pub enum ConsensusRequest {
     /// The entry that follows `ledger_index`.
@@ -203,7 +208,7 @@ pub enum Output {
     Committed(Entry),
     /// A joining node has learned its run. The next output spends its invitation.
     GenesisReceived(Arc<Genesis>),
-    /// The node knows its run and stage, once per process. At stage 0 the driver starts consensus.
+    /// The node knows its run and stage, once per process.
     Admitted {
         genesis: Arc<Genesis>,
         stage_index: usize,

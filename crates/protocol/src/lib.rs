@@ -11,8 +11,8 @@
 //! 4. `download`, `held_copies`, `responsiveness`, `stored_records`: helpers of the roles
 //! 5. `stall_monitor`: stalls of the event loop
 //! 6. `context`: time, randomness, the signer, the gate and the outbox
-//! 7. `feed`, `planning`, `validator`: this node's copy of the ledger, the order of its entries, and the planner
-//! 8. `admission`, `control`, `recovery`, `replica`, `serving`: the roles
+//! 7. `feed`, `planning`: this node's copy of the ledger, and the planner
+//! 8. `admission`, `control`, `recovery`, `replica`, `serving`, `validator`: the roles
 //! 9. `participant`: passes the inputs of a member to its roles
 //! 10. `node`: the entry point
 
@@ -39,7 +39,7 @@ pub mod serving;
 mod stall_monitor;
 pub mod status;
 mod stored_records;
-mod validator;
+pub mod validator;
 
 pub use config::RunConfig;
 pub use event::Event;

@@ -27,6 +27,7 @@ use crate::replica::{check_download_records, check_update_records, has_stored_ve
 use crate::serving::{read_peer_charges, read_stored_charges};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
+use crate::validator::Formation;
 use crate::version::{Digest, Version};
 
 /// Why a node cannot start.
@@ -58,7 +59,7 @@ fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
     check_recovery_records(contents)?;
-    crate::validator::read_stored_chain(contents)?;
+    crate::validator::read_stored_votes(contents)?;
     check_download_records(contents)?;
     check_update_records(contents)
 }
@@ -140,6 +141,11 @@ impl Node {
     pub fn add_fallback_contacts(&mut self, contacts: &[Contact]) {
         self.participant.iter_mut().for_each(|participant| participant.add_fallback_contacts(contacts));
         self.applicant.iter_mut().for_each(|(applicant, _)| applicant.fallback_contacts.extend_from_slice(contacts));
+    }
+
+    /// Restricts when a first voter without a ledger helps to form the run. The driver calls it before the first input.
+    pub fn set_formation(&mut self, formation: Formation) {
+        self.participant.iter_mut().for_each(|participant| participant.set_formation(formation));
     }
 
     /// Keeps a former member that has shards of a dataset, but has lost its ledger, from leaving before it has rejoined.
@@ -233,7 +239,7 @@ impl Node {
         if let SnapshotTransfer::ChunkRequest { transfer_id, offset } = message {
             if let Some(participant) = &mut self.participant
                 && self.uploads.accepts_upload(participant.get_ledger(), key, transfer_id)
-                && let Some(snapshot) = participant.encode_snapshot(environment, kind)
+                && let Some(snapshot) = participant.encode_snapshot(kind)
             {
                 self.uploads.begin_upload(environment.now, key, transfer_id, snapshot);
             }

@@ -37,7 +37,7 @@ use crate::io::{ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
 use crate::ledger::evidence::EvidenceError;
 use crate::ledger::serving::FinalCharges;
-use crate::ledger::{DeliveredHistory, Ledger, MemberId, Registration};
+use crate::ledger::{Ledger, MemberId, Registration};
 use crate::message::{AdmissionMessage, Message};
 use crate::recovery::RecoveryRole;
 use crate::replica::{Replica, ReplicaJobResult};
@@ -72,8 +72,7 @@ impl Process {
 
 pub(crate) struct Participant {
     process: Process,
-    /// Present in the validators' stages.
-    validator: Option<Validator>,
+    validator: Validator,
     admission: AdmissionRole,
     recovery: RecoveryRole,
     replica: Replica,
@@ -91,8 +90,7 @@ pub(crate) struct Participant {
     required_registration_count: u64,
     address_book: AddressBook,
     voter_search: VoterSearch,
-    delivered_history: DeliveredHistory,
-    /// The index of the last entry from which this voter has removed a command, and the reason.
+    /// The ledger index at which this validator has last refused false evidence, and the reason.
     false_evidence: Option<(u64, EvidenceError)>,
     fork: Option<Fork>,
     /// See `Status::history_id`.
@@ -124,11 +122,10 @@ impl Participant {
         let stage_index = ledger.members[&member_id].stage_index;
         environment.outbox.report_admission(ledger.genesis.clone(), stage_index);
         let incarnation = environment.rng.random_range(1..=u64::MAX);
-        let process =
-            Process { feed: LedgerFeed::new(environment, member_id, endorsed), member_id, stage_index, incarnation };
+        let process = Process { feed: LedgerFeed::new(environment, endorsed), member_id, stage_index, incarnation };
         let group = StageGroup::new(environment.now);
         let mut participant = Self {
-            validator: Validator::start(&mut process.get_context(environment), &contents),
+            validator: Validator::new(environment.now, &contents),
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
             recovery: RecoveryRole::new(&mut process.get_context(environment), &contents),
@@ -150,7 +147,6 @@ impl Participant {
             required_registration_count: 0,
             address_book: AddressBook::default(),
             voter_search: VoterSearch::default(),
-            delivered_history: DeliveredHistory::EMPTY,
             false_evidence: None,
             contact_time: environment.now,
             last_rotation: (None, environment.now),
@@ -170,9 +166,10 @@ impl Participant {
         self.process.feed.get_ledger()
     }
 
-    /// Whether this node is a current replica outside stage 0, and has a working lead other than itself.
+    /// Whether this node is a current replica outside stage 0 and the committee, and has a working lead other than itself.
     pub fn is_follower(&self, environment: &Environment) -> bool {
-        self.validator.is_none()
+        self.process.stage_index != 0
+            && !self.validator.is_running()
             && self.replica.is_current()
             && self.group.has_punctual_lead(environment.now, environment.timeout_margin)
     }
@@ -208,12 +205,12 @@ impl Participant {
         }
         if let Input::StorageFinished { request_id, result } = &input {
             self.process.feed.writer.handle_storage_result(environment, *request_id, result);
-            self.validator.iter_mut().for_each(|it| it.handle_storage_result(environment, *request_id, result.is_ok()));
+            self.validator.handle_storage_result(environment.now, *request_id, result);
         }
         let context = &mut self.process.get_context(environment);
         match input {
             Input::Tick => {
-                self.validator.iter_mut().for_each(|validator| validator.handle_tick(context));
+                self.validator.handle_tick(context.environment, &self.process.feed);
                 let ledger = context.ledger;
                 let is_voter = |peer: &PublicKey| ledger.find_member_id(peer).is_some_and(|id| ledger.is_voter(id));
                 if let Err(error) = context.environment.check_peer_versions(is_voter) {
@@ -310,12 +307,10 @@ impl Participant {
         match message {
             _ if self.fork.is_some() => self.handle_message_after_fork(environment, (peer, sender), message),
             Message::Consensus(message) => {
-                if let Some(validator) = &mut self.validator {
-                    validator.handle_message(environment, peer, message);
-                }
+                self.validator.handle_message(environment, &self.process.feed, peer, message)
             }
             Message::Control(message) => self.handle_control_message(environment, peer, sender, message),
-            Message::Feed(message) => self.handle_feed_message(environment, peer, sender, message),
+            Message::Feed(message) => self.handle_feed_message(environment, peer, message),
             Message::Step(message) => self.replica.handle_step_message(context, sender, message),
             Message::Serving(message) => self.serving.handle_message(context, sender, message),
             Message::Verification(message) => self.replica.handle_verification_message(context, sender, message),
@@ -329,7 +324,7 @@ impl Participant {
         match outcome {
             Some(AdmissionOutcome::Removed) => self.request_exit(environment, ExitReason::Removed),
             Some(AdmissionOutcome::SendSnapshot(recipient)) => {
-                if let Some(snapshot) = self.process.feed.create_snapshot(environment) {
+                if let Some(snapshot) = self.process.feed.create_snapshot() {
                     self.process.get_context(environment).send(recipient, AdmissionMessage::Ledger(snapshot).into());
                 }
             }

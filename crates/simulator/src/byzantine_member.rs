@@ -8,10 +8,10 @@ use shapeshift_protocol::Message;
 use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_protocol::message::{
-    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Endorsement, EntryBatch,
-    FeedMessage, Snapshot,
+    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, EntryBatch, FeedMessage, Snapshot,
 };
 
+use crate::endorsements::create_endorsement;
 use crate::machine::MachineIndex;
 use crate::world::World;
 use crate::{Options, Statistics, Violation, simulate_each_seed};
@@ -72,7 +72,7 @@ impl World {
         Some(message)
     }
 
-    /// Returns an entry, a snapshot or an announcement that `sender` has signed in its own name or in a voter's.
+    /// Returns an entry, a snapshot or an announcement that `sender` has signed in its own name or in the validators'.
     fn forge_message(&mut self, sender: MachineIndex, recipient: MachineIndex) -> Option<Message> {
         let get_ledger = |index: MachineIndex| self.machines[index].process.as_ref()?.node.get_ledger();
         let mut ledger = get_ledger(recipient).unwrap_or(&self.consensus.ledger).clone();
@@ -81,9 +81,12 @@ impl World {
         let signer = if self.rng.random() { own_id } else { *ledger.replicas[0].first()? };
         let bytes = encode_versioned(&[Command::Abort { attempt: ledger.attempt }][..]).into();
         let entry = Entry { previous_index: ledger.index, index: FALSE_COUNTER, bytes };
+        let committee = ledger.get_committee();
         ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
-        let endorsement = Endorsement::new(&ledger, signer, &machine.secret_key);
-        let snapshot = Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: endorsement.clone() });
+        let endorsement = create_endorsement(&ledger, &committee, (FALSE_COUNTER, machine.public_key), |key| {
+            (signer != own_id || key == machine.public_key).then_some(&*machine.secret_key)
+        });
+        let snapshot = Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: Some(endorsement.clone()) });
         Some(match self.rng.random_range(0..4) {
             0 => Message::Feed(FeedMessage::Entries(Box::new(EntryBatch { entries: vec![entry], endorsement }))),
             1 => Message::Feed(FeedMessage::Snapshot(snapshot)),

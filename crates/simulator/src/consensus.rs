@@ -1,6 +1,6 @@
 //! The history that the nodes' engines have committed. Each entry is checked when the first node reports it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shapeshift_protocol::Ledger;
 use shapeshift_protocol::ledger::{Command, Entry};
@@ -12,7 +12,8 @@ use crate::world::World;
 pub(crate) struct Consensus {
     /// The state after every committed entry.
     pub ledger: Ledger,
-    log: Vec<Entry>,
+    /// By the index of the preceding entry.
+    log: BTreeMap<u64, Entry>,
     /// The machines of the voters in `ledger`.
     pub voters: BTreeSet<MachineIndex>,
     /// The last machine that has become the coordinator.
@@ -24,7 +25,7 @@ pub(crate) struct Consensus {
 impl Consensus {
     pub fn new(ledger: Ledger) -> Self {
         let voters = (0..ledger.genesis.voters.len()).collect();
-        Self { ledger, log: Vec::new(), voters, leader: None, forged_commands: BTreeSet::new() }
+        Self { ledger, log: BTreeMap::new(), voters, leader: None, forged_commands: BTreeSet::new() }
     }
 }
 
@@ -50,8 +51,8 @@ impl World {
     }
 
     pub(crate) fn record_commit(&mut self, index: MachineIndex, entry: Entry) {
-        if let Some(first) = self.consensus.log.get(entry.index as usize - 1) {
-            if first.bytes != entry.bytes {
+        if let Some(first) = self.consensus.log.get(&entry.previous_index) {
+            if (first.index, &first.bytes) != (entry.index, &entry.bytes) {
                 self.report_violation(
                     Promise::Durability,
                     format!("machine {index} has another entry {}", entry.index),
@@ -64,7 +65,7 @@ impl World {
         let results = ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
         self.consensus.voters =
             ledger.get_voter_ids().map(|id| self.machine_indices[&ledger.members[&id].public_key]).collect();
-        self.consensus.log.push(entry);
+        self.consensus.log.insert(entry.previous_index, entry);
         self.check_entry(&results, schedules);
         self.check_forged_commands(&results);
     }

@@ -13,7 +13,7 @@ use rand::seq::IteratorRandom;
 use rayon::prelude::*;
 use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::ledger::Command;
-use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, Snapshot};
+use shapeshift_protocol::message::{AdmissionMessage, FeedMessage, Snapshot};
 use shapeshift_protocol::{Ledger, Message, StoredContents};
 
 use crate::machine::MachineIndex;
@@ -116,7 +116,7 @@ impl World {
                 commands.extend(draw_value(rng, variant_index));
                 entry.bytes = encode_versioned(&mutate_value(rng, &commands)?).into();
                 ledger.apply_entry(entry.index, &entry.bytes).ok()?;
-                batch.endorsement = self.endorse_ledger(&ledger)?;
+                batch.endorsement = self.endorse_ledger(&ledger);
                 Some(Message::Feed(FeedMessage::Entries(batch)))
             }
             Message::Admission(AdmissionMessage::Ledger(snapshot)) => {
@@ -133,15 +133,8 @@ impl World {
         Some(Message::Feed(FeedMessage::Snapshot(self.endorse_snapshot(&ledger)?)))
     }
 
-    /// Signs `ledger` with the key of a present voter.
-    fn endorse_ledger(&self, ledger: &Ledger) -> Option<Endorsement> {
-        let voter = &self.consensus.ledger.members[&self.consensus.ledger.get_voter_ids().next()?].public_key;
-        let secret_key = &self.machines[self.machine_indices[voter]].secret_key;
-        Some(Endorsement::new(ledger, self.consensus.ledger.find_member_id(voter)?, secret_key))
-    }
-
     pub(crate) fn endorse_snapshot(&self, ledger: &Ledger) -> Option<Box<Snapshot>> {
-        Some(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: self.endorse_ledger(ledger)? }))
+        Some(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: Some(self.endorse_ledger(ledger)) }))
     }
 
     /// Alters a file or a log record behind its checksum.

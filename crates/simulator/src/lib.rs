@@ -16,6 +16,7 @@ mod checkers;
 mod consensus;
 mod corrupt_dataset;
 mod decoders;
+pub mod endorsements;
 mod false_offers;
 mod faults;
 mod faulty_device;

@@ -1,8 +1,10 @@
 //! Extending the chain, and halting on a certified fork.
 
+use std::collections::BTreeMap;
+
 use super::Engine;
 use crate::command_pool::CommandPool;
-use crate::{Application, Committee, Digest, Error, Message, Misbehavior, Segment};
+use crate::{Application, ChainTip, Committee, Digest, Error, Message, Misbehavior, Segment, Time};
 
 /// The number of heights for which a conflicting certificate is detected.
 const HISTORY_LENGTH: usize = 4096;
@@ -17,7 +19,22 @@ pub(super) struct CommittedBlock {
     pub committee: Committee,
 }
 
+pub(super) fn create_history(tip: &ChainTip) -> BTreeMap<u64, CommittedBlock> {
+    let create_block =
+        |(committee, _)| CommittedBlock { digest: tip.digest, unix_time_ms: tip.unix_time_ms, committee };
+    BTreeMap::from_iter(tip.last_commit.clone().map(|commit| (tip.height, create_block(commit))))
+}
+
 impl<A: Application> Engine<A> {
+    /// Continues after a later, verified `tip`, to whose state the caller has brought the application.
+    pub fn skip_to_tip(&mut self, tip: ChainTip, now: Time) {
+        if tip.height > self.tip.height && self.halted_height.is_none() {
+            (self.now, self.history, self.tip) = (now, create_history(&tip), tip);
+            self.handle_new_tip();
+            self.advance_state();
+        }
+    }
+
     pub(super) fn handle_segment(&mut self, mut segment: Segment) -> Result<(), Error> {
         self.check_not_halted()?;
         let last_height = segment.certificate.subject.height;
@@ -94,10 +111,14 @@ impl<A: Application> Engine<A> {
             }
         }
         self.tip.apply_segment(&segment);
+        self.outputs.segments.push(segment);
+        self.handle_new_tip();
+    }
+
+    fn handle_new_tip(&mut self) {
         self.successor
             .take_if(|it| self.tip.proposers.first != self.node_id || self.tip.committee.find_index(*it).is_none());
         (self.committed_at, self.own_submissions) = (self.now.monotonic, self.successor.map(|_| Vec::new()));
-        self.outputs.segments.push(segment);
         self.outputs.rejected_commands.extend(self.pool.remove_invalid(&self.application));
         self.start_height();
     }

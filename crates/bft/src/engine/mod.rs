@@ -19,7 +19,7 @@ use crate::{
     Time, VoteKind,
 };
 use catch_up::{HeightReports, ReadBarriers};
-use commit::CommittedBlock;
+use commit::{CommittedBlock, create_history};
 use ratifications::Collection;
 
 /// One node's view of the chain. After each call that takes a [`Time`], execute [`Self::take_outputs`], and call
@@ -41,14 +41,12 @@ pub struct Engine<A> {
     /// By requester. This node has an entry until it has caught up, and during a read barrier.
     height_reports: BTreeMap<NodeId, HeightReports>,
     has_caught_up: bool,
-    /// Whether the next block announces a committee.
-    has_committee_change: bool,
     barriers: ReadBarriers,
     collection: Option<Collection>,
     request_limiter: RateLimiter,
     invalid_message_limiter: RateLimiter,
-    /// The latest proposal for the height after the current one, which can arrive before the last precommits.
-    early_proposal: Option<Message>,
+    /// The latest proposal for a later height, which can arrive before the last precommits, and its sender.
+    early_proposal: Option<(NodeId, Message)>,
     early_votes: BTreeMap<(NodeId, VoteKind), Message>,
     halted_height: Option<u64>,
     now: Time,
@@ -77,9 +75,7 @@ impl<A: Application> Engine<A> {
             node_id,
             signer,
             application,
-            history: BTreeMap::from_iter(tip.last_commit.clone().map(|(committee, _)| {
-                (tip.height, CommittedBlock { digest: tip.digest, unix_time_ms: tip.unix_time_ms, committee })
-            })),
+            history: create_history(&tip),
             tip,
             state: None,
             pool: CommandPool::default(),
@@ -87,7 +83,6 @@ impl<A: Application> Engine<A> {
             own_submissions: None,
             successor: None,
             has_caught_up: false,
-            has_committee_change: false,
             barriers: ReadBarriers::default(),
             collection: None,
             request_limiter: RateLimiter::default(),
@@ -194,7 +189,7 @@ impl<A: Application> Engine<A> {
     }
 
     fn dispatch_message(&mut self, sender: NodeId, message: Message) -> Result<(), Error> {
-        let is_early = |height| height == self.tip.height + 2 && self.tip.committee.find_index(sender).is_some();
+        let is_early = |height| height >= self.tip.height + 2 && self.tip.committee.find_index(sender).is_some();
         match message {
             Message::Submission(submission) => {
                 self.check_not_halted()?;
@@ -203,7 +198,7 @@ impl<A: Application> Engine<A> {
             Message::Proposal(ref proposal)
                 if is_early(proposal.block.header.height) && sender == self.get_proposer() =>
             {
-                self.early_proposal = Some(message);
+                self.early_proposal = Some((sender, message));
             }
             Message::Votes(ref set) if is_early(set.subject.height) => {
                 self.early_votes.insert((sender, set.subject.kind), message);
@@ -249,13 +244,12 @@ impl<A: Application> Engine<A> {
     fn start_height(&mut self) {
         self.height_reports
             .retain(|node_id, _| *node_id == self.node_id || self.tip.committee.find_index(*node_id).is_some());
-        self.has_committee_change = self.application.get_committee() != self.tip.committee;
         let own_index = self.tip.committee.find_index(self.node_id).filter(|_| self.application.has_private_state());
         self.state = own_index.map(|index| HeightState::new(&self.tip, index, self.now.monotonic));
-        for message in self.early_proposal.take().into_iter().chain(std::mem::take(&mut self.early_votes).into_values())
-        {
+        let early_votes = std::mem::take(&mut self.early_votes).into_iter().map(|((sender, _), votes)| (sender, votes));
+        for (sender, message) in self.early_proposal.take().into_iter().chain(early_votes) {
             // An invalid message is dropped, and the call that delivered it has already returned.
-            let _ = self.dispatch_message(self.node_id, message);
+            let _ = self.dispatch_message(sender, message);
         }
     }
 
@@ -268,8 +262,7 @@ impl<A: Application> Engine<A> {
 
     /// Returns the time from which the next block is due.
     fn get_block_due_time(&self) -> Duration {
-        // Until a block has announced a new committee, the chain needs a quorum of the old one.
-        if self.get_round() > 0 || self.has_committee_change {
+        if self.get_round() > 0 {
             return self.committed_at;
         }
         let idle_deadline = self.committed_at + self.config.idle_interval;

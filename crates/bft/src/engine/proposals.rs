@@ -9,8 +9,9 @@ use super::Engine;
 use crate::config::ROUND_WINDOW;
 use crate::error::check_limit;
 use crate::{
-    Application, Block, Committee, Digest, Error, Header, Input, MAX_EVIDENCE_BYTE_COUNT, Message, NodeId, Proposal,
-    ProposerOrder, Signature, SignedDigest, Step, Submission, Time, VoteKind, VoteSet, hash_commands, hash_evidence,
+    Application, Block, BlockResult, Command, Digest, Error, Header, Input, MAX_EVIDENCE_BYTE_COUNT, Message, NodeId,
+    Proposal, ProposerOrder, Signature, SignedDigest, Step, Submission, Time, VoteKind, VoteSet, hash_commands,
+    hash_evidence,
 };
 
 impl<A: Application> Engine<A> {
@@ -61,7 +62,7 @@ impl<A: Application> Engine<A> {
             self.pool.select_batch(self.own_submissions.as_deref().unwrap_or_default(), &self.application);
         let first_proposer =
             self.successor.filter(|it| self.tip.committee.find_index(*it).is_some()).unwrap_or(self.node_id);
-        let contents = (hash_commands(&commands), hash_evidence(&evidence));
+        let contents = (&commands[..], hash_commands(&commands), hash_evidence(&evidence));
         let header = self.create_header(round, first_proposer, contents, parent_certificate.as_ref());
         let block = Arc::new(Block { header, commands });
         Proposal { round, valid_round: None, block, evidence, parent_certificate, signature: Signature::default() }
@@ -71,24 +72,23 @@ impl<A: Application> Engine<A> {
         &self,
         round: u32,
         first_proposer: NodeId,
-        (commands_digest, evidence_digest): (Digest, Digest),
+        (commands, commands_digest, evidence_digest): (&[Command], Digest, Digest),
         parent_certificate: Option<&VoteSet>,
     ) -> Header {
-        let anchor = if round == 0 { self.tip.proposers.anchor } else { self.tip.get_proposer(round) };
+        let (height, previous) = (self.tip.height + 1, self.tip.proposers);
+        let anchor = if round == 0 { previous.anchor } else { self.tip.get_proposer(round) };
+        let since_height = if round == 0 && first_proposer == previous.first { previous.since_height } else { height };
+        let BlockResult { state_digest, committee } = self.application.preview_block(commands);
         Header {
-            height: self.tip.height + 1,
+            height,
             parent_digest: self.tip.digest,
             unix_time_ms: self.tip.compute_next_time(parent_certificate),
-            state_digest: self.application.compute_state_digest(),
-            proposers: ProposerOrder { first: first_proposer, anchor },
+            state_digest,
+            proposers: ProposerOrder { first: first_proposer, anchor, since_height },
             commands_digest,
             evidence_digest,
-            next_committee: self.get_next_committee(),
+            next_committee: Some(committee).filter(|committee| *committee != self.tip.committee),
         }
-    }
-
-    fn get_next_committee(&self) -> Option<Committee> {
-        Some(self.application.get_committee()).filter(|committee| *committee != self.tip.committee)
     }
 
     pub(super) fn handle_proposal(&mut self, proposal: Arc<Proposal>) -> Result<(), Error> {
@@ -124,7 +124,7 @@ impl<A: Application> Engine<A> {
         }
         // A block that a quorum has prevoted may be locked, so an objection to it could stop the chain.
         let has_objection = proposal.valid_round.is_none() && self.application.has_objection(&proposal.block);
-        let is_valid = !has_objection && self.is_header_valid(&proposal) && self.are_commands_valid(&proposal);
+        let is_valid = !has_objection && self.are_commands_valid(&proposal) && self.is_header_valid(&proposal);
         self.record_input(Input::Proposal { proposal, is_valid });
         Ok(())
     }
@@ -132,7 +132,8 @@ impl<A: Application> Engine<A> {
     fn is_header_valid(&self, proposal: &Proposal) -> bool {
         let header = &proposal.block.header;
         let certificate = proposal.parent_certificate.as_ref();
-        let (proposers, contents) = (header.proposers, (header.commands_digest, header.evidence_digest));
+        let (proposers, contents) =
+            (header.proposers, (&proposal.block.commands[..], header.commands_digest, header.evidence_digest));
         let expected = self.create_header(proposal.round, proposers.first, contents, certificate);
         match proposal.valid_round {
             // The driver votes for such a block only with a quorum of prevotes, so its proposers and time were checked.

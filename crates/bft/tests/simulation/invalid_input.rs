@@ -9,7 +9,7 @@ use shapeshift_bft::{
 };
 
 use crate::harness::adversary::{Mutation, mutate_proposal};
-use crate::harness::application::TestCommand;
+use crate::harness::application::{TestApplication, TestCommand};
 use crate::harness::cluster::{Cluster, create_committee};
 use crate::harness::signers::Scheme;
 
@@ -75,7 +75,8 @@ fn proposal_and_vote_with_another_key_are_rejected() {
         panic!("record 0 is not a proposal")
     };
     let signer = &*cluster.nodes[1].signer;
-    let proposal = mutate_proposal(proposal, Mutation::RemoveCommands, &cluster.genesis, signer);
+    let application = TestApplication::new(cluster.genesis.committee.clone());
+    let proposal = mutate_proposal(proposal, Mutation::RemoveCommands, (&cluster.genesis, &application), signer);
     let other_index = cluster.genesis.committee.find_index(cluster.nodes[0].id).unwrap();
     let vote = cluster.nodes[0].disk.segments[0].certificate.subject.sign_vote(
         cluster.genesis.chain_id,

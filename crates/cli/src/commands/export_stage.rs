@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use shapeshift_node::control::ControlClient;
 use shapeshift_node::{NodeDirectory, NodeError, StoppedNode};
-use shapeshift_protocol::version::Position;
 
 use crate::data_directory::lock_directory;
-use crate::founder::{confirm_ledger, read_key};
+use crate::founder::read_key;
 use crate::progress::print_line;
 use crate::report::write_output_file;
 use crate::runtime::block_on;
@@ -40,34 +39,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "--output {} exists and is not an exported stage",
         output.display()
     );
-    let ((position, bytes), is_confirmed) = match block_on(async { Ok(export_and_confirm(&directory.0).await) })? {
+    let (position, bytes) = match block_on(async { Ok(ControlClient::export_stage(&directory.0).await) })? {
         Err(NodeError::NotRunning { .. }) => {
             let _lock = lock_directory(&directory.0)?;
             let node = StoppedNode::read(&directory)?.ok_or_else(|| NodeError::NoSavedStage(directory.0.clone()))?;
-            (node.export_stage(&read_key(&directory.get_key_path())?.get_public_key())?, false)
+            node.export_stage(&read_key(&directory.get_key_path())?.get_public_key())?
         }
         result => result?,
     };
     write_output_file(&arguments.output, &bytes)?;
     print_line(&format!("Wrote step {} of epoch {} to {}", position.step, position.epoch, arguments.output.display()));
-    if !is_confirmed {
-        eprintln!("No quorum has confirmed step {} to this command, so a restart may still lose it.", position.step);
-    }
     Ok(())
-}
-
-/// Returns the saved stage of a running node, and whether it is confirmed.
-async fn export_and_confirm(directory: &Path) -> Result<((Position, Vec<u8>), bool), NodeError> {
-    let history_id = ControlClient::get_status(directory).await?.status.history_id;
-    let (position, bytes) = ControlClient::export_stage(directory).await?;
-    Ok(((position, bytes), confirm_position(directory, position, history_id).await.unwrap_or(false)))
-}
-
-/// Returns whether the node confirms a ledger that has saved `position`, in the history with `history_id`.
-async fn confirm_position(directory: &Path, position: Position, history_id: u32) -> anyhow::Result<bool> {
-    let ledger = ControlClient::get_ledger(directory).await?;
-    let (is_confirmed, status) = confirm_ledger(directory, &ledger).await?;
-    Ok(is_confirmed && status.history_id == history_id && ledger.get_saved_position() >= Some(position))
 }
 
 /// Returns whether `path` is a safetensors file whose metadata has a step and an epoch. The files of nodes and

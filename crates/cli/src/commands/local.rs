@@ -17,14 +17,19 @@ use crate::address::check_http_address;
 use crate::cluster::{AppliedOptions, ClusterOptions, open_cluster};
 use crate::corpus::get_validation_sequence_count;
 use crate::founder::{
-    Execution, Founders, apply_founder_changes, fetch_ledger, get_unix_time, request_ledger, submit_action,
+    Execution, Founders, apply_founder_changes, create_upgrade_action, fetch_ledger, get_unix_time, request_ledger,
+    submit_action,
 };
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::progress::{start_output_threads, wait_for_queued_output};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_process_limits};
+use crate::target::read_newest_stopped_node;
 
 const PROPOSAL_VALIDITY: Duration = Duration::from_secs(3600);
+/// How long the nodes may take to start before an upgrade.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(60);
+const UPGRADE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Long enough for three rotations at the default interval, and short enough to end within two minutes on any machine.
 const DEMONSTRATION_TIME_LIMIT: Duration = Duration::from_secs(95);
 /// The balance of the account behind `DIR/api-key`.
@@ -110,6 +115,7 @@ async fn check_divergence(supervisor: &mut Supervisor, arguments: &Arguments) ->
 }
 
 async fn prepare_run(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
+    upgrade_run(supervisor).await?;
     supervisor.supervise_until(|status| status.is_initialized).await?;
     apply_changed_options(supervisor, arguments).await?;
     if let Some(address) = arguments.cluster.http {
@@ -120,6 +126,26 @@ async fn prepare_run(supervisor: &mut Supervisor, arguments: &Arguments) -> anyh
             .show_message(&format!("Dashboard and API at http://{address}, with the key in {}", key_path.display()));
     }
     Ok(())
+}
+
+/// Has the founders continue a run that an earlier release has stored.
+async fn upgrade_run(supervisor: &mut Supervisor) -> anyhow::Result<()> {
+    let directory = supervisor.cluster.directory.0.clone();
+    if read_newest_stopped_node(&directory)?.is_none_or(|(_, node)| !node.ledger.awaits_upgrade()) {
+        return Ok(());
+    }
+    supervisor.display.show_message("Upgrading the run of an earlier release");
+    let create_action = move || {
+        let deadline = std::time::Instant::now() + UPGRADE_TIMEOUT;
+        loop {
+            match create_upgrade_action(&directory) {
+                Err(_) if std::time::Instant::now() < deadline => std::thread::sleep(UPGRADE_RETRY_INTERVAL),
+                result => return result,
+            }
+        }
+    };
+    let action = supervisor.supervise_during(tokio::task::spawn_blocking(create_action)).await???;
+    execute_action(supervisor, action).await
 }
 
 async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {

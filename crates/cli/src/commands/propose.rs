@@ -19,7 +19,7 @@ use shapeshift_protocol::version::Position;
 use crate::corpus::read_chat_template;
 use crate::founder::{
     CHAT_TEMPLATE_SETTING, DEFAULT_VALIDITY, Execution, FounderOptions, Founders, RecoveryOptions, WeightedDataset,
-    check_retry_age, fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id, print_ledgers,
+    check_retry_age, create_upgrade_action, fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id, print_ledgers,
     refuse_misspelled_name, submit_action,
 };
 use crate::import::check_unrecorded_context_limit;
@@ -258,8 +258,10 @@ enum Action {
         #[arg(long, value_name = "PERCENT")]
         holding: u8,
     },
-    /// Restart the ledger after stage 0 has lost its majority for good, or choose one history of a fork.
+    /// Restart the ledger after its validators have lost their quorum for good, or choose one history of a fork.
     Recover(RecoveryOptions),
+    /// Continue a run that was stopped under release 0.4.0 or earlier, once its nodes run this one. Needs --data-dir.
+    Upgrade,
 }
 
 #[derive(clap::Args)]
@@ -495,6 +497,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::RevenueSplit { training, serving, holding } => {
             let split = RevenueSplit { training, serving, holding }.validate_sum()?;
             FounderAction::Metering(MeteringCommand::SetRevenueSplit(split))
+        }
+        Action::Upgrade => {
+            create_upgrade_action(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?
         }
         Action::Recover(options) => options.create_action(arguments.founder.data_dir.as_deref())?,
     };

@@ -1,7 +1,6 @@
 //! `shapeshift status`: the run as a node sees it, or as it last saw it.
 
 use std::path::Path;
-use std::time::Duration;
 
 use serde_json::json;
 use shapeshift_node::control::ControlClient;
@@ -13,10 +12,6 @@ use crate::progress::print_line;
 use crate::runtime::block_on;
 use crate::status_line::format_status_line;
 use crate::target::{NoRunningNode, TargetOptions, is_node_directory, query_with_failover, read_newest_stopped_node};
-
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same while the run is waiting, when the status itself is more urgent.
-const OUTAGE_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,9 +25,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let directory = &arguments.target.data_dir;
     let reply = match block_on(query_with_failover(directory, |node_directory| async move {
-        let mut reply = ControlClient::get_status(&node_directory).await?;
-        confirm_saved_step(&node_directory, &mut reply.status).await;
-        Ok(reply)
+        ControlClient::get_status(&node_directory).await
     })) {
         Err(error) if error.is::<NoRunningNode>() => None,
         result => Some(result?),
@@ -44,10 +37,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if reply.is_some() && !status.is_coordinator {
             raise_to_stored_progress(&mut status, directory)?;
         }
-    }
-    if reply.as_ref().is_some_and(|reply| !reply.metrics.is_standby) && status.has_unconfirmed_step() {
-        let step = status.saved_step;
-        status.warnings.push(format!("too few replicas have confirmed to this node that step {step} is saved"));
     }
     if arguments.json {
         let is_running = reply.is_some();
@@ -71,20 +60,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn confirm_saved_step(node_directory: &Path, status: &mut Status) {
-    let timeout = if status.wait_reasons.is_empty() { CONFIRMATION_TIMEOUT } else { OUTAGE_CONFIRMATION_TIMEOUT };
-    if status.is_registered
-        && status.has_unconfirmed_step()
-        && let Ok(later) = ControlClient::wait_for_confirmation(node_directory, status.ledger_index, timeout).await
-    {
-        if later.history_id != status.history_id {
-            return *status = later;
-        }
-        status.confirmed_ledger_index = later.confirmed_ledger_index.min(status.ledger_index);
-        status.confirmed_step = later.confirmed_step.min(Some(status.saved_step));
-    }
-}
-
 /// Returns the newest status that a stored ledger in `directory` gives.
 fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
     let mut newest = Status::default();
@@ -93,7 +68,7 @@ fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
         newest = Status { stage_index, ..Status::from_ledger(&node.ledger) };
     }
     let reason =
-        format!("no node answers in {}; this is the last stored state, which may be unconfirmed", directory.display());
+        format!("no node answers in {}; this is the last stored state, which may be outdated", directory.display());
     Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], is_availability_unknown: true, ..newest })
 }
 

@@ -6,9 +6,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::ledger::Ledger;
-use shapeshift_protocol::status::Status;
 
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(6);
+const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Returns the ledger of the node in `directory`, or of a running node of the local cluster there.
 pub fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
@@ -24,56 +23,32 @@ pub async fn request_ledger(directory: &Path) -> anyhow::Result<Ledger> {
 pub fn fetch_synchronized_ledger(directory: &Path) -> anyhow::Result<Ledger> {
     crate::runtime::block_on(async {
         let node_directory = crate::target::find_node(directory).await?;
-        let request = ControlRequest::SynchronizeLedger(CONFIRMATION_TIMEOUT);
+        let request = ControlRequest::SynchronizeLedger(SYNCHRONIZATION_TIMEOUT);
         let is_synchronized: bool = ControlClient::query_node(&node_directory, &request).await?;
         let path = node_directory.display();
-        ensure!(is_synchronized, "the node in {path} has reached no coordinator within {CONFIRMATION_TIMEOUT:?}");
+        ensure!(is_synchronized, "the node in {path} has reached no coordinator within {SYNCHRONIZATION_TIMEOUT:?}");
         Ok(ControlClient::get_ledger(&node_directory).await?)
     })
 }
 
-/// Waits until the node has confirmed `ledger`, which was read from it. Returns whether it has, and its last status.
-pub async fn confirm_ledger(node_directory: &Path, ledger: &Ledger) -> anyhow::Result<(bool, Status)> {
-    let status = ControlClient::wait_for_confirmation(node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
-    if status.confirmed_ledger_index < ledger.index {
-        return Ok((false, status));
-    }
-    // The index may belong to another history, with which a fork, a recovery or a restart has replaced `ledger`.
-    let present = ControlClient::get_ledger(node_directory).await?;
-    let is_ancestor = present.index >= ledger.index
-        && present.get_generation_number() == ledger.get_generation_number()
-        && !present.conflicts_with(ledger);
-    Ok((is_ancestor, status))
-}
-
-/// Like [`fetch_ledger`], but waits until the ledger is current and confirmed. Otherwise it returns the newest one in
+/// Like [`fetch_ledger`], but waits until the ledger is current. Otherwise it returns the newest one in
 /// `directory`, with a notice. It refuses a ledger that a restarted node has not been able to compare with its run's.
 pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
     let read_stored = || anyhow::Ok(crate::target::read_newest_stopped_node(directory)?.map(|(_, node)| node.ledger));
     let result = crate::runtime::block_on(async {
         let node_directory = crate::target::find_node(directory).await?;
-        // A process confirms its first index once it is registered, which shows that its ledger is not an old copy.
-        let mut status = ControlClient::wait_for_confirmation(&node_directory, 1, CONFIRMATION_TIMEOUT).await?;
-        // A confirmed ledger is durable, but may still be behind, as after a partition.
-        let request = ControlRequest::SynchronizeLedger(CONFIRMATION_TIMEOUT);
-        let synchronization = match status.confirmed_ledger_index {
-            0 => Ok(false),
-            _ => ControlClient::query_node(&node_directory, &request).await,
-        };
+        // A registration shows that the ledger is not an old copy. It may still be behind, as after a partition.
+        let status = ControlClient::wait_for_registration(&node_directory, SYNCHRONIZATION_TIMEOUT).await?;
+        let request = ControlRequest::SynchronizeLedger(SYNCHRONIZATION_TIMEOUT);
+        let synchronization =
+            if status.is_registered { ControlClient::query_node(&node_directory, &request).await } else { Ok(false) };
         let ledger = ControlClient::get_ledger(&node_directory).await?;
         let path = node_directory.display();
-        let mut notice = Some(format!("Too few replicas confirm the ledger in {path}"));
-        match synchronization {
-            Ok(true) => {
-                let is_confirmed;
-                (is_confirmed, status) = confirm_ledger(&node_directory, &ledger).await?;
-                notice.take_if(|_| is_confirmed);
-            }
-            Ok(false) => {}
-            Err(error) => {
-                notice = Some(format!("The node in {path} has not compared its ledger with the run's ({error})"));
-            }
-        }
+        let notice = match synchronization {
+            Ok(true) => None,
+            Ok(false) => Some(format!("Too few validators confirm the ledger in {path}")),
+            Err(error) => Some(format!("The node in {path} has not compared its ledger with the run's ({error})")),
+        };
         Ok((ledger, notice, status, node_directory))
     });
     let (ledger, notice, status, node_directory) = match result {
@@ -95,6 +70,6 @@ pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
         status.activity
     );
     let Some(notice) = notice else { return Ok(ledger) };
-    eprintln!("{notice}; this state may be outdated, and is not final.");
+    eprintln!("{notice}; this state may be outdated.");
     Ok(read_stored()?.filter(|stored| stored.index > ledger.index).unwrap_or(ledger))
 }

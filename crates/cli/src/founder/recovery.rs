@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::FounderAction;
@@ -47,13 +47,32 @@ impl RecoveryOptions {
         }
         if accepts_loss {
             eprintln!(
-                "Warning: once submitted, this recovery also replaces whatever the silent nodes save and confirm until \
+                "Warning: once submitted, this recovery also replaces whatever the silent nodes save until \
                  they hear of it. They archive their ledger, and keep their weights only until the recovery has saved."
             );
         }
         let terms = RestartTerms { generation: generation.unwrap_or(1), voters, ledger, accepts_loss };
         Ok(FounderAction::Restart(Box::new(terms)))
     }
+}
+
+/// Returns the restart that continues a run of an earlier release from the newest ledger of its running nodes.
+pub fn create_upgrade_action(directory: &Path) -> anyhow::Result<FounderAction> {
+    let ledger = super::fetch_ledger(directory)?;
+    ensure!(ledger.awaits_upgrade(), "the run in {} needs no upgrade", directory.display());
+    let result = query_ledgers(directory)?;
+    let is_voter = |identity: &PublicKey| ledger.find_member_id(identity).is_some_and(|id| ledger.is_voter(id));
+    let [history] = &result.histories[..] else {
+        bail!("the nodes hold several histories; choose one with `propose recover`\n{}", describe_ledgers(&result));
+    };
+    let voters = Vec::from_iter(history.holders.iter().map(|(identity, _)| *identity).filter(is_voter));
+    ensure!(
+        result.possible_loss.is_none() && !voters.is_empty(),
+        "an upgrade needs a running majority of every stage; start the silent nodes, or use `propose recover`\n{}",
+        describe_ledgers(&result)
+    );
+    let (generation, ledger) = (result.next_generation, Some(history.newest_ledger.clone()));
+    Ok(FounderAction::Restart(Box::new(RestartTerms { generation, voters, ledger, accepts_loss: false })))
 }
 
 pub fn print_ledgers(directory: &Path) -> anyhow::Result<()> {

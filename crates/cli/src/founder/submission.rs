@@ -12,7 +12,7 @@ use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::message::RecoveryRefusal;
 
 use super::key_changes::write_founder_changes;
-use super::ledger::{confirm_ledger, fetch_synchronized_ledger};
+use super::ledger::fetch_synchronized_ledger;
 use super::pending::PendingProposal;
 use super::proposal_id::is_generated_id;
 use super::{Founders, fetch_ledger, get_unix_time};
@@ -151,7 +151,7 @@ fn execute_proposal(
     let ledger = fetch_checked_ledger(directory, description, has_new_id, |ledger| match &record {
         Some(record) if is_retry(ledger, record) || has_executed_action(ledger) => Ok(()),
         Some(record) => bail!("the ID {id} belongs to the pending proposal to {}", record.proposal.terms.action),
-        // Another action's execution is not final until it is confirmed.
+        // The caller compares the actions.
         None if ledger.has_executed_proposal(proposal) => Ok(()),
         None => Ok(ledger.check_proposal(proposal, get_unix_time())?),
     })?;
@@ -221,7 +221,7 @@ fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str
     ledger.find_cancellation(proposal).map_or(Ok(()), |cancellation| bail!("{cancellation}"))
 }
 
-/// Returns a confirmed ledger that has executed the ID of `proposal`. In a local cluster it continues with another node
+/// Returns a ledger that has executed the ID of `proposal`. In a local cluster it continues with another node
 /// if the selected one fails, as one does that `proposal` removes.
 async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<Ledger> {
     let max_duration = if proposal.get_recovery_voters().is_some() { RECOVERY_TIMEOUT } else { SUBMISSION_TIMEOUT };
@@ -238,16 +238,18 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             return Ok(None);
         }
         if ledger.has_executed_proposal(proposal) {
-            let (is_confirmed, status) = confirm_ledger(node_directory, &ledger).await?;
-            if is_confirmed {
-                if matches!(proposal.terms.action, FounderAction::ReplaceFounder { .. }) {
-                    write_founder_changes(&ledger, directory)?;
-                }
-                return Ok(Some(ledger));
+            // One voter seals a restart's first ledger, which no quorum holds before the next entry.
+            if ledger.index == ledger.get_generation().first_index {
+                let reasons = ControlClient::get_status(node_directory).await?.status.wait_reasons;
+                let timeout = format!("the new validators have committed no entry within {max_duration:?}");
+                ensure!(Instant::now() < deadline, "{}", [vec![timeout], reasons].concat().join("; "));
+                tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
+                return Ok(None);
             }
-            let timeout = format!("too few replicas have confirmed its entry within {max_duration:?}");
-            ensure!(Instant::now() < deadline, "{}", [vec![timeout], status.wait_reasons].concat().join("; "));
-            return Ok(None);
+            if matches!(proposal.terms.action, FounderAction::ReplaceFounder { .. }) {
+                write_founder_changes(&ledger, directory)?;
+            }
+            return Ok(Some(ledger));
         }
         ledger.check_proposal(proposal, get_unix_time())?;
         if submission_time.is_none_or(|time| time.elapsed() >= MAX_POLL_INTERVAL) {

@@ -23,13 +23,21 @@ fn list_keys(committee: &Committee) -> impl Iterator<Item = PublicKey> + Clone +
 impl Ledger {
     /// While a run forms, its later stages may lack a quorum, so stage 0 orders the ledger alone.
     fn count_validator_stages(&self) -> usize {
-        if self.next_epoch == 0 { 1 } else { self.get_stage_count().min(VALIDATOR_STAGE_COUNT) }
+        if self.next_epoch == 0 || self.awaits_upgrade() {
+            1
+        } else {
+            self.get_stage_count().min(VALIDATOR_STAGE_COUNT)
+        }
     }
 
     /// Omits the replicas without access, such as removed ones and those that a restart has found lost.
     fn list_stage_validators(&self, stage_index: usize) -> impl Iterator<Item = MemberId> + Clone + '_ {
         let replicas = self.get_quorum_replicas(stage_index).filter(|member_id| self.admission.is_active(*member_id));
-        replicas.take(MAX_VALIDATOR_COUNT / VALIDATOR_STAGE_COUNT)
+        // The replay of an earlier release's entries follows that release's voters.
+        let (replica_count, released_count) =
+            if self.awaits_upgrade() { (0, usize::MAX) } else { (MAX_VALIDATOR_COUNT / VALIDATOR_STAGE_COUNT, 0) };
+        let released = list_keys(self.ratifications.get_committee()).filter_map(|key| self.find_member_id(&key));
+        replicas.take(replica_count).chain(released.take(released_count))
     }
 
     pub fn list_validators(&self) -> impl Iterator<Item = MemberId> + Clone + '_ {
@@ -78,12 +86,22 @@ impl Ledger {
     }
 
     /// Whether no later entry is committed, or ever will be once the members that satisfy `has_answered` have stopped.
-    /// They have precommitted no such entry. Up to `f` of those that do not satisfy `is_current` may have an old disk.
+    /// The caller includes the entry that they may have precommitted.
+    /// Up to `f` of those that do not satisfy `is_current` may have an old disk.
     pub fn rules_out_later_entries(
         &self,
         has_answered: impl Fn(MemberId) -> bool,
         is_current: impl Fn(MemberId) -> bool,
     ) -> bool {
+        // Releases up to 0.4.0 confirmed an entry on a quorum that intersects every such set of answers.
+        if self.awaits_upgrade() {
+            let has_majority = |stage_index| {
+                let replicas = self.get_quorum_replicas(stage_index).filter(|id| self.admission.is_active(*id));
+                2 * replicas.clone().filter(|id| has_answered(*id)).count()
+                    >= replicas.clone().count() + replicas.take(1).count()
+            };
+            return (0..self.get_stage_count()).all(has_majority);
+        }
         let (silent_count, quorum) = self.count_validator_votes(|id| !has_answered(id));
         let (restarted_count, _) = self.count_validator_votes(|id| has_answered(id) && !is_current(id));
         silent_count + restarted_count.min(self.get_committee().get_fault_tolerance()) < quorum

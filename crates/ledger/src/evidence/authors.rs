@@ -71,8 +71,6 @@ fn get_required_author(command: &Command) -> Option<Author> {
         | Command::Abort { .. }
         | Command::PenalizeLead(_)
         | Command::Admission(AdmissionCommand::ExpireLearner(_)) => None,
-        // This is trusted as far as consensus is.
-        Command::AdoptState(_) => None,
     }
 }
 

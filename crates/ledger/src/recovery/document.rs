@@ -15,7 +15,7 @@ const SEAL_DOMAIN: &str = "shapeshift restart seal v1";
 /// The first voter's signature over the restart and its result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestartSeal {
-    /// The history digest of the generation's first ledger, which covers its whole state.
+    /// The state digest of the generation's first ledger, without this seal.
     pub first_digest: Digest,
     signature: Signature,
 }
@@ -23,6 +23,28 @@ pub struct RestartSeal {
 impl RestartSeal {
     pub fn new(proposal: &Proposal, first_digest: Digest, signer: &Signer) -> Self {
         Self { first_digest, signature: signer.sign(SEAL_DOMAIN, &(proposal.run_id, &proposal.terms, first_digest)) }
+    }
+
+    /// Whether the first voter of `proposal` has signed this seal.
+    fn verify_signature(&self, proposal: &Proposal) -> bool {
+        let content = (proposal.run_id, &proposal.terms, self.first_digest);
+        let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
+        first_voter.is_some_and(|voter| voter.verify(SEAL_DOMAIN, &content, &self.signature))
+    }
+}
+
+impl Ledger {
+    /// Whether the first voter of the last restart has signed `restart_seal`.
+    pub fn has_valid_seal(&self) -> bool {
+        let restart = self.restart_seal.as_ref().zip(self.admission.find_last_recovery());
+        restart.is_some_and(|(seal, proposal)| seal.verify_signature(proposal))
+    }
+
+    /// Whether this is the first ledger that `restart_seal` names.
+    pub fn is_sealed_state(&self) -> bool {
+        let compute_digest = || Self { restart_seal: None, ..self.clone() }.compute_state_digest();
+        self.get_generation_number() > 0
+            && self.restart_seal.as_ref().is_some_and(|seal| seal.first_digest == compute_digest())
     }
 }
 
@@ -84,8 +106,6 @@ impl RestartDocument {
 
     /// Like [`Self::verify_proposal`], and the first voter has sealed the restart.
     pub fn verify_seal(&self, ledger: &Ledger) -> bool {
-        let Some((voter, seal)) = self.get_first_voter().zip(self.seal.as_ref()) else { return false };
-        let content = (self.proposal.run_id, &self.proposal.terms, seal.first_digest);
-        voter.verify(SEAL_DOMAIN, &content, &seal.signature) && self.verify_proposal(ledger)
+        self.seal.as_ref().is_some_and(|seal| seal.verify_signature(&self.proposal)) && self.verify_proposal(ledger)
     }
 }

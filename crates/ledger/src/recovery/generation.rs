@@ -103,7 +103,7 @@ impl Ledger {
         // The digest covers the whole state, so that two restarts from one ledger conflict.
         first.history_digest = extend_history(first.history_digest, first.index, &first.to_bytes());
         first.extend_lineage();
-        first.restart_seal = Some(RestartSeal::new(proposal, first.history_digest, signer));
+        first.restart_seal = Some(RestartSeal::new(proposal, first.compute_state_digest(), signer));
         Ok(first)
     }
 
@@ -170,7 +170,7 @@ impl Ledger {
 
         // The generations in between may have begun from this history too.
         let generation_count = generation - self.get_generation_number();
-        (self.index, self.restart_seal) = (generation * GENERATION_SPAN, None);
+        (self.index, self.restart_seal, self.is_migrated) = (generation * GENERATION_SPAN, None, false);
         self.next_epoch += generation_count * SKIPPED_EPOCH_COUNT;
         self.generation_epoch = self.next_epoch;
         self.attempt += generation_count * SKIPPED_NUMBER_COUNT;

@@ -1,7 +1,4 @@
 //! The founders' recovery: a signed restart of the ledger from a history that they have chosen.
-//!
-//! Nothing here depends on how entries are ordered, apart from [`crate::Ledger::rules_out_later_entries`] and
-//! `Ledger::reset_witness_sets`.
 
 mod document;
 mod generation;

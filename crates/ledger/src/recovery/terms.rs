@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::{FounderAction, Proposal, TextError, decode_text, encode_text};
 use crate::identity::{PublicKey, compute_digest};
 use crate::version::Digest;
-use crate::{Ledger, Lineage, MemberId};
+use crate::{Ledger, Lineage};
 
 const COMMITTEE_DOMAIN: &str = "shapeshift ratified committee v1";
 const LEDGER_ID_PREFIX: &str = "ledger1_";
@@ -36,7 +36,8 @@ impl LedgerSummary {
     pub fn from_ledger(ledger: &Ledger) -> Self {
         let (index, history_digest, lineage) = (ledger.index, ledger.history_digest, ledger.get_lineage().clone());
         let (saved_step, last_range) = (ledger.get_saved_step(), lineage.get_last_range());
-        let voter_set_digest = compute_digest(COMMITTEE_DOMAIN, ledger.ratifications.get_committee());
+        let voter_set_digest =
+            compute_digest(COMMITTEE_DOMAIN, &(ledger.awaits_upgrade(), ledger.ratifications.get_committee()));
         Self { id: LedgerId { index, history_digest, saved_step, last_range, voter_set_digest }, lineage }
     }
 
@@ -110,10 +111,9 @@ impl Proposal {
 }
 
 impl LedgerId {
-    /// Whether `ledger` has the voters of this one, and `member_id` is among them.
-    pub fn has_voter(&self, ledger: &Ledger, member_id: MemberId) -> bool {
-        compute_digest(COMMITTEE_DOMAIN, ledger.ratifications.get_committee()) == self.voter_set_digest
-            && ledger.is_voter(member_id)
+    /// Whether both ledgers have the same ratified committee.
+    pub fn has_same_validators(&self, other: &Self) -> bool {
+        self.voter_set_digest == other.voter_set_digest
     }
 
     /// Returns the description that a founder compares before signing.

@@ -14,8 +14,7 @@ use crate::handle::NodeStatus;
 
 /// How long a node may take for a request that involves no other node. A stopped process never answers.
 const LOCAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One request to the node that runs in a directory.
 pub struct ControlClient {
@@ -58,20 +57,15 @@ impl ControlClient {
         Self::query_node(directory, &ControlRequest::GetStatus).await
     }
 
-    /// Returns the node's status once it has confirmed `ledger_index`, or after `timeout`.
-    pub async fn wait_for_confirmation(
-        directory: &Path,
-        ledger_index: u64,
-        timeout: Duration,
-    ) -> Result<Status, NodeError> {
-        let (deadline, mut poll_interval) = (Instant::now() + timeout, MIN_CONFIRMATION_POLL_INTERVAL);
+    /// Returns the node's status once the run has registered its process, or after `timeout`.
+    pub async fn wait_for_registration(directory: &Path, timeout: Duration) -> Result<Status, NodeError> {
+        let deadline = Instant::now() + timeout;
         loop {
             let status = Self::get_status(directory).await?.status;
-            if status.confirmed_ledger_index >= ledger_index || Instant::now() >= deadline {
+            if status.is_registered || Instant::now() >= deadline {
                 return Ok(status);
             }
-            tokio::time::sleep(poll_interval).await;
-            poll_interval = MAX_CONFIRMATION_POLL_INTERVAL.min(2 * poll_interval);
+            tokio::time::sleep(REGISTRATION_POLL_INTERVAL).await;
         }
     }
 

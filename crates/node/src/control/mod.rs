@@ -14,7 +14,7 @@ pub use self::socket::{Connection, Listener};
 /// One connection carries one request. The node answers with frames of `Result<T, String>`.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ControlRequest {
-    /// Answered by a [`crate::NodeStatus`]. It also starts to confirm the ledger, which a later status shows.
+    /// Answered by a [`crate::NodeStatus`].
     GetStatus,
     /// Answered by a [`crate::NodeStatus`] without the list of stages, whose size grows with the run.
     GetBriefStatus,

@@ -33,11 +33,7 @@ pub(crate) async fn serve_control(listener: Listener, handle: NodeHandle, infere
 
 async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inference: &Arc<Inference>) -> io::Result<()> {
     match connection.read_frame().await? {
-        ControlRequest::GetStatus => {
-            let reply = handle.get_status().await;
-            handle.send_input(Input::ConfirmLedger);
-            write_reply(connection, reply).await
-        }
+        ControlRequest::GetStatus => write_reply(connection, handle.get_status().await).await,
         ControlRequest::GetBriefStatus => {
             let mut reply = handle.get_status().await;
             reply.iter_mut().for_each(|reply| reply.status.stages.clear());

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
@@ -16,8 +16,6 @@ use shapeshift_protocol::inference::{self};
 use shapeshift_protocol::inference::{
     NgramModel, Payer, SampledToken, Sampling, ServingError, ServingRequest, ServingResponse, TokenDetails,
 };
-use shapeshift_protocol::io::Input;
-use shapeshift_protocol::ledger::Lineage;
 use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use shapeshift_protocol::serving::PROGRESS_RESPONSE_INTERVAL;
 use shapeshift_protocol::version::Position;
@@ -32,9 +30,6 @@ use crate::error::NodeError;
 /// A burst of connections beyond the backlog would wait a second for retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a balance or a final refusal waits for the confirmation of its ledger.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 struct ClusterBackend {
     inference: Arc<Inference>,
@@ -108,67 +103,6 @@ impl Inference {
         let config = GatewayConfig::default();
         shapeshift_gateway::serve(listener, backend.clone(), overview, &curves_path, config, wait_for_exit).await;
     }
-
-    /// Returns `refusal`, unless it is final for an account and the ledger cannot be confirmed. Voters that a recovery
-    /// has superseded still commit, but lack the later keys and deposits.
-    pub(super) async fn confirm_refusal(&self, refusal: Refusal) -> Refusal {
-        if !matches!(refusal, Refusal::InvalidApiKey | Refusal::InsufficientQuota(_)) {
-            return refusal;
-        }
-        apply_confirmation_timeout(self.share_confirmation(Duration::ZERO)).await.err().unwrap_or(refusal)
-    }
-
-    /// Waits for a successful confirmation that began at most `max_age` before this call.
-    pub(super) async fn share_confirmation(&self, max_age: Duration) -> Result<(), Refusal> {
-        let call_time = Instant::now();
-        let mut confirmation_time = self.confirmation_time.lock().await;
-        if confirmation_time.is_none_or(|time| time + max_age < call_time) {
-            let start_time = Instant::now();
-            self.confirm_present_ledger().await?;
-            *confirmation_time = Some(start_time);
-        }
-        Ok(())
-    }
-
-    async fn confirm_present_ledger(&self) -> Result<(), Refusal> {
-        let read_state = |driver: &mut Driver| driver.node.get_ledger().map(|it| (it.index, it.get_lineage().clone()));
-        let state = self.handle.call_driver(read_state).await.map_err(|error| Refusal::Unavailable(error.to_string()));
-        let (ledger_index, lineage) = state?.ok_or_else(|| convert_error(ServingError::NotGateway))?;
-        self.confirm_ledger(ledger_index, lineage).await
-    }
-
-    /// Waits until the ledger that had `lineage` at `ledger_index` is confirmed. Fails if another history has replaced it.
-    async fn confirm_ledger(&self, ledger_index: u64, lineage: Lineage) -> Result<(), Refusal> {
-        let _guard = self.confirmation_lock.lock().await;
-        let poll_confirmation = move |driver: &mut Driver| {
-            if driver.node.get_confirmed_index() < ledger_index {
-                driver.handle_input(Input::ConfirmLedger);
-                return None;
-            }
-            Some(driver.node.get_ledger()?.get_lineage().clone())
-        };
-        loop {
-            let result = self.handle.call_driver(poll_confirmation).await;
-            match result.map_err(|error| Refusal::Unavailable(error.to_string()))? {
-                None => tokio::time::sleep(CONFIRMATION_POLL_INTERVAL).await,
-                Some(present) if present.contains_history(&lineage) == Some(false) => {
-                    let message = format!("another history has replaced ledger_index={ledger_index}");
-                    return Err(Refusal::Unavailable(message));
-                }
-                Some(_) => return Ok(()),
-            }
-        }
-    }
-}
-
-pub(super) async fn apply_confirmation_timeout(
-    confirmation: impl Future<Output = Result<(), Refusal>>,
-) -> Result<(), Refusal> {
-    tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await.map_err(|_| {
-        Refusal::Unavailable(format!(
-            "this gateway's ledger, which holds the API keys and accounts, was not confirmed within {CONFIRMATION_TIMEOUT:?}"
-        ))
-    })?
 }
 
 impl Backend for ClusterBackend {
@@ -201,9 +135,6 @@ impl Backend for ClusterBackend {
             if !is_known() {
                 self.inference.wait_for_current_ledger("the API key is not in").await?;
             }
-            if !is_known() {
-                apply_confirmation_timeout(self.inference.share_confirmation(Duration::ZERO)).await?;
-            }
             is_known().then_some(()).ok_or(Refusal::InvalidApiKey)
         })
     }
@@ -222,22 +153,14 @@ impl Backend for ClusterBackend {
                 token_quota: account.token_quota,
                 max_top_logprobs: account.max_top_count,
             };
-            Some((status, ledger.index, ledger.get_lineage().clone()))
+            Some(status)
         };
         Box::pin(async move {
             if consistency != ReadConsistency::Local {
                 self.inference.wait_for_current_ledger("the account may be outdated in").await?;
             }
             let account = self.inference.handle.call_driver(read_account).await;
-            let (status, ledger_index, lineage) =
-                account.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)?;
-            if consistency == ReadConsistency::Confirmed {
-                let result =
-                    tokio::time::timeout(CONFIRMATION_TIMEOUT, self.inference.confirm_ledger(ledger_index, lineage));
-                let message = format!("ledger_index={ledger_index} was not confirmed within {CONFIRMATION_TIMEOUT:?}");
-                result.await.map_err(|_| Refusal::Unavailable(message))??;
-            }
-            Ok(status)
+            account.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)
         })
     }
 
@@ -364,20 +287,6 @@ mod tests {
 
     use super::*;
     use crate::handle::NodeHandle;
-
-    #[tokio::test]
-    async fn refusals_share_a_confirmation_that_began_after_them() {
-        let (sender, commands) = tokio::sync::mpsc::unbounded_channel();
-        let inference = Inference::new(NodeHandle(sender));
-        let start_refusal = || Box::pin(inference.confirm_refusal(Refusal::InsufficientQuota(String::new())));
-        let mut confirmation_time = inference.confirmation_time.lock().await;
-        let mut refusals = [start_refusal(), start_refusal()];
-        assert!(refusals.iter_mut().all(|refusal| refusal.now_or_never().is_none()));
-        *confirmation_time = Some(Instant::now());
-        drop(confirmation_time);
-        assert!(refusals.into_iter().all(|it| matches!(it.now_or_never(), Some(Refusal::InsufficientQuota(_)))));
-        assert!(commands.is_empty(), "a refusal has started its own confirmation");
-    }
 
     #[tokio::test]
     async fn wait_for_charges_after_another_caller_has_stopped_http() {

@@ -9,11 +9,10 @@ use parking_lot::Mutex;
 use shapeshift_gateway::{GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, TokenSource};
 use shapeshift_protocol::inference::{ChargeTemplate, Payer, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::metering::{Idempotency, KeyHash};
-use shapeshift_protocol::serving::AUTHORITY_DURATION;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::backend::{apply_confirmation_timeout, convert_error, convert_requests, convert_tokens, create_payers};
+use super::backend::{convert_error, convert_requests, convert_tokens, create_payers};
 use super::replay::{ReplayCache, StoredAnswer};
 use super::{Finisher, Inference, PendingRequest};
 use crate::driver::Driver;
@@ -247,7 +246,6 @@ fn authorize_replay(inference: &Arc<Inference>, request: &GenerationRequest) -> 
     let (inference, mut tasks) = (Arc::clone(inference), JoinSet::new());
     tasks.spawn(async move {
         inference.wait_for_current_ledger("the API key may be outdated in").await?;
-        apply_confirmation_timeout(inference.share_confirmation(AUTHORITY_DURATION)).await?;
         let result = inference.handle.call_driver(read_limit).await;
         let limit = result.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)?;
         if top_count <= limit { Ok(()) } else { Err(convert_error(ServingError::TopCountLimit { top_count, limit })) }
@@ -302,7 +300,7 @@ impl Inference {
                     }),
                     Ok(_) => output.send_modify(|_| {}),
                     Err(error) => {
-                        let (error, is_released) = (self.confirm_refusal(error).await, pending.error.is_some());
+                        let is_released = pending.error.is_some();
                         output.send_modify(|output| (output.error, output.is_released) = (Some(error), is_released));
                     }
                 },

@@ -54,10 +54,6 @@ pub(crate) struct Inference {
     /// Each uncommitted charge holds a read guard.
     settlement_lock: RwLock<()>,
     read_barrier: ReadBarrier,
-    /// Only its holder polls for a confirmation, so that many clients cannot load the event loop.
-    confirmation_lock: tokio::sync::Mutex<()>,
-    /// When the last successful confirmation for a final refusal or a replay began.
-    confirmation_time: tokio::sync::Mutex<Option<std::time::Instant>>,
     /// Empty in a node that has never served HTTP, or that cannot open the log.
     delivery_writer: OnceLock<DeliveryWriter>,
     has_started_http: AtomicBool,
@@ -118,8 +114,6 @@ impl Inference {
             draft_model: OnceLock::new(),
             settlement_lock: RwLock::default(),
             read_barrier: ReadBarrier::default(),
-            confirmation_lock: tokio::sync::Mutex::default(),
-            confirmation_time: tokio::sync::Mutex::default(),
             delivery_writer: OnceLock::new(),
             has_started_http: AtomicBool::new(false),
             http_shutdown: SetOnce::new(),

@@ -224,8 +224,8 @@ impl Applicant {
             AdmissionMessage::Ledger(snapshot) if self.is_ledger_source(&peer) => {
                 let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
                 ledger.find_member_id(&environment.public_key)?;
-                match snapshot.verify(&ledger, self.run_id, None) {
-                    Ok(()) => return Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }),
+                match snapshot.verify(environment, &ledger, self.run_id, None) {
+                    Ok(()) => return Some(EndorsedLedger { ledger, endorsement: snapshot.endorsement }),
                     Err(error) => environment.reject_message(peer, error),
                 }
             }

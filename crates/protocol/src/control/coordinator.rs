@@ -120,8 +120,7 @@ impl Coordinator {
         self.removals.list_targets()
     }
 
-    /// Follows an entry from consensus. One that a peer has sent may be a successor's, and does not show that this node
-    /// still leads.
+    /// Follows every entry.
     pub fn handle_commit(&mut self) {
         (self.proposal_time, self.is_commit_overdue) = (None, false);
     }
@@ -148,13 +147,6 @@ impl Coordinator {
                 return;
             }
             (self.proposal_time, self.is_commit_overdue) = (None, true);
-        }
-        if let Some(command) = ledger.create_adoption_command() {
-            self.proposal_time = Some(now);
-            return context.environment.outbox.request_consensus(ConsensusRequest::Propose {
-                ledger_index: ledger.index,
-                submissions: vec![command.into()],
-            });
         }
         let mut commands = Vec::new();
         // Consensus drops an oversized entry. Its first save always fits, and proposers repeat whatever else does not.

@@ -1,8 +1,7 @@
 //! Keeps a node's copy of the ledger current and on its disk.
 //!
 //! The coordinator pushes committed entries to the stage leads, and each lead pushes them to its stage. A node that
-//! sees a gap, or receives a higher index from any peer, pulls what it lacks. Whatever does not come from this node's
-//! own consensus member needs a voter's [`Endorsement`].
+//! sees a gap, or receives a higher index from any peer, pulls what it lacks. Everything travels with an [`Endorsement`].
 
 mod claims;
 mod endorsement;
@@ -11,20 +10,26 @@ mod transfer;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
-pub use self::stored::{LEDGER_LOG_NAME, StoredLedger, StoredRecord, read_stored_index, read_stored_ledger};
+pub(crate) use self::endorsement::create_chain_tip;
+pub use self::endorsement::{compute_chain_id, hash_endorsed_state};
+pub use self::stored::{LEDGER_LOG_NAME, StoredRecord, VOTE_LOG_NAME, read_stored_index, read_stored_ledger};
 pub(crate) use self::stored::{read_endorsed_ledger, read_last_copy, store_copy};
 pub(crate) use self::transfer::{SnapshotDownloads, SnapshotUploads, create_offer};
 use self::writer::LedgerWriter;
 use crate::context::Environment;
 use crate::identity::PublicKey;
 use crate::io::ExitReason;
-use crate::ledger::{Command, Entry, Ledger, MemberId};
-use crate::message::{Endorsement, EntryBatch, FeedMessage, Snapshot, SnapshotKind};
+use crate::ledger::{Command, Entry, Ledger};
+use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, SnapshotKind};
 
+const MAX_RECENT_STATE_COUNT: usize = 1024;
+/// The approximate size of one validator's part of an endorsement that changes the committee.
+const ENDORSEMENT_BYTES_PER_VOTE: usize = 200;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
 /// The tail must cover the time in which a peer copies the ledger, so it grows to an eighth of that, up to this size.
@@ -32,7 +37,7 @@ const MAX_EXTENDED_TAIL_BYTES: usize = 12 << 20;
 /// An answer from an extended tail is not repeated before a link of this rate could have delivered it.
 const MIN_LINK_BYTES_PER_SECOND: usize = 256 << 10;
 
-/// A ledger, with an endorsement of its present state unless that state came from consensus, the genesis or a migration.
+/// A ledger, with an endorsement of its present state unless that is the first of its generation or comes from a migration.
 pub(crate) struct EndorsedLedger {
     pub ledger: Ledger,
     pub endorsement: Option<Endorsement>,
@@ -45,26 +50,30 @@ impl From<Ledger> for EndorsedLedger {
 }
 
 pub(crate) struct LedgerFeed {
-    ledger: Ledger,
+    /// The validator has a reference only while it handles an input, so an entry changes the ledger in place.
+    ledger: Arc<Ledger>,
     endorsement: Option<Endorsement>,
-    member_id: MemberId,
-    /// Whether this node was a voter before the last entries, so that it can endorse its own departure.
-    was_voter: bool,
-    tail: VecDeque<Entry>,
+    /// The latest entries, each with its endorsement if it changes the committee.
+    tail: VecDeque<(Entry, Option<Box<Endorsement>>)>,
     tail_byte_count: usize,
+    /// The latest states of the ledger, oldest first.
+    recent_states: VecDeque<LedgerStateId>,
     pub writer: LedgerWriter,
     claims: IndexClaims,
     /// When each recipient of an extended tail may get another.
     resend_times: BTreeMap<PublicKey, Instant>,
 }
 
+fn count_tail_bytes((entry, endorsement): &(Entry, Option<Box<Endorsement>>)) -> usize {
+    entry.bytes.len() + endorsement.as_ref().map_or(0, |it| it.certificate.votes.len() * ENDORSEMENT_BYTES_PER_VOTE)
+}
+
 impl LedgerFeed {
-    pub fn new(environment: &mut Environment, member_id: MemberId, endorsed: EndorsedLedger) -> Self {
+    pub fn new(environment: &mut Environment, endorsed: EndorsedLedger) -> Self {
         let mut feed = Self {
-            ledger: endorsed.ledger,
+            recent_states: [LedgerStateId::from_ledger(&endorsed.ledger)].into(),
+            ledger: endorsed.ledger.into(),
             endorsement: endorsed.endorsement,
-            member_id,
-            was_voter: false,
             tail: VecDeque::new(),
             tail_byte_count: 0,
             writer: LedgerWriter::default(),
@@ -77,6 +86,17 @@ impl LedgerFeed {
 
     pub fn get_ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    pub fn share_ledger(&self) -> Arc<Ledger> {
+        self.ledger.clone()
+    }
+
+    /// Whether the ledger has recently passed the index of `state` without being in that state.
+    pub fn contradicts_state(&self, state: LedgerStateId) -> bool {
+        (self.recent_states[0].index..=self.ledger.index).contains(&state.index)
+            && self.ledger.compare_generation(state.index).is_eq()
+            && self.recent_states.binary_search(&state).is_err()
     }
 
     /// Drops the entries of `batch` that this node has, and returns the rest if they are next and endorsed.
@@ -92,56 +112,67 @@ impl LedgerFeed {
             self.observe_peer_index(environment, peer, peer_index);
             return None;
         }
-        match batch.verify(&self.ledger) {
+        let result = batch.check_history(&self.ledger);
+        match result.and_then(|()| batch.endorsement.verify_successor(environment, &self.ledger)) {
             Ok(()) => return Some(batch),
-            Err(EndorsementError::UnknownVoter { .. }) => {}
             Err(error) => environment.reject_message(peer, error),
         }
         self.request_from_peer(environment, peer, peer_index, true);
         None
     }
 
-    /// Applies `entries`, which follow the ledger, and passes each successful command to `observe_command`. With
-    /// `sync`, this node stays a witness of them across a power loss.
+    /// Applies `batch`, which follows the ledger, and passes each successful command to `observe_command`.
     pub fn append_entries(
         &mut self,
         environment: &mut Environment,
-        (entries, endorsement): (&[Entry], Option<Endorsement>),
-        sync: bool,
+        batch: &EntryBatch,
         mut observe_command: impl FnMut(&Ledger, &Command),
     ) -> Result<(), ExitReason> {
-        (self.was_voter, self.endorsement) = (self.ledger.is_voter(self.member_id), endorsement);
-        let mut has_voter_change = false;
-        for entry in entries {
-            let results = self.ledger.apply_entry(entry.index, &entry.bytes);
+        let (ledger, endorsement) = (Arc::make_mut(&mut self.ledger), &batch.endorsement);
+        // After a power loss, a node needs the validators and their addresses.
+        let mut requires_sync = endorsement.previous_committee.is_some();
+        for entry in &batch.entries {
+            let results = ledger.apply_entry(entry.index, &entry.bytes);
             let results = results.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
             for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
-                has_voter_change |= command.changes_voters(&self.ledger);
-                observe_command(&self.ledger, command);
+                requires_sync |= command.changes_voters(ledger);
+                observe_command(ledger, command);
             }
-            self.tail_byte_count += entry.bytes.len();
-            self.tail.push_back(entry.clone());
+            let changes_committee = entry.index == endorsement.state.index && endorsement.previous_committee.is_some();
+            let item = (entry.clone(), changes_committee.then(|| Box::new(endorsement.clone())));
+            self.tail_byte_count += count_tail_bytes(&item);
+            self.tail.push_back(item);
+            self.recent_states.push_back(LedgerStateId::from_ledger(ledger));
         }
+        self.endorsement = Some(endorsement.clone());
+        self.recent_states.drain(..self.recent_states.len().saturating_sub(MAX_RECENT_STATE_COUNT));
         let max_tail_bytes = (self.writer.snapshot_byte_count / 8).clamp(MAX_TAIL_BYTES, MAX_EXTENDED_TAIL_BYTES);
         while self.tail_byte_count > max_tail_bytes {
-            self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
+            self.tail_byte_count -= self.tail.pop_front().as_ref().map_or(0, count_tail_bytes);
         }
         self.claims.remove_fulfilled(self.ledger.index);
-        // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
-        let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
-        self.writer.append_entries(environment, &self.ledger, (entries, &self.endorsement), sync);
+        self.writer.append_batch(environment, &self.ledger, batch, requires_sync);
         self.flush_log(environment);
         Ok(())
     }
 
     /// Decodes `snapshot`, and returns its ledger if that is newer than this node's or conflicts with it.
-    pub fn verify_snapshot(&self, snapshot: &Snapshot) -> Result<Option<EndorsedLedger>, EndorsementError> {
+    pub fn verify_snapshot(
+        &self,
+        environment: &Environment,
+        snapshot: Snapshot,
+    ) -> Result<Option<EndorsedLedger>, EndorsementError> {
         let ledger = Ledger::from_bytes(&snapshot.bytes)?;
-        if ledger.index <= self.ledger.index && !ledger.conflicts_with(&self.ledger) {
+        if ledger.index <= self.ledger.index && !self.conflicts_with(&ledger) {
             return Ok(None);
         }
-        snapshot.verify(&ledger, self.ledger.get_run_id(), Some(&self.ledger))?;
-        Ok(Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement.clone()) }))
+        snapshot.verify(environment, &ledger, self.ledger.get_run_id(), Some(&self.ledger))?;
+        Ok(Some(EndorsedLedger { ledger, endorsement: snapshot.endorsement }))
+    }
+
+    /// Whether `other` has another history of this generation.
+    pub fn conflicts_with(&self, other: &Ledger) -> bool {
+        other.conflicts_with(&self.ledger) || self.contradicts_state(LedgerStateId::from_ledger(other))
     }
 
     /// Replaces the ledger with an authentic one if that is newer, and returns whether it did.
@@ -149,7 +180,7 @@ impl LedgerFeed {
         let is_newer = endorsed.ledger.index > self.ledger.index;
         if is_newer {
             let claims = std::mem::take(&mut self.claims);
-            *self = Self { claims, ..Self::new(environment, self.member_id, endorsed) };
+            *self = Self { claims, ..Self::new(environment, endorsed) };
             self.claims.remove_fulfilled(self.ledger.index);
         }
         is_newer
@@ -160,22 +191,18 @@ impl LedgerFeed {
         self.writer.flush_log(environment, (&self.ledger, &self.endorsement));
     }
 
-    /// Returns an endorsement of the present state. A voter signs one unless it has another voter's.
-    pub fn get_endorsement(&mut self, environment: &Environment) -> Option<Endorsement> {
-        let ledger = &self.ledger;
-        let should_sign = match &self.endorsement {
-            Some(endorsement) => !ledger.is_voter(endorsement.signer) && ledger.is_voter(self.member_id),
-            None => self.was_voter || ledger.is_voter(self.member_id),
-        };
-        if should_sign {
-            self.endorsement = Some(Endorsement::new(ledger, self.member_id, &environment.signer));
-        }
-        self.endorsement.clone()
+    /// Returns the endorsement of the last entry.
+    pub fn get_endorsement(&self) -> Option<&Endorsement> {
+        self.endorsement.as_ref()
     }
 
-    pub fn create_snapshot(&mut self, environment: &Environment) -> Option<Box<Snapshot>> {
-        let endorsement = self.get_endorsement(environment)?;
-        Some(Box::new(Snapshot::new(&self.ledger, endorsement)))
+    /// Whether a peer can verify a snapshot of the ledger.
+    pub fn is_relayable(&self) -> bool {
+        self.ledger.index > 0 && !self.ledger.awaits_upgrade()
+    }
+
+    pub fn create_snapshot(&self) -> Option<Box<Snapshot>> {
+        self.is_relayable().then(|| Box::new(Snapshot::new(&self.ledger, self.get_endorsement())))
     }
 
     /// Pulls from `peer` if it claims a newer ledger.
@@ -200,7 +227,7 @@ impl LedgerFeed {
 
     /// Returns whether `peer` may get the tail from `start_index` now.
     fn reserve_tail_answer(&mut self, now: Instant, peer: PublicKey, start_index: usize) -> bool {
-        let byte_count: usize = self.tail.range(start_index..).map(|entry| entry.bytes.len()).sum();
+        let byte_count: usize = self.tail.range(start_index..).map(count_tail_bytes).sum();
         self.resend_times.retain(|_, time| *time > now);
         let is_repeated = self.resend_times.contains_key(&peer);
         if byte_count > MAX_TAIL_BYTES && !is_repeated {
@@ -211,20 +238,29 @@ impl LedgerFeed {
 
     /// Sends the entries after `peer_index`, or a snapshot if they are not retained or `peer_index` is `None`.
     pub fn answer_request(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: Option<u64>) {
-        let answer = match self.tail.iter().position(|entry| Some(entry.previous_index) == peer_index) {
-            Some(start) if !self.reserve_tail_answer(environment.now, peer, start) => None,
-            Some(start) => self.get_endorsement(environment).map(|endorsement| {
-                let entries = self.tail.range(start..).cloned().collect();
-                FeedMessage::Entries(Box::new(EntryBatch { entries, endorsement }))
-            }),
-            None if peer_index < Some(self.ledger.index) => {
-                if let Some(offer) = create_offer(&self.ledger, SnapshotKind::Feed) {
-                    return environment.send_public_message(peer, offer);
+        match self.tail.iter().position(|(entry, _)| Some(entry.previous_index) == peer_index) {
+            Some(start) if !self.reserve_tail_answer(environment.now, peer, start) => {}
+            Some(start) => {
+                let mut entries = Vec::new();
+                for (entry, endorsement) in self.tail.range(start..) {
+                    entries.push(entry.clone());
+                    let last_endorsement = self.get_endorsement().filter(|it| it.state.index == entry.index);
+                    if let Some(endorsement) = endorsement.as_deref().or(last_endorsement).cloned() {
+                        let batch = EntryBatch { entries: std::mem::take(&mut entries), endorsement };
+                        environment.send_public_message(peer, FeedMessage::Entries(Box::new(batch)));
+                    }
                 }
-                self.create_snapshot(environment).map(FeedMessage::Snapshot)
             }
-            None => None,
-        };
-        answer.into_iter().for_each(|answer| environment.send_public_message(peer, answer));
+            None if peer_index < Some(self.ledger.index) && self.is_relayable() => {
+                match create_offer(&self.ledger, SnapshotKind::Feed) {
+                    Some(offer) => environment.send_public_message(peer, offer),
+                    None => {
+                        let snapshot = Box::new(Snapshot::new(&self.ledger, self.get_endorsement()));
+                        environment.send_public_message(peer, FeedMessage::Snapshot(snapshot))
+                    }
+                }
+            }
+            None => {}
+        }
     }
 }

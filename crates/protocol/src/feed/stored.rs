@@ -1,68 +1,87 @@
 //! The ledger on a node's disk: a snapshot, followed by batches of entries.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::EndorsedLedger;
 use crate::context::Environment;
 use crate::encoding::{DecodeError, decode_known_fields, decode_versioned, encode_versioned};
 use crate::io::{StorageRequest, StoredContents};
-use crate::ledger::{Entry, Ledger};
-use crate::message::Endorsement;
+use crate::ledger::Ledger;
+use crate::message::{EntryBatch, Snapshot};
 
 /// The log that holds a node's copy of the ledger.
 pub const LEDGER_LOG_NAME: &str = "ledger.log";
+/// A validator's votes, and the entries on which they build.
+pub const VOTE_LOG_NAME: &str = "votes.log";
 
-/// Each record has the endorsement of the state that it leads to, so that a restarted node can relay its ledger. What
-/// came from consensus has none.
+/// Each record has the endorsement of the state that it leads to, so that a restarted node can relay its ledger.
 #[derive(Serialize, Deserialize)]
 pub enum StoredRecord {
-    Snapshot(Bytes, Option<Endorsement>),
-    Entries(Vec<Entry>, Option<Endorsement>),
+    State(Box<Snapshot>),
+    Batch(Box<EntryBatch>),
+    /// Only makes the earlier records durable.
+    Sync,
 }
 
-/// The last snapshot of a ledger log, the entries that continue it, and the endorsement of the resulting state.
-pub struct StoredLedger {
-    pub snapshot: Bytes,
-    pub entries: Vec<Entry>,
-    endorsement: Option<Endorsement>,
+/// The last snapshot of a ledger log, and the batches that continue it.
+struct StoredLedger {
+    snapshot: Snapshot,
+    batches: Vec<EntryBatch>,
     index: u64,
 }
 
 impl StoredLedger {
-    pub fn from_contents(contents: &StoredContents) -> Result<Option<Self>, DecodeError> {
+    fn from_contents(contents: &StoredContents) -> Result<Option<Self>, DecodeError> {
         #[derive(Deserialize)]
         struct SnapshotHeader {
             index: u64,
         }
-        let mut stored = None;
+        #[derive(Deserialize)]
+        struct VoteRecordEntries {
+            batches: Vec<EntryBatch>,
+        }
+        let mut stored: Option<Self> = None;
         for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
-            match (decode_versioned(record)?, &mut stored) {
-                (StoredRecord::Snapshot(snapshot, endorsement), _) => {
-                    let SnapshotHeader { index } = decode_known_fields(&snapshot)?;
-                    stored = Some(Self { snapshot, entries: Vec::new(), endorsement, index });
+            match decode_versioned(record)? {
+                StoredRecord::State(snapshot) => {
+                    let SnapshotHeader { index } = decode_known_fields(&snapshot.bytes)?;
+                    stored = Some(Self { snapshot: *snapshot, batches: Vec::new(), index });
                 }
-                // Entries do not continue the log if an earlier write has failed.
-                (StoredRecord::Entries(entries, endorsement), Some(stored))
-                    if entries.first().is_some_and(|first| first.previous_index == stored.index) =>
-                {
-                    (stored.index, stored.endorsement) = (entries[entries.len() - 1].index, endorsement);
-                    stored.entries.extend(entries);
-                }
-                (StoredRecord::Entries(..), _) => {}
+                StoredRecord::Batch(batch) => stored.iter_mut().for_each(|stored| stored.append_batch(&batch)),
+                StoredRecord::Sync => {}
             }
         }
-        Ok(stored)
+        let Some(mut stored) = stored else { return Ok(None) };
+        for record in contents.logs.get(VOTE_LOG_NAME).into_iter().flatten() {
+            let VoteRecordEntries { batches } = decode_known_fields(record)?;
+            batches.iter().for_each(|batch| stored.append_batch(batch));
+        }
+        Ok(Some(stored))
+    }
+
+    /// A batch does not continue the log if it is repeated, or if an earlier write has failed.
+    fn append_batch(&mut self, batch: &EntryBatch) {
+        if batch.entries.first().is_some_and(|first| first.previous_index == self.index) {
+            self.index = batch.endorsement.state.index;
+            self.batches.push(batch.clone());
+        }
     }
 }
 
 pub(crate) fn read_endorsed_ledger(contents: &StoredContents) -> Result<Option<EndorsedLedger>, DecodeError> {
-    let Some(stored) = StoredLedger::from_contents(contents)? else { return Ok(None) };
-    let mut ledger = Ledger::from_bytes(&stored.snapshot)?;
-    for entry in stored.entries {
-        ledger.apply_entry(entry.index, &entry.bytes)?;
+    let Some(StoredLedger { snapshot, batches, .. }) = StoredLedger::from_contents(contents)? else { return Ok(None) };
+    let (mut ledger, mut endorsement) = (Ledger::from_bytes(&snapshot.bytes)?, snapshot.endorsement);
+    for batch in batches {
+        // The two logs may come from different backups.
+        if batch.check_history(&ledger).is_err() {
+            break;
+        }
+        for entry in batch.entries {
+            ledger.apply_entry(entry.index, &entry.bytes)?;
+        }
+        endorsement = Some(batch.endorsement);
     }
-    Ok(Some(EndorsedLedger { ledger, endorsement: stored.endorsement }))
+    Ok(Some(EndorsedLedger { ledger, endorsement }))
 }
 
 /// Reads the ledger from a node's directory. It may be outdated.
@@ -77,15 +96,13 @@ pub fn read_stored_index(contents: &StoredContents) -> Result<Option<u64>, Decod
 
 /// Appends `endorsed` to the log `name`.
 pub(crate) fn store_copy(environment: &mut Environment, name: &str, endorsed: &EndorsedLedger) {
-    let record = StoredRecord::Snapshot(endorsed.ledger.to_bytes().into(), endorsed.endorsement.clone());
+    let record = StoredRecord::State(Box::new(Snapshot::new(&endorsed.ledger, endorsed.endorsement.as_ref())));
     let (name, record) = (name.to_owned(), encode_versioned(&record).into());
     environment.store(StorageRequest::AppendLog { name, record, sync: true });
 }
 
 /// Returns the last ledger of [`store_copy`], unless an earlier release has written it.
 pub(crate) fn read_last_copy(contents: &StoredContents, name: &str) -> Option<EndorsedLedger> {
-    let StoredRecord::Snapshot(bytes, endorsement) = decode_versioned(contents.logs.get(name)?.last()?).ok()? else {
-        return None;
-    };
-    Some(EndorsedLedger { ledger: Ledger::from_bytes(&bytes).ok()?, endorsement })
+    let StoredRecord::State(snapshot) = decode_versioned(contents.logs.get(name)?.last()?).ok()? else { return None };
+    Some(EndorsedLedger { ledger: Ledger::from_bytes(&snapshot.bytes).ok()?, endorsement: snapshot.endorsement })
 }

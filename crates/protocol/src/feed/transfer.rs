@@ -53,7 +53,7 @@ fn is_unknown_state(ledger: &Ledger, index: u64, lineage: &Lineage) -> bool {
 struct Upload {
     transfer_id: u64,
     segments: Vec<Bytes>,
-    endorsement: Endorsement,
+    endorsement: Option<Endorsement>,
     request_time: Instant,
 }
 
@@ -76,7 +76,7 @@ impl SnapshotUploads {
         now: Instant,
         key: TransferKey,
         transfer_id: u64,
-        (segments, endorsement): (Vec<Bytes>, Endorsement),
+        (segments, endorsement): (Vec<Bytes>, Option<Endorsement>),
     ) {
         self.0.insert(key, Upload { transfer_id, segments, endorsement, request_time: now });
     }
@@ -90,7 +90,8 @@ impl SnapshotUploads {
             bytes.extend_from_slice(&remainder[..remainder.len().min(CHUNK_BYTES - bytes.len())]);
             total_byte_count += segment.len();
         }
-        let (bytes, endorsement) = (bytes.into(), Box::new(upload.endorsement.clone()));
+        let (bytes, endorsement) =
+            (bytes.into(), upload.endorsement.as_ref().filter(|_| offset == 0).cloned().map(Box::new));
         let chunk = SnapshotTransfer::Chunk { transfer_id, offset, bytes, total_byte_count, endorsement };
         environment.send_public_message(key.0, AdmissionMessage::SnapshotTransfer(key.1, chunk));
     }
@@ -102,6 +103,7 @@ struct Download {
     lineage: Lineage,
     /// The contiguous prefix of the snapshot.
     bytes: Vec<u8>,
+    endorsement: Option<Box<Endorsement>>,
     /// The chunks after a gap, by offset.
     early_chunks: BTreeMap<usize, Bytes>,
     /// The end of the requested chunks.
@@ -205,6 +207,7 @@ impl SnapshotDownloads {
                     index,
                     lineage,
                     bytes: Vec::new(),
+                    endorsement: None,
                     early_chunks: BTreeMap::new(),
                     next_offset: 0,
                     progress_time: now,
@@ -238,6 +241,7 @@ impl SnapshotDownloads {
                     download.retry_interval = (2 * delay).clamp(RETRY_INTERVAL, IDLE_TIMEOUT / 2);
                 }
                 download.early_chunks.insert(offset, bytes);
+                download.endorsement = download.endorsement.take().or(endorsement);
                 while let Some(chunk) = download.early_chunks.remove(&download.bytes.len()) {
                     download.bytes.extend_from_slice(&chunk);
                 }
@@ -247,8 +251,8 @@ impl SnapshotDownloads {
                 if download.bytes.len() < total_byte_count {
                     return None;
                 }
-                let bytes = self.downloads.remove(&key)?.bytes.into();
-                let snapshot = Box::new(Snapshot { bytes, endorsement: *endorsement });
+                let Download { bytes, endorsement, .. } = self.downloads.remove(&key)?;
+                let snapshot = Box::new(Snapshot { bytes: bytes.into(), endorsement: endorsement.map(|it| *it) });
                 Some(match kind {
                     SnapshotKind::Admission => AdmissionMessage::Ledger(snapshot).into(),
                     SnapshotKind::Feed | SnapshotKind::Fork => Message::Feed(FeedMessage::Snapshot(snapshot)),

@@ -7,8 +7,8 @@ use super::stored::{LEDGER_LOG_NAME, StoredRecord};
 use crate::context::Environment;
 use crate::encoding::encode_versioned;
 use crate::io::StorageRequest;
-use crate::ledger::{Entry, Ledger};
-use crate::message::Endorsement;
+use crate::ledger::Ledger;
+use crate::message::{Endorsement, EntryBatch, Snapshot};
 use crate::size_limits::get_snapshot_interval_factor;
 use crate::version::Position;
 
@@ -36,13 +36,8 @@ pub(crate) struct LedgerWriter {
 }
 
 impl LedgerWriter {
-    pub fn append_entries(
-        &mut self,
-        environment: &mut Environment,
-        ledger: &Ledger,
-        (entries, endorsement): (&[Entry], &Option<Endorsement>),
-        sync: bool,
-    ) {
+    pub fn append_batch(&mut self, environment: &mut Environment, ledger: &Ledger, batch: &EntryBatch, sync: bool) {
+        let entries = &batch.entries;
         let has_capacity = environment.get_storage_backlog() <= MAX_STORAGE_BACKLOG;
         let entry_count = self.stored_entry_count.map(|count| count + entries.len());
         let max_count = MAX_STORED_ENTRY_COUNT * get_snapshot_interval_factor(self.snapshot_byte_count);
@@ -51,12 +46,7 @@ impl LedgerWriter {
         let (_, unsynced_count) = self.unsynced.get_or_insert((environment.now, 0));
         *unsynced_count += entries.len();
         let synced_index = (sync || *unsynced_count > MAX_UNSYNCED_ENTRY_COUNT).then_some(last.index);
-        self.write_record(
-            environment,
-            ledger,
-            &StoredRecord::Entries(entries.to_vec(), endorsement.clone()),
-            synced_index,
-        );
+        self.write_record(environment, ledger, &StoredRecord::Batch(Box::new(batch.clone())), synced_index);
     }
 
     /// Replaces a log that lacks entries, and syncs entries that are overdue or required.
@@ -67,13 +57,14 @@ impl LedgerWriter {
                 self.stored_entry_count = Some(0);
                 let bytes = ledger.to_bytes();
                 self.snapshot_byte_count = bytes.len();
-                let record = StoredRecord::Snapshot(bytes.into(), endorsement.clone());
+                let record =
+                    StoredRecord::State(Box::new(Snapshot { bytes: bytes.into(), endorsement: endorsement.clone() }));
                 self.write_record(environment, ledger, &record, Some(ledger.index));
             }
         } else if let Some((write_time, _)) = self.unsynced
             && (now - write_time >= MAX_SYNC_DELAY || environment.ledger_log.required_index > self.synced_index)
         {
-            self.write_record(environment, ledger, &StoredRecord::Entries(Vec::new(), None), Some(ledger.index));
+            self.write_record(environment, ledger, &StoredRecord::Sync, Some(ledger.index));
         }
     }
 
@@ -89,8 +80,8 @@ impl LedgerWriter {
         }
         let (name, bytes) = (LEDGER_LOG_NAME.to_owned(), encode_versioned(record).into());
         let request = match record {
-            StoredRecord::Snapshot(..) => StorageRequest::ReplaceLog { name, records: vec![bytes] },
-            StoredRecord::Entries(..) => {
+            StoredRecord::State(_) => StorageRequest::ReplaceLog { name, records: vec![bytes] },
+            StoredRecord::Batch(_) | StoredRecord::Sync => {
                 StorageRequest::AppendLog { name, record: bytes, sync: synced_index.is_some() }
             }
         };

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shapeshift_bft::{Block, Committee, Header, VoteSet};
+use std::sync::Arc;
 
-use crate::identity::Signature;
-use crate::ledger::{Entry, Lineage, MemberId};
+use crate::ledger::{Entry, Ledger, Lineage};
 use crate::version::Digest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,26 +14,51 @@ pub enum FeedMessage {
     Request {
         index: u64,
     },
-    /// Sent by a node whose ledger is too old to name the voter that endorsed the entries.
+    /// Sent by a node that cannot verify the entries with its ledger.
     SnapshotRequest,
     Entries(Box<EntryBatch>),
     Snapshot(Box<Snapshot>),
+    /// The sender's last block, for a validator that has another one.
+    Tip(Box<Endorsement>),
     /// The sender has stopped because of a fork. It answers a `SnapshotRequest` with both ledgers.
     ForkNotice {
         generation_number: u64,
     },
 }
 
-/// The statement of `signer` that a ledger state is committed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Endorsement {
-    pub signer: MemberId,
-    /// The result of `Ledger::compute_state_digest`.
-    pub state_digest: Digest,
-    pub signature: Signature,
+/// Identifies the ledger after one entry of one history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LedgerStateId {
+    pub index: u64,
+    pub history_digest: Digest,
 }
 
-/// Consecutive entries, and the endorsement of the state after the last one.
+impl LedgerStateId {
+    pub fn from_ledger(ledger: &Ledger) -> Self {
+        Self { index: ledger.index, history_digest: ledger.history_digest }
+    }
+}
+
+/// A committed block as the proof of the ledger state after it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub state: LedgerStateId,
+    /// The result of `Ledger::compute_state_digest`.
+    pub state_digest: Digest,
+    pub header: Header,
+    pub certificate: VoteSet,
+    /// The committee that has decided the block, if the block has replaced it.
+    pub previous_committee: Option<Committee>,
+}
+
+/// A block with an entry that a quorum has prevoted, and that some node may therefore have committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockedEntry {
+    pub block: Arc<Block>,
+    pub prevotes: VoteSet,
+}
+
+/// Consecutive entries, and the endorsement of the last one. Only that may change the committee.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EntryBatch {
     pub entries: Vec<Entry>,
@@ -43,28 +69,24 @@ pub struct EntryBatch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     pub bytes: Bytes,
-    pub endorsement: Endorsement,
+    /// `None` for the first ledger of a restart, which its seal covers, and for a ledger of an earlier release.
+    pub endorsement: Option<Endorsement>,
 }
 
 /// The transfer of a snapshot that is too large for one message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotTransfer {
     /// Replaces the snapshot of a ledger with this index and lineage.
-    Offer {
-        index: u64,
-        lineage: Lineage,
-    },
+    Offer { index: u64, lineage: Lineage },
     /// The first request with a `transfer_id` fixes the state, which may be later than the offered one.
-    ChunkRequest {
-        transfer_id: u64,
-        offset: usize,
-    },
+    ChunkRequest { transfer_id: u64, offset: usize },
     Chunk {
         transfer_id: u64,
         offset: usize,
         bytes: Bytes,
         total_byte_count: usize,
-        endorsement: Box<Endorsement>,
+        /// Only in the first chunk.
+        endorsement: Option<Box<Endorsement>>,
     },
 }
 

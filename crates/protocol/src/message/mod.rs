@@ -22,7 +22,9 @@ pub use self::control::{
     AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport,
     MemberSummary, MissingInput, PassLag, Performance, SeedName, StageReport,
 };
-pub use self::feed::{Endorsement, EntryBatch, FeedMessage, Snapshot, SnapshotKind, SnapshotTransfer};
+pub use self::feed::{
+    Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry, Snapshot, SnapshotKind, SnapshotTransfer,
+};
 pub use self::monitoring::{PassCounts, StageMetrics};
 pub use self::recovery::{Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal};
 pub use self::seed::SeedMessage;

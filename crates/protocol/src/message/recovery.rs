@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Message, Priority, Snapshot};
+use super::{LockedEntry, Message, Priority, Snapshot};
 use crate::ledger::admission::Proposal;
 use crate::ledger::recovery::{LedgerSummary, RestartDocument};
 use crate::version::Version;
@@ -41,9 +41,11 @@ pub struct LedgerReport {
     pub restarts: Vec<Proposal>,
     /// The process has not ruled out that its disk is old.
     pub is_restarted: bool,
+    /// The entry after `ledger` that may be committed with this node's precommit.
+    pub locked_entry: Option<LockedEntry>,
     /// The requested version, once the node has verified it and written a separate copy.
     pub retained_version: Option<Version>,
-    /// The ID of the restart for which the node's promise is durable. Nothing after `ledger` becomes final with it.
+    /// The ID of the restart for which the node's promise is durable. It signs no further vote.
     pub promised_id: Option<[u8; 16]>,
 }
 

@@ -7,57 +7,48 @@ use crate::event::{Event, omit_zero_loss};
 use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ExitReason};
-use crate::ledger::{Command, DeliveredHistory, Entry, Ledger, MemberId};
-use crate::message::{Endorsement, EntryBatch, FeedMessage, Message, Snapshot};
+use crate::ledger::{Command, Ledger};
+use crate::message::{EntryBatch, FeedMessage, Message, Snapshot};
 
 impl Participant {
-    pub(super) fn handle_feed_message(
-        &mut self,
-        environment: &mut Environment,
-        peer: PublicKey,
-        sender: MemberId,
-        message: FeedMessage,
-    ) {
-        let sender_stage = self.get_ledger().members[&sender].stage_index;
+    pub(super) fn handle_feed_message(&mut self, environment: &mut Environment, peer: PublicKey, message: FeedMessage) {
+        let feed = &mut self.process.feed;
         match message {
-            FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
-            FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
-            _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {
-                environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
-            }
+            FeedMessage::Request { index } => feed.answer_request(environment, peer, Some(index)),
+            FeedMessage::SnapshotRequest => feed.answer_request(environment, peer, None),
             FeedMessage::ForkNotice { generation_number } => {
                 self.handle_fork_notice(environment, peer, generation_number)
             }
             FeedMessage::Entries(batch) => {
-                if let Some(batch) = self.process.feed.verify_batch(environment, peer, *batch) {
-                    self.append_entries(environment, batch.entries, Some(batch.endorsement));
+                if let Some(batch) = feed.verify_batch(environment, peer, *batch) {
+                    self.append_entries(environment, batch);
                 }
             }
             FeedMessage::Snapshot(snapshot) => self.install_snapshot(environment, peer, *snapshot),
+            FeedMessage::Tip(tip) if feed.contradicts_state(tip.state) => {
+                environment.send_public_message(peer, FeedMessage::SnapshotRequest)
+            }
+            FeedMessage::Tip(tip) => {
+                feed.observe_peer_index(environment, peer, tip.state.index);
+                self.validator.handle_tip(environment, feed, peer, *tip);
+            }
         }
     }
 
     pub(super) fn handle_consensus_event(&mut self, environment: &mut Environment, event: ConsensusEvent) {
         match event {
-            _ if self.fork.is_some() => {}
-            ConsensusEvent::Committed(entry) => {
-                if entry.index >= self.get_ledger().index {
-                    self.coordinator.iter_mut().for_each(Coordinator::handle_commit);
-                }
-                if !self.delivered_history.append_entry(&entry, self.process.feed.get_ledger()) {
-                    self.stop_at_fork(environment);
-                } else if entry.follows_index(self.get_ledger().index) {
-                    self.append_entries(environment, vec![entry], None);
+            _ if self.fork.is_some() || self.has_exited => {}
+            ConsensusEvent::Committed(batch) => {
+                if batch.entries.first().is_some_and(|entry| entry.follows_index(self.get_ledger().index)) {
+                    self.append_entries(environment, *batch);
                 }
             }
             ConsensusEvent::EvidenceRejected { ledger_index, error } => {
                 self.false_evidence = Some((ledger_index, error))
             }
-            ConsensusEvent::Restored(bytes) => match Ledger::from_bytes(&bytes) {
-                Ok(ledger) if ledger.conflicts_with(self.get_ledger()) => self.stop_at_fork(environment),
+            ConsensusEvent::Restored(snapshot) => match Ledger::from_bytes(&snapshot.bytes) {
                 Ok(ledger) => {
-                    self.delivered_history = DeliveredHistory::from_ledger(&ledger);
-                    self.install_ledger(environment, ledger.into());
+                    self.install_ledger(environment, EndorsedLedger { ledger, endorsement: snapshot.endorsement })
                 }
                 Err(error) => environment.reject_message(environment.public_key, error),
             },
@@ -83,10 +74,13 @@ impl Participant {
     }
 
     pub(super) fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
-        match self.process.feed.verify_snapshot(&snapshot) {
-            Ok(Some(other)) if other.ledger.conflicts_with(self.get_ledger()) => {
+        match self.process.feed.verify_snapshot(environment, snapshot) {
+            Ok(Some(other)) if self.process.feed.conflicts_with(&other.ledger) => {
                 self.record_fork(environment, other);
             }
+            // A halted node keeps its ledger for the founders.
+            Ok(Some(other))
+                if self.fork.is_some() && self.get_ledger().compare_generation(other.ledger.index).is_eq() => {}
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}
             Err(error) => environment.reject_message(peer, error),
@@ -97,12 +91,13 @@ impl Participant {
         if endorsed.ledger.get_generation_number() > self.get_ledger().get_generation_number() {
             self.replace_history(environment, endorsed);
         } else if self.process.feed.install_ledger(environment, endorsed) {
+            self.coordinator.iter_mut().for_each(Coordinator::handle_commit);
             self.handle_ledger_change(environment);
         }
     }
 
-    /// Applies and relays authentic `entries` that follow the ledger.
-    fn append_entries(&mut self, environment: &mut Environment, entries: Vec<Entry>, endorsement: Option<Endorsement>) {
+    /// Applies and relays an authentic `batch` that follows the ledger.
+    fn append_entries(&mut self, environment: &mut Environment, batch: EntryBatch) {
         let Process { member_id, stage_index, incarnation, .. } = self.process;
         let mut events = Vec::new();
         let observe_command = |ledger: &Ledger, command: &Command| {
@@ -112,20 +107,16 @@ impl Participant {
                 events.extend(Event::from_command(ledger, stage_index, command));
             }
         };
-        let sync = self.group.is_lead();
-        if let Err(reason) =
-            self.process.feed.append_entries(environment, (&entries, endorsement), sync, observe_command)
-        {
-            return self.request_exit(environment, reason);
-        }
         let mut recipients = self.group.get_followers(&self.process.get_context(environment));
         recipients.extend(self.subscribers.list_members(environment.now));
-        // Consensus delivers the entry to voters. One that it misses pulls the entry after the lead's next heartbeat.
-        recipients.retain(|recipient| !self.get_ledger().is_consensus_member(*recipient));
-        if !recipients.is_empty()
-            && let Some(endorsement) = self.process.feed.get_endorsement(environment)
-        {
-            let message = Message::Feed(FeedMessage::Entries(Box::new(EntryBatch { entries, endorsement })));
+        // A validator decides the entry itself. If it misses that, it pulls the entry after its lead's next heartbeat.
+        recipients.retain(|recipient| !self.process.feed.get_ledger().is_validator(*recipient));
+        if let Err(reason) = self.process.feed.append_entries(environment, &batch, observe_command) {
+            return self.request_exit(environment, reason);
+        }
+        self.coordinator.iter_mut().for_each(Coordinator::handle_commit);
+        if !recipients.is_empty() {
+            let message = Message::Feed(FeedMessage::Entries(Box::new(batch)));
             let context = &mut self.process.get_context(environment);
             recipients.into_iter().for_each(|recipient| context.send(recipient, message.clone()));
         }

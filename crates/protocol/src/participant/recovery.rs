@@ -42,19 +42,17 @@ impl Participant {
         match outcome {
             Some(RecoveryOutcome::SendReport { peer, version }) => {
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
-                let is_restarted = !self.is_registered;
-                self.recovery.send_report(context, peer, retained_version, is_restarted);
-            }
-            Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),
-            Some(RecoveryOutcome::RequestLedger { peer, index }) => {
-                let peer_stage =
-                    context.ledger.find_member_id(&peer).and_then(|id| context.ledger.get_member_stage(id));
-                // The feed accepts a ledger only from stage 0 and from this node's own stage.
-                match peer_stage.filter(|stage| *stage == 0 || [0, *stage].contains(&context.stage_index)) {
-                    Some(_) => self.process.feed.observe_peer_index(environment, peer, index),
-                    None => self.request_ledger(environment, peer),
+                // An entry that this validator has decided is in neither the ledger nor the lock until its votes are synced.
+                if self.validator.is_settled() {
+                    let locked_entry = self.validator.find_locked_entry(context.ledger);
+                    self.recovery.send_report(context, peer, retained_version, locked_entry, !self.is_registered);
                 }
             }
+            Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),
+            Some(RecoveryOutcome::RequestLedger { peer, index }) => match context.ledger.find_member_id(&peer) {
+                Some(_) => self.process.feed.observe_peer_index(environment, peer, index),
+                None => self.request_ledger(environment, peer),
+            },
             Some(RecoveryOutcome::InstallLedger(ledger)) => self.install_ledger(environment, (*ledger).into()),
             Some(RecoveryOutcome::AdmissionLost) => self.request_exit(environment, ExitReason::AdmissionLost),
             None => {}
@@ -64,19 +62,13 @@ impl Participant {
     /// Sends the present or the archived ledger to the first voter of a restart.
     fn send_base(&mut self, environment: &mut Environment, peer: PublicKey, is_archived: bool) {
         let (ledger, endorsement, kind) = match self.recovery.superseded.get_archived_ledger() {
-            Some(archived) if is_archived => (&archived.ledger, archived.endorsement.clone(), SnapshotKind::Archive),
-            _ => {
-                let endorsement = self.process.feed.get_endorsement(environment);
-                (self.process.feed.get_ledger(), endorsement, SnapshotKind::Restart)
-            }
+            Some(archived) if is_archived => (&archived.ledger, archived.endorsement.as_ref(), SnapshotKind::Archive),
+            _ => (self.get_ledger(), self.process.feed.get_endorsement(), SnapshotKind::Restart),
         };
-        match (create_offer(ledger, kind), endorsement) {
-            (_, None) => {}
-            (Some(offer), _) => environment.send_public_message(peer, offer),
-            (None, Some(endorsement)) => {
-                let snapshot = Box::new(Snapshot::new(ledger, endorsement));
-                environment.send_public_message(peer, RecoveryMessage::Ledger(snapshot))
-            }
+        match create_offer(ledger, kind) {
+            Some(offer) => environment.send_public_message(peer, offer),
+            None => environment
+                .send_public_message(peer, RecoveryMessage::Ledger(Box::new(Snapshot::new(ledger, endorsement)))),
         }
     }
 
@@ -84,7 +76,7 @@ impl Participant {
     pub(super) fn replace_history(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
         let is_ancestor = endorsed.ledger.get_lineage().contains_history(self.get_ledger().get_lineage()) == Some(true);
         if !is_ancestor || self.fork.is_some() {
-            let endorsement = self.process.feed.get_endorsement(environment);
+            let endorsement = self.process.feed.get_endorsement().cloned();
             let own = EndorsedLedger { ledger: self.get_ledger().clone(), endorsement };
             self.recovery.superseded.archive_ledger(environment, own, &endorsed.ledger);
         }

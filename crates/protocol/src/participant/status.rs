@@ -42,7 +42,9 @@ impl Participant {
                 .push("this node's event loop stalls repeatedly; check the machine's load and memory".into());
         }
         status.warnings.extend(self.false_evidence.as_ref().map(|(ledger_index, error)| {
-            format!("the voters have refused a command of the coordinator in ledger entry {ledger_index}: {error}")
+            format!(
+                "this validator has refused a command of the coordinator after ledger entry {ledger_index}: {error}"
+            )
         }));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
@@ -67,6 +69,7 @@ impl Participant {
             status.wait_reasons.extend(self.metrics_poller.describe_awaited_result(ledger, environment.now, awaited));
         }
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
+        status.wait_reasons.extend(self.validator.describe_wait(ledger));
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
         status.wait_reasons.extend(self.serving.list_wait_reasons(ledger, environment.now));
         self.recovery.describe_activity(ledger, environment.now, &mut status);

@@ -9,7 +9,7 @@ use crate::context::{Context, Environment};
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::ledger::recovery::{LedgerId, LedgerSummary};
-use crate::message::{LedgerReport, RecoveryMessage};
+use crate::message::{LedgerReport, LockedEntry, RecoveryMessage};
 
 /// The number of members that are asked for their ledger in one round.
 const REQUEST_COUNT: usize = 4;
@@ -18,6 +18,8 @@ pub(super) struct RestartBase {
     named_ledger: LedgerId,
     /// `None` until this node has a ledger that contains `named_ledger`.
     newest: Option<(Ledger, LedgerSummary)>,
+    /// `newest` after the entry that silent validators may have committed, with the height and the round of its prevotes.
+    extended: Option<(Ledger, (u64, u32))>,
     /// A descendant of `named_ledger` that conflicts with `newest`. Only the founders can choose between the two.
     conflicting_ledger: Option<LedgerId>,
     /// When each member was first and last asked for a ledger that it has not supplied since.
@@ -26,11 +28,27 @@ pub(super) struct RestartBase {
 
 impl RestartBase {
     pub fn new(named_ledger: LedgerId) -> Self {
-        Self { named_ledger, newest: None, conflicting_ledger: None, request_times: BTreeMap::new() }
+        Self { named_ledger, newest: None, extended: None, conflicting_ledger: None, request_times: BTreeMap::new() }
     }
 
+    /// Returns the ledger from which the restart continues.
     pub fn get_ledger(&self) -> Option<&Ledger> {
+        self.extended.as_ref().map(|(ledger, _)| ledger).or(self.get_committed_ledger())
+    }
+
+    /// Returns [`Self::get_ledger`] without a locked entry.
+    pub fn get_committed_ledger(&self) -> Option<&Ledger> {
         self.newest.as_ref().map(|(ledger, _)| ledger)
+    }
+
+    /// Continues the base with `locked` if that is authentic, follows it, and is later than the other locked entries.
+    pub fn offer_locked_entry(&mut self, environment: &Environment, locked: &LockedEntry) {
+        let rank = (locked.prevotes.subject.height, locked.prevotes.subject.round);
+        if self.extended.as_ref().is_none_or(|(_, known_rank)| *known_rank < rank)
+            && let Some(ledger) = self.get_committed_ledger().and_then(|base| locked.apply_entry(environment, base))
+        {
+            self.extended = Some((ledger, rank));
+        }
     }
 
     /// Whether `summary` descends from the named ledger and has an entry that the base lacks.
@@ -49,7 +67,7 @@ impl RestartBase {
             self.conflicting_ledger = Some(summary.id);
             return false;
         }
-        self.newest = Some((ledger.clone(), summary));
+        (self.newest, self.extended) = (Some((ledger.clone(), summary)), None);
         true
     }
 

@@ -6,8 +6,8 @@
 //! 4. [`handshakes`] carry the sealed document. A node that sees it stops ([`suspension`]), archives its ledger
 //!    ([`superseded`]) and follows. Two documents of one generation halt it.
 //!
-//! The role does not depend on how entries are ordered. The other roles only have to make nothing final while
-//! [`RecoveryRole::is_generation_suspended`].
+//! The validator signs nothing while [`RecoveryRole::is_generation_suspended`]. The same procedure starts the first chain of
+//! a run that an earlier release has stored.
 
 mod base;
 mod handshakes;
@@ -33,7 +33,7 @@ use crate::io::StoredContents;
 use crate::ledger::Ledger;
 use crate::ledger::admission::Proposal;
 use crate::ledger::recovery::{LedgerSummary, RestartDocument};
-use crate::message::{Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal};
+use crate::message::{Handshake, LedgerReport, LockedEntry, RecoveryMessage, RecoveryRefusal};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
 use crate::version::Version;
@@ -231,6 +231,7 @@ impl RecoveryRole {
         context: &mut Context,
         peer: PublicKey,
         retained_version: Option<Version>,
+        locked_entry: Option<LockedEntry>,
         is_restarted: bool,
     ) {
         let (ledger, suspension) = (context.ledger, &self.suspension);
@@ -241,6 +242,7 @@ impl RecoveryRole {
             archived_ledger: self.superseded.get_archived_ledger().map(|it| LedgerSummary::from_ledger(&it.ledger)),
             restarts: suspension.list_restarts(ledger),
             is_restarted,
+            locked_entry,
             retained_version,
             promised_id: promised.map(|proposal| proposal.terms.id),
         };
@@ -329,7 +331,7 @@ impl RecoveryRole {
     fn send_due_handshakes(&mut self, context: &mut Context, contact: CoordinatorContact) {
         let ledger = context.ledger;
         let mut peers = BTreeSet::from_iter(self.handshakes.select_absent_members(context, contact));
-        if self.suspension.has_ended_generation(ledger) {
+        if self.suspension.has_ended_generation(ledger) || ledger.awaits_upgrade() {
             peers.extend(select_ledger_sources(context));
             let restarts = self.suspension.list_restarts(ledger);
             peers.extend(restarts.iter().filter_map(|proposal| proposal.get_recovery_voters()?.first()));

@@ -103,7 +103,7 @@ impl LedgerReports {
         };
         let is_current = |id| get_report(id).is_some_and(|report| !report.is_restarted);
         (!base.rules_out_later_entries(|id| get_report(id).is_some(), is_current)).then(|| {
-            "silent nodes, or restarted ones with an old disk, may have confirmed later saves, deposits or charges"
+            "silent nodes, or restarted ones with an old disk, may have committed later saves, deposits or charges"
                 .to_owned()
         })
     }

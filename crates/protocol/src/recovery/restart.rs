@@ -99,12 +99,26 @@ impl Restart {
             Ok(ledger) => ledger,
             Err(error) => return environment.reject_message(peer, error),
         };
-        // This node's voters may be those of another history. The founders have then vouched for the signer.
-        let is_named_voter = |named: &LedgerId| named.has_voter(&ledger, snapshot.endorsement.signer);
-        let needs_known_ledger =
-            self.base.get_ledger().is_some() || !self.terms.ledger.as_ref().is_some_and(is_named_voter);
-        let known_ledger = needs_known_ledger.then(|| self.base.get_ledger().unwrap_or(own));
-        match snapshot.verify(&ledger, own.get_run_id(), known_ledger) {
+        let base = self.base.get_committed_ledger();
+        let is_named = |is_same: fn(&LedgerId, &LedgerId) -> bool| {
+            self.terms.ledger.as_ref().is_some_and(|named| is_same(named, &LedgerSummary::from_ledger(&ledger).id))
+        };
+        let result = if ledger.awaits_upgrade() {
+            // No certificate covers a converted ledger. The earlier release has trusted each voter, and the founders
+            // choose whether to trust another vetted member.
+            let known = base.unwrap_or(own);
+            let is_voter = known.awaits_upgrade() && known.find_member_id(&peer).is_some_and(|id| known.is_voter(id));
+            let is_trusted = is_voter || (is_vetted_member(known, &peer) && is_named(LedgerId::eq));
+            if !is_trusted || ledger.genesis.get_run_id() != own.get_run_id() {
+                return;
+            }
+            Ok(())
+        } else {
+            // This node's validators may be those of another history. The founders have then vouched for the signers.
+            let is_vouched = base.is_none() && is_named(LedgerId::has_same_validators);
+            snapshot.verify(environment, &ledger, own.get_run_id(), (!is_vouched).then(|| base.unwrap_or(own)))
+        };
+        match result {
             Err(error) => environment.reject_message(peer, error),
             // This node follows that generation through its handshakes.
             Ok(()) if ledger.get_generation_number() >= self.terms.generation => {}
@@ -116,6 +130,9 @@ impl Restart {
     pub fn poll_outcome(&mut self, context: &mut Context) -> Option<RestartOutcome> {
         let now = context.now;
         self.base.offer_ledger(context.ledger);
+        for locked in self.reports.list_reports().filter_map(|(_, report)| report.locked_entry.as_ref()) {
+            self.base.offer_locked_entry(context.environment, locked);
+        }
         self.send_requests(context);
         let unix_time = context.environment.get_unix_time().as_secs();
         let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT;
@@ -202,7 +219,10 @@ impl Restart {
         check_wait((elapsed < MIN_ROUND_DURATION).then(|| "the members report their ledgers".to_owned()))?;
         check_wait(self.awaits_promises(now).then(|| "the members end the previous generation".to_owned()))?;
         let base = self.base.get_ledger().ok_or_else(|| Obstacle::Wait(self.base.describe_missing_ledger()))?;
-        let possible_loss = self.reports.describe_possible_loss(base, own_id, |peer| self.has_answered(peer));
+        // A locked entry may change the committee, so both committees must rule out an entry that the base lacks.
+        let mut bases = self.base.get_committed_ledger().into_iter().chain([base]);
+        let possible_loss =
+            bases.find_map(|it| self.reports.describe_possible_loss(it, own_id, |peer| self.has_answered(peer)));
         check_wait(self.describe_missing_ledger(base, now, possible_loss.is_some()))?;
         if let Some(cause) = possible_loss.filter(|_| !self.terms.accepts_loss) {
             check_wait((elapsed < MAJORITY_TIMEOUT).then(|| cause.clone()))?;

@@ -49,32 +49,26 @@ impl SupersededHistory {
     pub fn archive_ledger(&mut self, environment: &mut Environment, own: EndorsedLedger, successor: &Ledger) {
         store_copy(environment, SUPERSEDED_LEDGER_LOG_NAME, &own);
         let ledger = &own.ledger;
-        // Within a generation, a fork resolves itself only if nobody has confirmed the entries.
-        let is_restart = ledger.compare_generation(successor.index).is_lt();
         if successor.get_lineage().contains_history(ledger.get_lineage()) == Some(false) {
             let (saved, other_saved) = (ledger.get_saved_position(), successor.get_saved_position());
             environment.emit_event(Event::HistorySetAside { saved, other_saved });
-            let cause =
-                if is_restart { "a recovery has given up" } else { "the run has lost, before their confirmation," };
             self.notice = Some(format!(
-                "{cause} the last entries of this node's ledger, which had index {} and saved step {}; \
+                "a recovery has given up the last entries of this node's ledger, which had index {} and saved step {}; \
                  state/{SUPERSEDED_LEDGER_LOG_NAME} has a copy",
                 ledger.index,
                 ledger.get_saved_step()
             ));
         }
-        if is_restart {
-            // A superseded restart is not to be repeated.
-            let restart_ids = Vec::from_iter(ledger.admission.list_recoveries().map(|proposal| proposal.terms.id));
-            let lost_ids = ledger.list_proposals_missing_from(successor);
-            self.lost_proposal_ids.extend(lost_ids.into_iter().filter(|(id, _)| !restart_ids.contains(id)));
-            self.lost_proposal_ids.sort_unstable();
-            self.lost_proposal_ids.dedup();
-            if !self.lost_proposal_ids.is_empty() {
-                environment.store_record(LOST_PROPOSAL_LOG_NAME, &self.lost_proposal_ids);
-            }
-            self.archived = Some(own);
+        // A superseded restart is not to be repeated.
+        let restart_ids = Vec::from_iter(ledger.admission.list_recoveries().map(|proposal| proposal.terms.id));
+        let lost_ids = ledger.list_proposals_missing_from(successor);
+        self.lost_proposal_ids.extend(lost_ids.into_iter().filter(|(id, _)| !restart_ids.contains(id)));
+        self.lost_proposal_ids.sort_unstable();
+        self.lost_proposal_ids.dedup();
+        if !self.lost_proposal_ids.is_empty() {
+            environment.store_record(LOST_PROPOSAL_LOG_NAME, &self.lost_proposal_ids);
         }
+        self.archived = Some(own);
     }
 
     pub(super) fn handle_ledger_change(&mut self, ledger: &Ledger) {

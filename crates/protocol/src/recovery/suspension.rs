@@ -17,6 +17,7 @@ use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::Ledger;
 use crate::ledger::admission::Proposal;
 use crate::ledger::recovery::RestartDocument;
+use crate::status::UPGRADE_WAIT_REASON;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const PROMISE_LOG_NAME: &str = "promise.log";
@@ -204,6 +205,9 @@ impl Suspension {
         }
         if self.get_lease(ledger, now).is_some() {
             return Some("a founders' recovery has stopped the run; its first voter's status says more".to_owned());
+        }
+        if ledger.awaits_upgrade() && !self.has_ended_generation(ledger) {
+            return Some(UPGRADE_WAIT_REASON.to_owned());
         }
         self.has_ended_generation(ledger).then(|| {
             format!(

@@ -37,3 +37,7 @@ impl LedgerQueryResult {
         if let [history] = histories[..] { Some(history) } else { None }
     }
 }
+
+/// The wait reason of a node whose ledger an earlier release has stored.
+pub const UPGRADE_WAIT_REASON: &str = "this run was stopped under an earlier release; once its nodes are running again, \
+     the founders continue it with `shapeshift propose upgrade`";

@@ -1,72 +1,154 @@
 //! The ledger as the state machine of the Tendermint engine. A block holds at most one entry, that of its proposer.
+//!
+//! A header names the state after its block, so a validator applies a proposed entry before it votes. It does that on a
+//! copy of the ledger, and copies the feed's ledger again only if another block is decided.
 
-use std::cell::OnceCell;
+use std::cell::{Ref, RefCell};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use shapeshift_bft::{self as bft, Application, Block, ChainTip, Committee, NodeId, Stage};
+use shapeshift_bft::{self as bft, Application, Block, BlockResult, Committee};
 
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::ledger::evidence::{ProposedEntry, Submission};
+use crate::feed::hash_endorsed_state;
+use crate::ledger::evidence::{EvidenceError, ProposedEntry, Submission};
 use crate::ledger::{Entry, Ledger};
+use crate::message::LedgerStateId;
+use crate::version::Digest;
 
-/// The operators of the first stages are the validators. Four stages tolerate three faulty ones at any width.
-pub(super) const VALIDATOR_STAGE_COUNT: usize = 4;
-
-#[derive(Serialize, Deserialize)]
-struct EntryCommand {
-    /// Keeps the entry from applying twice, or to another state than the one for which it was decided.
-    previous_index: u64,
-    bytes: Bytes,
+pub fn decode_entry(commands: &[bft::Command]) -> Option<Entry> {
+    decode_versioned(commands.first()?.get_bytes()?).ok()
 }
 
-fn decode_command(command: &bft::Command) -> Option<EntryCommand> {
-    decode_versioned(command.get_bytes()?).ok()
+/// What a header states about a ledger.
+#[derive(Clone)]
+pub(super) struct LedgerState {
+    pub id: LedgerStateId,
+    pub digest: Digest,
+    pub committee: Committee,
+}
+
+impl LedgerState {
+    fn from_ledger(ledger: &Ledger) -> Self {
+        Self {
+            id: LedgerStateId::from_ledger(ledger),
+            digest: ledger.compute_state_digest(),
+            committee: ledger.get_committee(),
+        }
+    }
+}
+
+/// A decided block's effect.
+pub(super) struct Decision {
+    pub entry: Option<Entry>,
+    /// The committee that has decided the block.
+    pub committee: Committee,
+    pub state: LedgerState,
+}
+
+struct WorkingCopy {
+    ledger: Ledger,
+    /// The undecided command that `ledger` contains, and the resulting state.
+    preview: Option<(bft::Command, LedgerState)>,
 }
 
 pub(super) struct LedgerApplication {
-    pub ledger: Ledger,
-    state_digest: OnceCell<bft::Digest>,
-    /// The applied entries that the caller has not taken.
-    pub entries: Vec<Entry>,
+    working: RefCell<WorkingCopy>,
+    /// The state after the last decided block.
+    state: LedgerState,
+    /// The feed's ledger, during each call of the engine. A lasting reference would make the feed copy it for each entry.
+    base: Option<Arc<Ledger>>,
+    /// The decided entries that the feed may lack.
+    later_entries: Vec<Entry>,
+    /// One for each block of the engine's next outputs.
+    pub decisions: Vec<Decision>,
+    /// The last false evidence in a proposal, and the ledger index before it.
+    pub false_evidence: RefCell<Option<(u64, EvidenceError)>>,
 }
 
 impl LedgerApplication {
-    pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, state_digest: OnceCell::new(), entries: Vec::new() }
+    pub fn new(ledger: &Ledger) -> Self {
+        Self {
+            working: RefCell::new(WorkingCopy { ledger: ledger.clone(), preview: None }),
+            state: LedgerState::from_ledger(ledger),
+            base: None,
+            later_entries: Vec::new(),
+            decisions: Vec::new(),
+            false_evidence: RefCell::default(),
+        }
     }
 
-    /// Returns the tip of a chain that begins with the present ledger.
-    pub fn create_first_tip(&self) -> ChainTip {
-        let ledger = &self.ledger;
-        let chain_id = bft::Digest::compute("chain", &(ledger.get_run_id(), ledger.get_generation_number()));
-        let committee = self.get_committee();
-        let first_proposer = committee.get_validators()[0];
-        ChainTip::from_genesis(chain_id, committee, first_proposer, 0)
+    pub fn get_index(&self) -> u64 {
+        self.state.id.index
     }
 
-    /// Returns the next entry, without those of `submissions` whose evidence is no longer valid.
-    pub fn create_submission(&self, mut submissions: Vec<Submission>) -> bft::Submission {
-        submissions.retain(|it| self.ledger.check_evidence(&it.command, &it.evidence).is_ok());
-        let ProposedEntry { entry: bytes, evidence } = ProposedEntry::new(&self.ledger, submissions);
-        let command = encode_versioned(&EntryCommand { previous_index: self.ledger.index, bytes });
-        let evidence = ProposedEntry { entry: Bytes::new(), evidence }.encode();
-        bft::Submission { command: bft::Command::Public(command.into()), evidence }
+    /// `base` must not be ahead of the decided blocks.
+    pub fn set_base(&mut self, base: Option<Arc<Ledger>>) {
+        self.later_entries.retain(|entry| base.as_ref().is_none_or(|base| entry.index > base.index));
+        self.base = base;
     }
 
-    fn list_submissions(&self, command: &bft::Command, evidence: &[u8]) -> Option<Vec<Submission>> {
-        let command = decode_command(command).filter(|command| command.previous_index == self.ledger.index)?;
-        let proposed = ProposedEntry { entry: command.bytes, ..ProposedEntry::decode(evidence).ok()? };
-        proposed.into_submissions(&self.ledger).ok()
+    /// Returns the ledger after the last decided block.
+    pub fn get_ledger(&self) -> Ref<'_, Ledger> {
+        if self.working.borrow().preview.is_some() {
+            let mut ledger = Ledger::clone(self.base.as_ref().expect("the engine runs only with a base"));
+            self.later_entries.iter().for_each(|entry| drop(ledger.apply_entry(entry.index, &entry.bytes)));
+            self.working.replace(WorkingCopy { ledger, preview: None });
+        }
+        Ref::map(self.working.borrow(), |working| &working.ledger)
     }
+
+    /// Returns the state after `command`, which the working copy then contains.
+    fn preview_command(&self, command: &bft::Command) -> LedgerState {
+        if let Some((_, state)) = self.working.borrow().preview.as_ref().filter(|(known, _)| known == command) {
+            return state.clone();
+        }
+        drop(self.get_ledger());
+        let WorkingCopy { ledger, preview } = &mut *self.working.borrow_mut();
+        // Only faulty validators decide an invalid entry. It changes nothing, which contradicts their header.
+        if let Some(entry) = decode_entry(std::slice::from_ref(command)).filter(|it| it.follows_index(ledger.index)) {
+            let _ = ledger.apply_entry(entry.index, &entry.bytes);
+        }
+        preview.insert((command.clone(), LedgerState::from_ledger(ledger))).1.clone()
+    }
+}
+
+/// Returns the entry that follows `ledger`, without those of `submissions` whose evidence is no longer valid. With
+/// `starts_range`, it skips an index (see `Lineage`).
+pub(super) fn create_submission(
+    ledger: &Ledger,
+    mut submissions: Vec<Submission>,
+    starts_range: bool,
+) -> bft::Submission {
+    submissions.retain(|it| ledger.check_evidence(&it.command, &it.evidence).is_ok());
+    encode_submission(ledger, submissions, starts_range)
+}
+
+/// Like `create_submission`, without a check of the evidence.
+pub fn encode_submission(ledger: &Ledger, submissions: Vec<Submission>, starts_range: bool) -> bft::Submission {
+    let ProposedEntry { entry: bytes, evidence } = ProposedEntry::new(ledger, submissions);
+    let entry = Entry { previous_index: ledger.index, index: ledger.index + 1 + u64::from(starts_range), bytes };
+    let evidence = ProposedEntry { entry: Bytes::new(), evidence }.encode();
+    bft::Submission { command: bft::Command::Public(encode_versioned(&entry).into()), evidence }
+}
+
+/// Reverses [`encode_submission`].
+pub fn list_submissions(ledger: &Ledger, command: &bft::Command, evidence: &[u8]) -> Option<Vec<Submission>> {
+    let entry = decode_entry(std::slice::from_ref(command))
+        .filter(|entry| entry.follows_index(ledger.index) && entry.index <= ledger.index + 2)?;
+    ProposedEntry { entry: entry.bytes, ..ProposedEntry::decode(evidence).ok()? }.into_submissions(ledger).ok()
 }
 
 impl Application for LedgerApplication {
     fn check_command(&self, preceding: &[bft::Command], command: &bft::Command, evidence: &Bytes) -> bool {
-        let is_valid = |it: &Submission| self.ledger.check_evidence(&it.command, &it.evidence).is_ok();
+        let ledger = self.get_ledger();
+        let is_valid = |it: &Submission| {
+            let result = ledger.check_evidence(&it.command, &it.evidence);
+            result.map_err(|error| self.false_evidence.replace(Some((ledger.index, error)))).is_ok()
+        };
         preceding.is_empty()
             && matches!(command, bft::Command::Public(_))
-            && self.list_submissions(command, evidence).is_some_and(|submissions| submissions.iter().all(is_valid))
+            && list_submissions(&ledger, command, evidence).is_some_and(|submissions| submissions.iter().all(is_valid))
     }
 
     fn accepts_submission(&self, _: &bft::Command) -> bool {
@@ -81,28 +163,20 @@ impl Application for LedgerApplication {
         true
     }
 
-    fn compute_state_digest(&self) -> bft::Digest {
-        *self.state_digest.get_or_init(|| bft::Digest(self.ledger.compute_state_digest().0))
+    fn preview_block(&self, commands: &[bft::Command]) -> BlockResult {
+        let state = commands.first().map_or_else(|| self.state.clone(), |command| self.preview_command(command));
+        let state_digest = hash_endorsed_state(state.id, state.digest, &self.state.committee);
+        BlockResult { state_digest, committee: state.committee }
     }
 
     fn apply_block(&mut self, block: &Block) {
-        for EntryCommand { previous_index, bytes } in block.commands.iter().filter_map(decode_command) {
-            let index = self.ledger.index + 1;
-            if previous_index == self.ledger.index && self.ledger.apply_entry(index, &bytes).is_ok() {
-                self.state_digest.take();
-                self.entries.push(Entry { previous_index, index, bytes });
-            }
+        let committee = self.state.committee.clone();
+        if let Some(command) = block.commands.first() {
+            self.state = self.preview_command(command);
+            self.working.get_mut().preview = None;
         }
-    }
-
-    fn get_committee(&self) -> Committee {
-        let ledger = &self.ledger;
-        let create_stage = |stage_index| {
-            let members = ledger.get_quorum_replicas(stage_index).map(|member_id| &ledger.members[&member_id]);
-            let validators = Vec::from_iter(members.map(|member| NodeId(member.public_key.0)));
-            Stage { save_quorum: ledger.get_quorum_size(stage_index).min(validators.len()), validators }
-        };
-        let stages = Vec::from_iter((0..ledger.get_stage_count().min(VALIDATOR_STAGE_COUNT)).map(create_stage));
-        Committee::from_stages(&stages).expect("stage 0 has a replica, and each stage's quorum is a majority")
+        let entry = decode_entry(&block.commands);
+        self.later_entries.extend(entry.clone());
+        self.decisions.push(Decision { entry, committee, state: self.state.clone() });
     }
 }

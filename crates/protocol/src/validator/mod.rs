@@ -1,172 +1,291 @@
-//! Orders the ledger with the Tendermint engine, on the members of the first stages.
+//! Orders the ledger with the Tendermint engine, while this node is in the ledger's committee.
 //!
-//! The coordinator is the engine's proposer. It needs a replica of stage 0, so any other proposer transfers the role.
+//! The engine decides only the next block. A validator that lags takes entries and snapshots from the [`LedgerFeed`] like
+//! any other node, and the last block without an entry from a peer's `FeedMessage::Tip`. No blocks are stored.
 
 mod application;
-mod chain_log;
+mod locked_entry;
+mod proposer;
+mod vote_log;
 
 use std::time::Instant;
 
-use shapeshift_bft::{self as bft, Application, Engine, NodeId, Segment};
+use shapeshift_bft::{self as bft, Engine, NodeId, Segment};
 
-use self::application::{LedgerApplication, VALIDATOR_STAGE_COUNT};
-use self::chain_log::ChainLog;
-pub(crate) use self::chain_log::read_stored_chain;
-use crate::context::{Context, Environment};
+use self::application::{Decision, LedgerApplication};
+pub use self::application::{decode_entry, encode_submission, list_submissions};
+use self::proposer::Proposer;
+use self::vote_log::VoteLog;
+pub(crate) use self::vote_log::read_stored_votes;
+use crate::context::Environment;
+use crate::feed::{LedgerFeed, create_chain_tip};
 use crate::identity::PublicKey;
-use crate::io::{ConsensusEvent, StoredContents};
+use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StoredContents};
 use crate::ledger::Ledger;
-use crate::ledger::evidence::Submission;
+use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry};
 use crate::stored_records::CHECKED_AT_START;
 
-/// Bounds the answer to one request for blocks.
-const MAX_SENT_SEGMENT_COUNT: usize = 256;
+/// When a first voter may help to decide the run's first entry.
+#[derive(Clone, Copy)]
+pub enum Formation {
+    NotBefore(Instant),
+    /// The node knows that the run has begun.
+    Never,
+}
 
 pub(crate) struct Validator {
-    engine: Engine<LedgerApplication>,
-    log: ChainLog,
-    /// The whole chain, for peers that lag.
-    segments: Vec<Segment>,
+    /// Present while this node may vote.
+    engine: Option<Engine<LedgerApplication>>,
+    log: VoteLog,
+    proposer: Proposer,
     start_time: Instant,
-    /// The coordinator's next entry, and the ledger index that it follows.
-    pending_entry: Option<(u64, Vec<Submission>)>,
-    /// The last height at which the engine has received `pending_entry`, or a transfer of the role.
-    proposal_height: Option<u64>,
-    /// The proposer, and the height from which it has been that. The height serves as the coordinator's term.
-    proposer: (NodeId, u64),
-    reported_term: Option<u64>,
-}
-
-fn get_time(environment: &Environment, start_time: Instant) -> bft::Time {
-    bft::Time { monotonic: environment.now - start_time, unix_time_ms: environment.get_unix_time().as_millis() as u64 }
-}
-
-fn update_proposer(proposer: &mut (NodeId, u64), segment: &Segment) {
-    for bft::Block { header, .. } in segment.blocks.iter().map(AsRef::as_ref) {
-        if header.proposers.first != proposer.0 {
-            *proposer = (header.proposers.first, header.height + 1);
-        }
-    }
+    pub formation: Formation,
+    /// The last ledger index at which this node was found outside the committee.
+    excluded_index: Option<u64>,
 }
 
 impl Validator {
-    /// Replays the stored chain from the genesis. Returns `None` outside the validators' stages.
-    pub fn start(context: &mut Context, contents: &StoredContents) -> Option<Self> {
-        if context.stage_index >= VALIDATOR_STAGE_COUNT {
-            return None;
+    pub fn new(now: Instant, contents: &StoredContents) -> Self {
+        Self {
+            engine: None,
+            log: VoteLog::new(read_stored_votes(contents).expect(CHECKED_AT_START)),
+            proposer: Proposer::default(),
+            start_time: now,
+            formation: Formation::NotBefore(now),
+            excluded_index: None,
         }
-        let mut application = LedgerApplication::new(Ledger::new(context.ledger.genesis.create_original().into()));
-        let (mut tip, mut segments, mut records) = (application.create_first_tip(), Vec::new(), Vec::new());
-        let mut proposer = (tip.proposers.first, 1);
-        for stored in read_stored_chain(contents).expect(CHECKED_AT_START) {
-            // A write that has reported a failure may have reached the disk before its repetition.
-            for segment in stored.segments {
-                if segment.blocks.first().is_some_and(|block| block.header.height == tip.height + 1) {
-                    segment.blocks.iter().for_each(|block| application.apply_block(block));
-                    tip.apply_segment(&segment);
-                    update_proposer(&mut proposer, &segment);
-                    segments.push(segment);
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.engine.is_some()
+    }
+
+    /// Whether the feed has every entry that this validator has decided.
+    pub fn is_settled(&self) -> bool {
+        !self.log.has_waiting_decisions()
+    }
+
+    /// Returns the entry after `ledger` that other nodes may have committed with this validator's precommit.
+    pub fn find_locked_entry(&self, ledger: &Ledger) -> Option<LockedEntry> {
+        let state = Some(self.log.get_state()).filter(|state| state.ledger_index == ledger.index)?;
+        locked_entry::find_locked_entry(&state.inputs, ledger.get_committee().get_quorum())
+    }
+
+    /// Says why this validator does not vote, if that is due to its own disk.
+    pub fn describe_wait(&self, ledger: &Ledger) -> Option<String> {
+        let voted_index = self.log.get_state().ledger_index;
+        match &self.log.failure {
+            Some(reason) if self.is_running() => Some(format!("this validator cannot store its votes: {reason}")),
+            _ if !self.is_running() && self.is_settled() && voted_index > ledger.index => Some(format!(
+                "this validator has voted at ledger index {voted_index}, and waits for a peer to restore that ledger"
+            )),
+            _ => None,
+        }
+    }
+
+    /// Calls the engine, if it runs.
+    fn run_engine<T>(
+        &mut self,
+        environment: &Environment,
+        feed: &LedgerFeed,
+        call: impl FnOnce(&mut Engine<LedgerApplication>, &mut Proposer, bft::Time) -> T,
+    ) -> Option<T> {
+        let now = self.get_time(environment);
+        let engine = self.engine.as_mut().filter(|it| it.get_application().get_index() >= feed.get_ledger().index)?;
+        engine.get_application_mut().set_base(Some(feed.share_ledger()));
+        let result = call(engine, &mut self.proposer, now);
+        engine.get_application_mut().set_base(None);
+        Some(result)
+    }
+
+    fn get_time(&self, environment: &Environment) -> bft::Time {
+        let unix_time_ms = environment.get_unix_time().as_millis() as u64;
+        bft::Time { monotonic: environment.now - self.start_time, unix_time_ms }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        environment: &mut Environment,
+        feed: &LedgerFeed,
+        peer: PublicKey,
+        message: bft::Message,
+    ) {
+        match message {
+            // The feed carries decided entries, and only the coordinator proposes one.
+            bft::Message::Segment(_) | bft::Message::Submission(_) => {
+                environment.reject_message(peer, "validators exchange neither segments nor submissions")
+            }
+            // The peer counts this node as a validator, so one of the two lacks entries.
+            bft::Message::Inventory(_) | bft::Message::HeightRequest { .. } if !self.is_running() => {
+                environment.send_public_message(peer, FeedMessage::Request { index: feed.get_ledger().index });
+                if let Some(endorsement) = feed.get_endorsement() {
+                    environment.send_public_message(peer, FeedMessage::Tip(Box::new(endorsement.clone())));
                 }
             }
-            records.extend(stored.records);
-        }
-        let (environment, start_time) = (&mut *context.environment, context.now);
-        let (signer, nonce) = (Box::new(environment.signer.clone()), rand::Rng::random(&mut environment.rng));
-        let now = get_time(environment, start_time);
-        let engine = Engine::start(bft::Config::default(), signer, application, tip, &records, nonce, now).ok()?;
-        let (pending_entry, proposal_height, reported_term) = Default::default();
-        Some(Self {
-            engine,
-            log: ChainLog::new(),
-            segments,
-            start_time,
-            pending_entry,
-            proposal_height,
-            proposer,
-            reported_term,
-        })
-    }
-
-    pub fn handle_message(&mut self, environment: &mut Environment, peer: PublicKey, message: bft::Message) {
-        if let Err(error) = self.engine.handle_message(NodeId(peer.0), message, get_time(environment, self.start_time))
-        {
-            environment.reject_message(peer, error);
-        }
-    }
-
-    pub fn handle_tick(&mut self, context: &mut Context) {
-        let now = get_time(context.environment, self.start_time);
-        if now.monotonic >= self.engine.get_deadline() {
-            self.engine.handle_timeout(now);
-            // The validators of an old tip may all have left.
-            if context.ledger.index > self.engine.get_application().ledger.index && !self.engine.is_voting() {
-                let voters = context.ledger.get_voter_ids().filter(|voter| context.ledger.is_live(*voter));
-                let voter = rand::seq::IteratorRandom::choose(voters, &mut context.environment.rng);
-                self.engine.send_inventory(voter.map(|voter| NodeId(context.ledger.members[&voter].public_key.0)));
+            message => {
+                let result = self.run_engine(environment, feed, |engine, _, now| {
+                    engine.handle_message(NodeId(peer.0), message, now)
+                });
+                match result {
+                    None | Some(Ok(()) | Err(bft::Error::RateLimited(_))) => {}
+                    Some(Err(error)) => environment.reject_message(peer, error),
+                }
             }
         }
-        self.log.handle_tick(context.environment);
     }
 
-    pub fn handle_storage_result(&mut self, environment: &mut Environment, request_id: u64, is_written: bool) {
-        self.log.handle_storage_result(environment, request_id, is_written);
-    }
-
-    /// Proposes the entry that follows `ledger_index`, for as long as no other one does.
-    pub fn propose_entry(&mut self, ledger_index: u64, submissions: Vec<Submission>) {
-        (self.pending_entry, self.proposal_height) = (Some((ledger_index, submissions)), None);
-    }
-
-    pub fn transfer_role(&mut self, environment: &Environment, successor: PublicKey) {
-        self.engine.transfer_proposer_role(NodeId(successor.0), get_time(environment, self.start_time));
-    }
-
-    /// Carries out the engine's outputs, and returns what has been decided since the last call.
-    pub fn poll_events(&mut self, environment: &mut Environment) -> Vec<ConsensusEvent> {
-        self.act_as_proposer(environment);
-        let mut outputs = self.engine.take_outputs();
-        outputs.segments.iter().for_each(|segment| update_proposer(&mut self.proposer, segment));
-        self.segments.extend(outputs.segments.iter().cloned());
-        for (peer, first_height) in std::mem::take(&mut outputs.block_requests) {
-            let first_index = self.segments.partition_point(|it| it.certificate.subject.height < first_height);
-            let segments = self.segments[first_index..].iter().take(MAX_SENT_SEGMENT_COUNT).cloned();
-            let segments = Segment::merge_segments(segments, MAX_SENT_SEGMENT_COUNT / 8).into_iter();
-            outputs.messages.extend(segments.map(|segment| (vec![peer], bft::Message::Segment(segment))));
-        }
-        self.log.append_outputs(environment, &mut outputs);
-        let entries = std::mem::take(&mut self.engine.get_application_mut().entries);
-        entries.iter().for_each(|entry| environment.outbox.report_commit(entry.clone()));
-        let mut events = Vec::from_iter(entries.into_iter().map(ConsensusEvent::Committed));
-        let ((proposer, term), ledger) = (self.proposer, &self.engine.get_application().ledger);
-        if self.engine.is_voting() && self.reported_term.replace(term) != Some(term) {
-            let peer = Some(PublicKey(proposer.0)).filter(|peer| is_voter(ledger, peer));
-            events.push(ConsensusEvent::Leader { peer, term });
-        }
-        events
-    }
-
-    fn act_as_proposer(&mut self, environment: &Environment) {
-        let (tip, application) = (self.engine.get_tip(), self.engine.get_application());
-        let (ledger, now) = (&application.ledger, get_time(environment, self.start_time));
-        self.pending_entry.take_if(|(ledger_index, _)| *ledger_index < ledger.index);
-        if self.proposal_height == Some(tip.height) || tip.proposers.first.0 != environment.public_key.0 {
+    /// Skips to the block of `tip`, if that is later and leaves the feed's ledger as it is.
+    pub fn handle_tip(&mut self, environment: &mut Environment, feed: &LedgerFeed, peer: PublicKey, tip: Endorsement) {
+        let ledger = feed.get_ledger();
+        let is_later = |engine: &Engine<LedgerApplication>| {
+            engine.get_application().get_index() == ledger.index && engine.get_tip().height < tip.header.height
+        };
+        if tip.state != LedgerStateId::from_ledger(ledger) || !self.engine.as_ref().is_some_and(is_later) {
             return;
         }
-        if !is_voter(ledger, &environment.public_key) {
-            self.proposal_height = Some(tip.height);
-            // The ledger may list a failed voter as live, so each height tries another.
-            let voters = ledger.get_voter_ids().map(|voter| (ledger.is_live(voter), ledger.members[&voter].public_key));
-            let has_live_voter = voters.clone().any(|(is_live, _)| is_live);
-            let voters = Vec::from_iter(voters.filter(|(is_live, _)| *is_live || !has_live_voter));
-            let successor = voters[usize::from(tip.digest.0[0]) % voters.len()].1;
-            self.transfer_role(environment, successor);
-        } else if let Some((_, submissions)) = self.pending_entry.as_ref().filter(|(index, _)| *index == ledger.index) {
-            self.proposal_height = Some(tip.height);
-            self.engine.propose_commands(vec![application.create_submission(submissions.clone())], now);
+        if let Err(error) = tip.verify_successor(environment, ledger) {
+            return environment.reject_message(peer, error);
         }
+        let chain_tip = create_chain_tip(ledger, Some(&tip));
+        self.log.append_tip(tip);
+        self.run_engine(environment, feed, |engine, _, now| engine.skip_to_tip(chain_tip, now));
     }
-}
 
-fn is_voter(ledger: &Ledger, key: &PublicKey) -> bool {
-    ledger.find_member_id(key).is_some_and(|member_id| ledger.is_consensus_member(member_id))
+    pub fn handle_tick(&mut self, environment: &Environment, feed: &LedgerFeed) {
+        self.run_engine(environment, feed, |engine, _, now| {
+            if now.monotonic >= engine.get_deadline() {
+                engine.handle_timeout(now);
+            }
+        });
+    }
+
+    pub fn handle_storage_result(&mut self, now: Instant, request_id: u64, result: &Result<(), String>) {
+        self.log.handle_storage_result(now, request_id, result);
+    }
+
+    /// Carries out the roles' requests and the engine's outputs, and returns what has been decided since the last call.
+    /// With `is_stopped`, this node signs nothing further.
+    pub fn poll_events(
+        &mut self,
+        environment: &mut Environment,
+        feed: &LedgerFeed,
+        is_stopped: bool,
+    ) -> Result<Vec<ConsensusEvent>, ExitReason> {
+        let (ledger, own_key) = (feed.get_ledger(), environment.public_key);
+        self.record_outputs(feed)?;
+        self.follow_ledger(environment, feed, is_stopped);
+        for request in std::mem::take(&mut environment.outbox.consensus_requests) {
+            match request {
+                ConsensusRequest::Propose { ledger_index, submissions } => {
+                    self.proposer.set_pending_entry(ledger_index, submissions)
+                }
+                ConsensusRequest::TransferLeadership(successor) => {
+                    self.run_engine(environment, feed, |engine, _, now| {
+                        engine.transfer_proposer_role(NodeId(successor.0), now)
+                    });
+                }
+            }
+        }
+        self.record_outputs(feed)?;
+        if self.log.get_state().ledger_index == ledger.index {
+            self.run_engine(environment, feed, |engine, proposer, now| {
+                proposer.act_as_proposer(engine, ledger, own_key, now)
+            });
+            self.record_outputs(feed)?;
+        }
+        let decisions = self.log.flush_log(environment, ledger.index);
+        decisions.iter().flat_map(|batch| &batch.entries).for_each(|it| environment.outbox.report_commit(it.clone()));
+        let mut events = Vec::from_iter(decisions.into_iter().map(|batch| ConsensusEvent::Committed(Box::new(batch))));
+        let false_evidence = self.engine.as_ref().and_then(|engine| engine.get_application().false_evidence.take());
+        events.extend(
+            false_evidence.map(|(ledger_index, error)| ConsensusEvent::EvidenceRejected { ledger_index, error }),
+        );
+        if self.log.get_state().ledger_index == ledger.index || !self.is_running() {
+            events.extend(self.proposer.poll_leader_change(self.engine.as_ref(), ledger));
+        }
+        Ok(events)
+    }
+
+    /// Starts, stops or advances the engine, as the feed's ledger requires.
+    fn follow_ledger(&mut self, environment: &mut Environment, feed: &LedgerFeed, is_stopped: bool) {
+        let (ledger, voted_index) = (feed.get_ledger(), self.log.get_state().ledger_index);
+        if is_stopped {
+            self.engine = None;
+        }
+        if is_stopped || voted_index > ledger.index || self.excluded_index == Some(ledger.index) {
+            return;
+        }
+        let own_id = NodeId(environment.public_key.0);
+        if let Some(engine) = self.engine.as_ref().filter(|_| voted_index == ledger.index) {
+            if engine.get_tip().committee.find_index(own_id).is_some() {
+                return;
+            }
+        } else if ledger.index == 0 && !matches!(self.formation, Formation::NotBefore(time) if environment.now >= time)
+        {
+            return;
+        }
+        if ledger.awaits_upgrade() || ledger.get_committee().find_index(own_id).is_none() {
+            (self.engine, self.excluded_index) = (None, Some(ledger.index));
+            return;
+        }
+        if voted_index < ledger.index {
+            self.log.skip_to_ledger(ledger.index);
+        }
+        let (state, application) = (self.log.get_state(), LedgerApplication::new(ledger));
+        let tip = create_chain_tip(ledger, state.tip.as_ref().or(feed.get_endorsement()));
+        let is_continued =
+            |engine: &&mut Engine<_>| engine.get_tip().chain_id == tip.chain_id && engine.get_tip().height < tip.height;
+        self.proposer.handle_engine_start();
+        if let Some(engine) = self.engine.as_mut().filter(is_continued) {
+            *engine.get_application_mut() = application;
+            self.run_engine(environment, feed, |engine, _, now| engine.skip_to_tip(tip, now));
+            return;
+        }
+        let (signer, nonce) = (Box::new(environment.signer.clone()), rand::Rng::random(&mut environment.rng));
+        let inputs = Vec::from_iter(state.inputs.iter().filter(|input| input.height == tip.height + 1).cloned());
+        let now = self.get_time(environment);
+        self.engine = Engine::start(bft::Config::default(), signer, application, tip, &inputs, nonce, now).ok();
+        // The engine may relay a stored vote, and a full disk must show before the first one.
+        self.log.require_sync();
+    }
+
+    /// Passes the engine's outputs to the log.
+    fn record_outputs(&mut self, feed: &LedgerFeed) -> Result<(), ExitReason> {
+        let Some(engine) = &mut self.engine else { return Ok(()) };
+        let mut outputs = engine.take_outputs();
+        if outputs.requires_sync {
+            self.log.require_sync();
+        }
+        let decisions = std::mem::take(&mut engine.get_application_mut().decisions);
+        for (Segment { blocks, certificate }, Decision { entry, committee, state }) in
+            outputs.segments.into_iter().zip(decisions)
+        {
+            let header = blocks[0].header.clone();
+            let previous_committee = header.next_committee.is_some().then(|| committee.clone());
+            let endorsement =
+                Endorsement { state: state.id, state_digest: state.digest, header, certificate, previous_committee };
+            if !endorsement.matches_header(&committee) {
+                let reason =
+                    "the validators have certified another state than the one that this node has computed".to_owned();
+                return Err(ExitReason::UnreadableLedger { index: state.id.index, reason });
+            }
+            match entry {
+                Some(entry) => {
+                    self.proposer.handle_decided_entry(entry.index, endorsement.header.commands_digest);
+                    self.log.append_batch(EntryBatch { entries: vec![entry], endorsement });
+                }
+                None => self.log.append_tip(endorsement),
+            }
+        }
+        outputs.records.retain(|record| record.height > engine.get_tip().height);
+        if !outputs.records.is_empty() {
+            self.log.append_inputs(outputs.records);
+        }
+        outputs.messages.into_iter().for_each(|(recipients, message)| self.log.queue_message(recipients, message));
+        for (peer, _) in outputs.block_requests {
+            let tip = self.log.get_state().tip.as_ref().or(feed.get_endorsement()).cloned();
+            tip.into_iter().for_each(|tip| self.log.queue_tip(PublicKey(peer.0), tip));
+        }
+        Ok(())
+    }
 }

@@ -365,7 +365,23 @@ impl TestCluster {
     }
 
     pub fn install_ledger(&mut self, index: usize, ledger: &Ledger) {
-        self.handle_input(index, Input::Consensus(ConsensusEvent::Restored(ledger.to_bytes().into())));
+        let snapshot = self.world.endorse_snapshot(ledger).expect("the validators sign any ledger");
+        self.handle_input(index, Input::Consensus(ConsensusEvent::Restored(snapshot)));
+    }
+
+    /// Returns a batch of one entry after `ledger` that all validators have signed, and applies it to `ledger`.
+    pub fn create_batch(
+        &self,
+        ledger: &mut Ledger,
+        commands: &[shapeshift_protocol::ledger::Command],
+    ) -> Box<shapeshift_protocol::message::EntryBatch> {
+        let (previous_index, bytes) = (ledger.index, ledger.encode_entry(commands).into());
+        let entry = shapeshift_protocol::ledger::Entry { previous_index, index: previous_index + 2, bytes };
+        ledger.apply_entry(entry.index, &entry.bytes).unwrap();
+        Box::new(shapeshift_protocol::message::EntryBatch {
+            entries: vec![entry],
+            endorsement: self.world.endorse_ledger(ledger),
+        })
     }
 
     /// Does what a Byzantine coordinator can do: it replaces every node's ledger with one that no command could

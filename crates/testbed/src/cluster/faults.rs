@@ -238,8 +238,7 @@ impl Supervisor {
             }
             if action == Action::Wipe {
                 let directory = &node.directory;
-                for path in [directory.get_state_path(), directory.get_consensus_path(0), directory.get_dataset_path()]
-                {
+                for path in [directory.get_state_path(), directory.get_dataset_path()] {
                     let _ = std::fs::remove_dir_all(path);
                 }
             }

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use shapeshift_bft::{ChainTip, Message, Proposal, Signer, VoteKind, VoteSubject, hash_commands, hash_evidence};
+use shapeshift_bft::{
+    Application, BlockResult, ChainTip, Message, Proposal, Signer, VoteKind, VoteSubject, hash_commands, hash_evidence,
+};
 
-use super::application::TestCommand;
+use super::application::{TestApplication, TestCommand};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -38,7 +40,12 @@ pub const MUTATIONS: [Mutation; 8] = [
     Mutation::MoveAnchor,
 ];
 
-pub fn mutate_proposal(proposal: &Proposal, mutation: Mutation, tip: &ChainTip, signer: &dyn Signer) -> Arc<Proposal> {
+pub fn mutate_proposal(
+    proposal: &Proposal,
+    mutation: Mutation,
+    (tip, application): (&ChainTip, &TestApplication),
+    signer: &dyn Signer,
+) -> Arc<Proposal> {
     let mut proposal = Proposal { valid_round: None, ..proposal.clone() };
     let block = Arc::make_mut(&mut proposal.block);
     match mutation {
@@ -54,6 +61,11 @@ pub fn mutate_proposal(proposal: &Proposal, mutation: Mutation, tip: &ChainTip, 
         Mutation::MoveAnchor => block.header.proposers.anchor = tip.committee.get_validators()[0],
         Mutation::AdvanceTime => block.header.unix_time_ms += 3_600_000,
         Mutation::ReplaceCommittee => block.header.next_committee = (vec![signer.get_node_id()], 1).try_into().ok(),
+    }
+    if matches!(mutation, Mutation::AddValidCommand | Mutation::AddForgedCommand | Mutation::RemoveCommands) {
+        let BlockResult { state_digest, committee } = application.preview_block(&block.commands);
+        block.header.state_digest = state_digest;
+        block.header.next_committee = Some(committee).filter(|committee| *committee != tip.committee);
     }
     block.header.commands_digest = hash_commands(&block.commands);
     block.header.evidence_digest = hash_evidence(&proposal.evidence);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shapeshift_bft::{Application, Block, Command, Committee, Digest, Submission};
+use shapeshift_bft::{Application, Block, BlockResult, Command, Committee, Digest, Submission};
 
 const VALID_EVIDENCE: Bytes = Bytes::from_static(b"valid");
 
@@ -80,20 +80,18 @@ impl Application for TestApplication {
         self.has_private_state
     }
 
-    fn compute_state_digest(&self) -> Digest {
-        Digest::compute("test state", &(self.applied_ids.len(), self.applied_ids.last()))
+    fn preview_block(&self, commands: &[Command]) -> BlockResult {
+        let (mut id_count, mut last_id) = (self.applied_ids.len(), self.applied_ids.last().copied());
+        let mut committee = self.committee.clone();
+        for command in commands.iter().filter_map(TestCommand::from_command) {
+            committee = command.committee.filter(|_| last_id < Some(command.id)).unwrap_or(committee);
+            (id_count, last_id) = (id_count + 1, last_id.max(Some(command.id)));
+        }
+        BlockResult { state_digest: Digest::compute("test state", &(id_count, last_id)), committee }
     }
 
     fn apply_block(&mut self, block: &Block) {
-        for TestCommand { id, committee, .. } in block.commands.iter().filter_map(TestCommand::from_command) {
-            if let Some(committee) = committee.filter(|_| self.applied_ids.last() < Some(&id)) {
-                self.committee = committee;
-            }
-            self.applied_ids.insert(id);
-        }
-    }
-
-    fn get_committee(&self) -> Committee {
-        self.committee.clone()
+        self.committee = self.preview_block(&block.commands).committee;
+        self.applied_ids.extend(block.commands.iter().filter_map(TestCommand::from_command).map(|command| command.id));
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shapeshift_bft::{
-    Application, Block, ChainPoint, ChainTip, Committee, Digest, Message, Misbehavior, NodeId, Ratification, Signer,
-    VoteKind,
+    Application, Block, BlockResult, ChainPoint, ChainTip, Committee, Digest, Message, Misbehavior, NodeId,
+    Ratification, Signer, VoteKind,
 };
 
 use super::application::{TestApplication, TestCommand};
@@ -87,8 +87,8 @@ impl Checker {
         let earliest_time = parent.map_or(self.genesis.unix_time_ms, |parent| parent.unix_time_ms);
         let is_valid = header.parent_digest == parent.map_or(self.genesis.digest, |parent| parent.compute_digest())
             && (earliest_time..=unix_time_ms).contains(&header.unix_time_ms)
-            && header.state_digest == self.application.compute_state_digest()
-            && committee == self.application.committee;
+            && self.application.preview_block(commands)
+                == BlockResult { state_digest: header.state_digest, committee: committee.clone() };
         self.check_condition(is_valid, Violation::InvalidHeader { height });
         self.application.apply_block(block);
         self.committees.push(committee);

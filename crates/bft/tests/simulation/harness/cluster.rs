@@ -312,9 +312,13 @@ impl Cluster {
             let mut recipients = &recipients[..];
             if let (Behavior::Equivocate, Message::Proposal(proposal)) = (self.nodes[index].behavior, &message) {
                 let mutation = *MUTATIONS.choose(&mut self.rng).unwrap();
-                let tip = self.get_engine(index).get_tip();
-                let variant =
-                    Message::Proposal(adversary::mutate_proposal(proposal, mutation, tip, &*self.nodes[index].signer));
+                let engine = self.get_engine(index);
+                let variant = Message::Proposal(adversary::mutate_proposal(
+                    proposal,
+                    mutation,
+                    (engine.get_tip(), engine.get_application()),
+                    &*self.nodes[index].signer,
+                ));
                 let variant_recipients = recipients.split_off(..self.rng.random_range(0..=recipients.len())).unwrap();
                 self.send_message(index, variant_recipients, &variant);
                 self.send_double_votes(index, &variant);
