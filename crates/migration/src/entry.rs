@@ -15,6 +15,7 @@ pub struct ReleasedEntry {
     pub commands: Vec<Command>,
     /// The protocol version to which the entry upgraded a running run.
     pub activated_version: Option<u32>,
+    pub has_removed_command: bool,
     /// Each with the number of `commands` that precede it.
     pub(crate) voter_signatures: Vec<(usize, VoterSignature)>,
 }
@@ -26,7 +27,13 @@ impl ReleasedEntry {
             _ => decompress_record(bytes, usize::MAX)?.into_owned(),
         };
         let Value::Array(values) = read_value(&record)? else { return Err(DecodeError::Inconsistent("ledger entry")) };
-        let mut entry = Self { commands: Vec::new(), activated_version: None, voter_signatures: Vec::new() };
+        let command_count = values.len();
+        let mut entry = Self {
+            commands: Vec::new(),
+            activated_version: None,
+            has_removed_command: false,
+            voter_signatures: Vec::new(),
+        };
         for value in values {
             let (version, signature) = (&value["ActivateProtocolVersion"], &value["Admission"]["SignVoterSet"]);
             if !version.is_nil() {
@@ -37,6 +44,6 @@ impl ReleasedEntry {
                 entry.commands.push(decode_versioned(&write_value(&value))?);
             }
         }
-        Ok(entry)
+        Ok(Self { has_removed_command: entry.commands.len() < command_count, ..entry })
     }
 }

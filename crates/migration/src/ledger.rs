@@ -23,7 +23,8 @@ const SKIPPED_BATCHES_VERSION: u32 = 35;
 
 /// Returns the ledger after a `snapshot` of an earlier protocol version and the `entries` that follow it.
 pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, MigrationError> {
-    let (mut ledger, mut voter_chain) = decode_snapshot(snapshot)?;
+    let (snapshot, mut voter_chain) = split_snapshot(snapshot)?;
+    let mut ledger = decode_versioned::<Ledger>(&snapshot)?.validate_snapshot()?;
     let mut version = ledger.get_protocol_version();
     let converter = &mut LedgerConverter(&mut ledger);
     converter.require_upgrade();
@@ -50,8 +51,13 @@ pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, Migr
     Ok(ledger)
 }
 
+/// Returns a released `snapshot` with the fields of the present ledger. Their values are not converted.
+pub fn replace_removed_fields(snapshot: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    Ok(split_snapshot(snapshot)?.0)
+}
+
 /// Separates the voter chain from a released `snapshot`, and drops its witness sets.
-fn decode_snapshot(snapshot: &[u8]) -> Result<(Ledger, VoterChain), DecodeError> {
+fn split_snapshot(snapshot: &[u8]) -> Result<(Vec<u8>, VoterChain), DecodeError> {
     let mut value = read_value(&transcode_snapshot(snapshot)?)?;
     take_fields(&mut value, &["witness_sets"])?;
     let admission = get_fields(&mut value)?.iter_mut().find(|(name, _)| name.as_str() == Some("admission"));
@@ -65,7 +71,7 @@ fn decode_snapshot(snapshot: &[u8]) -> Result<(Ledger, VoterChain), DecodeError>
         insert_field(admission, "recoveries", &voter_chain.list_recoveries())?;
     }
     insert_field(&mut value, "ratifications", &Ratifications::new(voter_chain.get_voters(), 0))?;
-    Ok((decode_versioned::<Ledger>(&write_value(&value))?.validate_snapshot()?, voter_chain))
+    Ok((write_value(&value), voter_chain))
 }
 
 /// Reverts the effects of the present rules on state that protocol `version` lacks.

@@ -13,7 +13,7 @@ mod voter_chain;
 use shapeshift_protocol::encoding::DecodeError;
 
 pub use self::entry::ReleasedEntry;
-pub use self::ledger::migrate_ledger;
+pub use self::ledger::{migrate_ledger, replace_removed_fields};
 pub use self::logs::{ReleasedLedger, migrate_contents};
 
 /// Why stored data cannot be converted.

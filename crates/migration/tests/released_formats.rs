@@ -4,16 +4,15 @@
 
 use serde_json::{Value, json};
 use shapeshift_formats::released_genesis::insert_later_settings;
-use shapeshift_migration::{ReleasedEntry, migrate_contents, migrate_ledger};
-use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
-use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
+use shapeshift_migration::{ReleasedEntry, ReleasedLedger, migrate_contents, migrate_ledger};
+use shapeshift_protocol::encoding::{TAGGED_FORMAT, decode_versioned, encode_versioned};
+use shapeshift_protocol::feed::LEDGER_LOG_NAME;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
-use shapeshift_protocol::ledger::{Command, Entry, Ledger, LedgerConverter, MemberId, Registration};
+use shapeshift_protocol::ledger::{Command, Entry, Ledger, MemberId, Registration};
 use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
 use shapeshift_protocol::metering::{KeyHash, MeteringCommand};
-use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use shapeshift_protocol::version::{Digest, VersionRecord};
-use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, SecretKey, StoredContents};
+use shapeshift_protocol::{Genesis, GenesisContents, SecretKey, StoredContents};
 use shapeshift_storage::{FileSystem, MemoryFileSystem, read_contents};
 
 fn read_fixture_file(fixture_name: &str, path: &str) -> Vec<u8> {
@@ -33,6 +32,10 @@ fn read_fixture_contents(fixture_name: &str, node_index: usize) -> StoredContent
     let path = format!("cluster/node-{node_index:03}/state/{LEDGER_LOG_NAME}");
     disk.append_file(LEDGER_LOG_NAME, &read_fixture_file(fixture_name, &path)).unwrap();
     read_contents(&disk).unwrap().into()
+}
+
+fn read_value(record: &[u8]) -> rmpv::Value {
+    rmpv::decode::read_value(&mut &record[1..]).unwrap()
 }
 
 fn list_field_paths(prefix: &str, value: &Value) -> Vec<String> {
@@ -145,53 +148,29 @@ fn transient_statements_keep_their_signatures() {
     assert_eq!(format!("{:?}", Digest::from_content(&postcard::to_stdvec(&statements).unwrap())), "227ce0bfc551fdf2");
 }
 
-/// Commits the state of the first of `ledgers` on all of them, and returns the number of entries.
-fn adopt_first_state(ledgers: &mut [Ledger]) -> usize {
-    let mut entry_count = 0;
-    while let Some(command) = ledgers[0].create_adoption_command() {
-        let (index, bytes) = (ledgers[0].index + 1, ledgers[0].encode_entry(&[command]));
-        ledgers.iter_mut().for_each(|ledger| assert_eq!(ledger.apply_entry(index, &bytes).unwrap()[0].1, Ok(())));
-        entry_count += 1;
-    }
-    entry_count
-}
-
+/// A node that has stored a snapshot replays no draw, so a difference between the rules would show here.
 #[test]
-fn all_nodes_of_each_release_adopt_one_ledger() {
+fn all_nodes_of_each_release_have_the_same_members_and_await_the_upgrade() {
     for name in ["v1", "v11", "v33", "v37"].map(|version| format!("{version}/crashed")) {
-        let mut ledgers = Vec::from_iter((0..9).map(|node_index| read_fixture_ledger(&name, node_index)));
-        let last_index = ledgers.iter().map(|ledger| ledger.index).max();
-        ledgers.retain(|ledger| Some(ledger.index) == last_index);
-        ledgers[1].total_steps += 1;
-        assert_eq!(adopt_first_state(&mut ledgers), 1);
-        assert!(ledgers.iter().all(|ledger| ledger.to_bytes() == ledgers[0].to_bytes()), "{name}");
+        let nodes: Value = serde_json::from_slice(&read_fixture_file(&name, "cluster/nodes.json")).unwrap();
+        for ledger in (0..9).map(|node_index| read_fixture_ledger(&name, node_index)) {
+            assert!(ledger.awaits_upgrade(), "{name}");
+            for node in nodes.as_array().unwrap() {
+                let member_id = ledger.find_member_id(&node["identity"].as_str().unwrap().parse().unwrap()).unwrap();
+                assert_eq!(node["stage_index"], ledger.members[&member_id].stage_index, "{name}");
+                assert!(ledger.has_stage_access(member_id), "{name}");
+            }
+        }
     }
-}
-
-#[test]
-fn ledger_above_the_entry_limit_is_adopted_in_chunks() {
-    let mut ledgers = [0, 0].map(|node_index| read_fixture_ledger("v37/finished", node_index));
-    for index in 0..20_000_u32 {
-        ledgers[0].metering.add_training_tokens(PublicKey(Digest::from_content(&index.to_le_bytes()).0), 0, 1);
-    }
-    assert!(adopt_first_state(&mut ledgers) > 2);
-    assert_eq!(ledgers[0].to_bytes(), ledgers[1].to_bytes());
-}
-
-#[test]
-fn state_that_lacks_a_committed_entry_is_not_adopted() {
-    let mut ledger = read_fixture_ledger("v37/finished", 0);
-    let stale_entry = ledger.encode_entry(&[ledger.create_adoption_command().unwrap()]);
-    ledger.apply_entry(ledger.index + 1, &ledger.encode_entry(&[])).unwrap();
-    assert!(ledger.apply_entry(ledger.index + 1, &stale_entry).unwrap()[0].1.is_err() && ledger.awaits_adoption());
 }
 
 #[test]
 fn replay_that_would_drop_a_save_is_refused_with_the_remedy() {
-    let mut stored = StoredLedger::from_contents(&read_fixture_contents("v37/finished", 4)).unwrap().unwrap();
+    let mut stored = ReleasedLedger::from_contents(&read_fixture_contents("v37/finished", 4)).unwrap().unwrap();
     let ledger = read_fixture_ledger("v37/finished", 4);
     let is_save = |command: &Command| matches!(command, Command::Save(save) if save.position.step == 5);
-    let entry = stored.entries.iter_mut().find(|entry| ledger.decode_entry(&entry.bytes).unwrap().iter().any(is_save));
+    let entry =
+        stored.entries.iter_mut().find(|it| ReleasedEntry::decode(&it.bytes).unwrap().commands.iter().any(is_save));
     entry.unwrap().bytes = ledger.encode_entry(&[]).into();
     let error = migrate_ledger(&stored.snapshot, &stored.entries).unwrap_err().to_string();
     assert!(error.contains("restart this node once"), "{error}");
@@ -206,22 +185,11 @@ fn update_record_of_format_version_1_keeps_its_meaning() {
     assert_eq!(contents.logs["stage-7-2.log"], [expected_record]);
 }
 
-#[test]
-fn node_whose_replay_recorded_no_lineage_adopts_that_of_the_coordinator() {
-    let mut ledgers = vec![read_fixture_ledger("v37/finished", 4)];
-    let mut ledger = Ledger::new(ledgers[0].genesis.clone());
-    LedgerConverter(&mut ledger).require_adoption();
-    (ledger.index, ledger.history_digest) = (ledgers[0].index, ledgers[0].history_digest);
-    ledgers.push(ledger);
-    adopt_first_state(&mut ledgers);
-    assert!(ledgers.iter().all(|ledger| ledger.to_bytes() == ledgers[0].to_bytes()));
-}
-
 /// The IDs of sealed accounts depend on the entry that has activated them.
 #[test]
 fn activation_in_a_stored_entry_converts_the_state_at_that_entry() {
-    let StoredLedger { snapshot, mut entries, .. } =
-        StoredLedger::from_contents(&read_fixture_contents("v2/finished", 4)).unwrap().unwrap();
+    let ReleasedLedger { snapshot, mut entries } =
+        ReleasedLedger::from_contents(&read_fixture_contents("v2/finished", 4)).unwrap().unwrap();
     let mut index = migrate_ledger(&snapshot, &entries).unwrap().index;
     let accounts = [json!([{"ActivateProtocolVersion": 37}]), json!([])].map(|commands| {
         entries.push(Entry { previous_index: index, index: index + 1, bytes: encode_versioned(&commands).into() });
@@ -238,10 +206,15 @@ fn checkpoint_of_a_released_snapshot_is_unchecked_until_a_later_loss_vouches_for
     assert!(newest.saved.position.step < ledger.get_saved_step() && !newest.is_unchecked);
     newest.saved = ledger.saved.clone().unwrap();
     ledger.checkpoints.retained.push(newest);
-    let mut bytes = ledger.to_bytes();
-    let field = [&b"\xb0protocol_version"[..], &[PROTOCOL_VERSION as u8]].concat();
-    let offset = bytes.windows(field.len()).position(|window| window == field).unwrap();
-    bytes[offset + field.len() - 1] = 37;
+    let mut snapshot =
+        read_value(&ReleasedLedger::from_contents(&read_fixture_contents("v37/crashed", 0)).unwrap().unwrap().snapshot);
+    let (rmpv::Value::Map(fields), present) = (&mut snapshot, read_value(&ledger.to_bytes())) else {
+        panic!("no struct")
+    };
+    fields.retain(|(name, _)| !matches!(name.as_str(), Some("saved" | "checkpoints")));
+    fields.extend(["saved", "checkpoints"].map(|name| (name.into(), present[name].clone())));
+    let mut bytes = vec![TAGGED_FORMAT];
+    rmpv::encode::write_value(&mut bytes, &snapshot).unwrap();
     let retained = migrate_ledger(&bytes, &[]).unwrap().checkpoints.retained;
     let unchecked_steps = retained.iter().filter(|it| it.is_unchecked).map(|it| it.saved.position.step);
     assert_eq!(Vec::from_iter(unchecked_steps), [ledger.get_saved_step()]);
@@ -270,9 +243,12 @@ fn replay_gives_the_saved_step_and_the_balances_of_each_release() {
 
 #[test]
 fn replay_that_would_drop_a_charge_is_refused() {
-    let mut stored = StoredLedger::from_contents(&read_fixture_contents("v37/finished", 4)).unwrap().unwrap();
+    let mut stored = ReleasedLedger::from_contents(&read_fixture_contents("v37/finished", 4)).unwrap().unwrap();
     for entry in &mut stored.entries {
         let mut commands = ReleasedEntry::decode(&entry.bytes).unwrap().commands;
+        if !commands.iter().any(|command| matches!(command, Command::Lease(_))) {
+            continue;
+        }
         for command in &mut commands {
             if let Command::Lease(lease) = command {
                 lease.update.iter_mut().for_each(|update| update.reservations.clear());

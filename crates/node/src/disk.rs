@@ -1,18 +1,21 @@
-//! The storage thread, which runs the protocol's requests in order.
+//! The storage threads, which run the protocol's requests in order. Votes have their own, so that no snapshot delays them.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc;
 
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
-use shapeshift_protocol::io::{Input, StorageRequest, StoredContents};
+use shapeshift_protocol::io::{FIRST_VOTE_REQUEST_ID, Input, StorageRequest, StoredContents};
 use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
 
 use crate::handle::NodeHandle;
 use crate::resources::get_available_disk_bytes;
 
 /// The sending side of the storage thread. The thread ends once this is dropped and its queue is empty.
-pub(crate) struct StorageThread(mpsc::Sender<DiskRequest>);
+pub(crate) struct StorageThread {
+    requests: mpsc::Sender<DiskRequest>,
+    vote_requests: mpsc::Sender<(u64, StorageRequest)>,
+}
 
 enum DiskRequest {
     Store(u64, StorageRequest),
@@ -23,21 +26,22 @@ enum DiskRequest {
 
 impl StorageThread {
     /// Starts the thread. Writes that would take the stored bytes above `byte_limit` fail like on a full disk.
-    pub fn start<F: FileSystem + Send + 'static>(
-        store: Store<F>,
+    pub fn start<F: FileSystem + Sync>(
+        mut store: Store<F>,
         contents: &StoredContents,
         byte_limit: Option<u64>,
         handle: NodeHandle,
     ) -> io::Result<Self> {
-        let (sender, receiver) = mpsc::channel();
+        let vote_requests = start_vote_thread(store.split_log(VOTE_LOG_NAME), handle.clone())?;
+        let (requests, receiver) = mpsc::channel();
         let mut store = LimitedStore::new(store, contents, byte_limit.unwrap_or(u64::MAX));
         std::thread::Builder::new().name("storage".into()).spawn(move || {
             for request in receiver {
                 handle.send_input(match request {
                     DiskRequest::Store(request_id, request) => {
-                        // Ledger entries and votes are small and frequent.
+                        // Ledger entries are small and frequent.
                         let is_entry =
-                            matches!(&request, StorageRequest::AppendLog { name, .. } if name == LEDGER_LOG_NAME || name == VOTE_LOG_NAME);
+                            matches!(&request, StorageRequest::AppendLog { name, .. } if name == LEDGER_LOG_NAME);
                         let result = store.execute_request(request);
                         if !is_entry {
                             let free_bytes = store.count_free_bytes();
@@ -60,25 +64,44 @@ impl StorageThread {
                 });
             }
         })?;
-        Ok(Self(sender))
+        Ok(Self { requests, vote_requests })
     }
 
     pub fn submit_request(&self, request_id: u64, request: StorageRequest) {
-        let _ = self.0.send(DiskRequest::Store(request_id, request));
+        if request_id >= FIRST_VOTE_REQUEST_ID {
+            let _ = self.vote_requests.send((request_id, request));
+        } else {
+            let _ = self.requests.send(DiskRequest::Store(request_id, request));
+        }
     }
 
     /// Makes later checkpoints leave `byte_count` for the stage's segments.
     pub fn reserve_segment_bytes(&self, byte_count: u64) {
-        let _ = self.0.send(DiskRequest::ReserveSegmentBytes(byte_count));
+        let _ = self.requests.send(DiskRequest::ReserveSegmentBytes(byte_count));
     }
 
     pub fn read_file(&self, name: String) {
-        let _ = self.0.send(DiskRequest::ReadFile(name));
+        let _ = self.requests.send(DiskRequest::ReadFile(name));
     }
 
     pub fn read_contents(&self) {
-        let _ = self.0.send(DiskRequest::ReadContents);
+        let _ = self.requests.send(DiskRequest::ReadContents);
     }
+}
+
+/// The log is bounded, so `--max-disk` does not apply to it, and a node at that limit keeps validating.
+fn start_vote_thread<F: FileSystem + Sync>(
+    mut store: Store<F>,
+    handle: NodeHandle,
+) -> io::Result<mpsc::Sender<(u64, StorageRequest)>> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().name("votes".into()).spawn(move || {
+        for (request_id, request) in receiver {
+            let result = store.execute_request(&request).map_err(|error| error.to_string());
+            handle.send_input(Input::StorageFinished { request_id, result });
+        }
+    })?;
+    Ok(sender)
 }
 
 /// Logs a warning for each log whose end was discarded.

@@ -29,6 +29,9 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest interval between the ticks of a replica that only follows its lead.
 pub(crate) const FOLLOWER_TICK_INTERVAL: Duration = Duration::from_millis(150);
 
+/// The requests for a validator's votes have IDs from here on. At most one of them is unanswered.
+pub const FIRST_VOTE_REQUEST_ID: u64 = 1 << 63;
+
 /// What a node needs to start.
 pub struct NodeOptions {
     pub secret_key: SecretKey,
@@ -85,7 +88,7 @@ pub enum Input {
         message: Message,
     },
     JobFinished(JobResult),
-    /// Every storage request is answered, in order. The error text is shown to the user.
+    /// Every storage request is answered, in the order of its execution. The error text is shown to the user.
     StorageFinished {
         request_id: u64,
         result: Result<(), String>,
@@ -195,7 +198,7 @@ pub enum Output {
     RunJob(ScheduledJob),
     /// Buffers whose total size grows with the stage. The driver drops them on another thread.
     Free(Box<dyn Send>),
-    /// Storage requests run in order.
+    /// Storage requests run in order. Those from [`FIRST_VOTE_REQUEST_ID`] on may overtake the others.
     Store {
         request_id: u64,
         request: StorageRequest,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -68,7 +69,7 @@ struct LogState {
 /// A failed call may or may not have taken effect. It never affects earlier or later calls.
 #[derive(Debug)]
 pub struct Store<F> {
-    file_system: F,
+    file_system: Arc<F>,
     logs: BTreeMap<String, LogState>,
 }
 
@@ -175,7 +176,7 @@ impl<F: FileSystem> Store<F> {
     ///
     /// The returned contents are durable, even if the process that wrote them died before it synced.
     pub fn open(file_system: F) -> Result<(Self, Contents), StorageError> {
-        let mut store = Self { file_system, logs: BTreeMap::new() };
+        let mut store = Self { file_system: Arc::new(file_system), logs: BTreeMap::new() };
         let contents = store.reload_contents()?;
         Ok((store, contents))
     }
@@ -183,9 +184,14 @@ impl<F: FileSystem> Store<F> {
     /// Reads the directory again, as [`open`](Self::open) does.
     pub fn reload_contents(&mut self) -> Result<Contents, StorageError> {
         let contents;
-        (contents, self.logs) = scan_directory(&self.file_system)?;
-        self.sync_existing_files().map_err(|source| describe_error(&self.file_system, "sync", "", source))?;
+        (contents, self.logs) = scan_directory(&*self.file_system)?;
+        self.sync_existing_files().map_err(|source| describe_error(&*self.file_system, "sync", "", source))?;
         Ok(contents)
+    }
+
+    /// Returns a store through which another thread writes the log `name`. This one must not change that log any more.
+    pub fn split_log(&mut self, name: &str) -> Self {
+        Self { file_system: self.file_system.clone(), logs: self.logs.remove_entry(name).into_iter().collect() }
     }
 
     /// Returns the directory's path.
@@ -209,7 +215,7 @@ impl<F: FileSystem> Store<F> {
         match self.file_system.read_file(name) {
             Ok(bytes) => Ok(Some(bytes.into())),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(source) => Err(describe_error(&self.file_system, "read", name, source)),
+            Err(source) => Err(describe_error(&*self.file_system, "read", name, source)),
         }
     }
 
@@ -222,7 +228,7 @@ impl<F: FileSystem> Store<F> {
         validate_name(name, Some(false))?;
         self.replace_file(name, parts)
             .and_then(|()| self.file_system.sync_directory())
-            .map_err(|source| describe_error(&self.file_system, "write", name, source))
+            .map_err(|source| describe_error(&*self.file_system, "write", name, source))
     }
 
     /// Creates or replaces a log atomically and durably.
@@ -230,7 +236,7 @@ impl<F: FileSystem> Store<F> {
         validate_name(name, Some(true))?;
         self.write_log(name, &encode_records(0, records))
             .and_then(|()| self.sync_log_name(name))
-            .map_err(|source| describe_error(&self.file_system, "write", name, source))
+            .map_err(|source| describe_error(&*self.file_system, "write", name, source))
     }
 
     /// Appends one record, creating the log if necessary. With `sync`, it and all earlier records become durable.
@@ -243,7 +249,7 @@ impl<F: FileSystem> Store<F> {
         validate_name(name, Some(true))?;
         self.repair_log(name)
             .and_then(|()| self.extend_log(name, records, sync))
-            .map_err(|source| describe_error(&self.file_system, "append to", name, source))
+            .map_err(|source| describe_error(&*self.file_system, "append to", name, source))
     }
 
     /// Deletes a file or log durably. Deleting a missing one succeeds.
@@ -253,7 +259,7 @@ impl<F: FileSystem> Store<F> {
             self.logs.remove(name);
             self.file_system.sync_directory()
         });
-        result.map_err(|source| describe_error(&self.file_system, "delete", name, source))
+        result.map_err(|source| describe_error(&*self.file_system, "delete", name, source))
     }
 
     fn sync_existing_files(&self) -> io::Result<()> {

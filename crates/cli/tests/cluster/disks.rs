@@ -11,7 +11,7 @@ use crate::outages::ENDLESS_RUN;
 use crate::restarts::get_saved_step;
 
 pub fn list_state_directories(node: &NodeEntry) -> Vec<PathBuf> {
-    let paths = ["state", "consensus"].map(|name| Path::new(&node.data_dir).join(name));
+    let paths = [Path::new(&node.data_dir).join("state")];
     paths.into_iter().filter(|path| path.exists()).collect()
 }
 

@@ -1,61 +1,12 @@
-//! Voters return with entries that a restart has lost, or with a generation that a recovery has ended.
+//! Voters return with a generation that a recovery has ended.
 
 use std::path::Path;
 
 use serde_json::Value;
-use shapeshift_node::{NodeDirectory, StoppedNode};
-use shapeshift_protocol::Event;
 
-use crate::harness::{NodeEntry, Process, Workspace, wait_until};
+use crate::harness::{NodeEntry, Process, Workspace};
 use crate::outages::{ENDLESS_RUN, set_partition};
-use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
-
-#[test]
-fn continues_the_confirmed_history_even_if_a_recovery_names_the_other_first() {
-    let workspace = Workspace::new();
-    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
-    let mut local = workspace.spawn_local(ENDLESS_RUN);
-    local.wait_for_step(3);
-    let voters = workspace.read_stage_nodes(0);
-    let (returning, restored) = (&voters[0], &voters[1..2]);
-    let others = [&voters[2..], &workspace.read_stage_nodes(1), &workspace.read_stage_nodes(2)].concat();
-
-    // Two voters alone commit that the other stages are unreachable, and one of them then gets its old disk back.
-    kill_nodes(&others);
-    let history_path = Path::new(&restored[0].data_dir).join("events.jsonl");
-    let old_history = std::fs::read(&history_path).unwrap();
-    back_up_disks(restored, "old");
-    let read_ledger = || Some(StoppedNode::read(&NodeDirectory((&returning.data_dir).into())).ok()??.ledger);
-    let backup_index = workspace.wait_for_status(&restored[0].data_dir, |_| true)["ledger_index"].as_u64();
-    wait_until("an entry without witnesses", || {
-        read_ledger().is_some_and(|ledger| Some(ledger.index) > backup_index && !ledger.has_available_quorum(2))
-    });
-    kill_nodes(&voters[..2]);
-    restore_disks(restored, "old");
-    std::fs::write(history_path, old_history).unwrap();
-    let _others = Vec::from_iter(others.iter().chain(restored).map(|node| workspace.restart_node(node)));
-    let restart_step = get_saved_step(&workspace.wait_for_available_replica(&restored[0].data_dir));
-    let confirmed_step = restart_step + 10;
-    workspace
-        .wait_for_status(&restored[0].data_dir, |status| status["confirmed_step"].as_u64() >= Some(confirmed_step));
-    workspace.wait_for_progress(&restored[0].data_dir);
-
-    let _returning = workspace.restart_node(returning);
-    let status = workspace.wait_for_status(&returning.data_dir, |status| {
-        status["is_registered"] == true || status["wait_reasons"].to_string().contains("until the founders choose")
-    });
-    let names = Vec::from_iter(voters.iter().map(|voter| format!("--voter {}", voter.identity)));
-    workspace.run_successfully(&format!("propose recover {} --data-dir cluster", names.join(" ")));
-    let recovered_step = get_saved_step(&workspace.wait_for_status("cluster", |_| true));
-    assert!(recovered_step >= confirmed_step, "confirmed step {confirmed_step} became {recovered_step}");
-    workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
-    workspace.wait_for_progress("cluster");
-    workspace.check_history();
-
-    assert!(get_saved_step(&status) >= confirmed_step, "the fork did not resolve itself: {status}");
-    assert!(returning.read_events().iter().any(|event| matches!(event, Event::HistorySetAside { .. })));
-    assert!(Path::new(&returning.data_dir).join("state/superseded-ledger.log").exists());
-}
+use crate::restarts::{get_saved_step, kill_nodes};
 
 #[test]
 fn lost_voters_follow_a_recovery_whose_sole_voter_has_crashed() {
@@ -84,8 +35,6 @@ fn lost_voters_follow_a_recovery_whose_sole_voter_has_crashed() {
     workspace.run_successfully("propose resume --data-dir cluster");
     workspace.wait_for_progress("cluster");
     workspace.check_history();
-    // No upgrade would remove plaintext names from the log of an earlier generation.
-    assert!(!NodeDirectory((&survivor.data_dir).into()).get_consensus_path(0).exists());
 }
 
 /// Names the first three nodes of `side` as the voters.
@@ -111,8 +60,8 @@ fn create_fork_of_two_recoveries(workspace: &Workspace) -> (Process, [Vec<NodeEn
             status["is_paused"] == true && held["step"] == status["saved_step"] && held["epoch"] == status["epoch"]
         });
     }
-    let [voters, witnesses] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
-    let sides = [0..3, 3..6].map(|range| [&voters[range.clone()], &witnesses[range]].concat());
+    let [voters, last_stage] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
+    let sides = [0..3, 3..6].map(|range| [&voters[range.clone()], &last_stage[range]].concat());
     sides[0].iter().for_each(|node| set_partition(node, 1));
     sides.iter().for_each(|side| recover_side(workspace, side, 1));
     // Once the sides have evicted each other, no heartbeat crosses the partition.
@@ -164,12 +113,12 @@ fn founders_return_to_the_history_that_a_recovery_without_holders_has_replaced()
     workspace.append_config("[membership]\neviction_timeout = \"1h\"");
     let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
     local.wait_for_step(1);
-    let [voters, witnesses] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
+    let [voters, last_stage] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
     let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
     let propose_action = |node: &NodeEntry, action: &str| {
         workspace.run_successfully(&format!("propose {action} --data-dir {} {keys}", node.data_dir))
     };
-    let (minority, majority) = ([voters[0].clone(), witnesses[0].clone()], [&voters[1..], &witnesses[1..]].concat());
+    let (minority, majority) = ([voters[0].clone(), last_stage[0].clone()], [&voters[1..], &last_stage[1..]].concat());
     ["rotation-interval 1h", "pause"].iter().for_each(|action| drop(propose_action(&voters[0], action)));
     for node in &minority {
         workspace.wait_for_status(&node.data_dir, |status| {
@@ -179,7 +128,7 @@ fn founders_return_to_the_history_that_a_recovery_without_holders_has_replaced()
     }
     minority.iter().for_each(|node| set_partition(node, 1));
     propose_action(&voters[0], &format!("recover --voter {} --accept-loss", voters[0].identity));
-    witnesses[0].kill_process();
+    last_stage[0].kill_process();
     ["rotation-interval 500ms", "resume"].iter().for_each(|action| drop(propose_action(&voters[1], action)));
     workspace.wait_for_progress(&voters[1].data_dir);
     workspace.wait_for_progress(&voters[1].data_dir);

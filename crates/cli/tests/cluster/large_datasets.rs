@@ -344,9 +344,7 @@ fn only_source_with_an_empty_state_directory_does_not_leave_before_it_has_rejoin
     let workspace = Workspace::new();
     prepare_large_dataset(&workspace);
     drop(start_run_with_one_source(&workspace, "--max-disk 69MB"));
-    for name in ["voter-0/state", "voter-0/consensus"] {
-        std::fs::remove_dir_all(workspace.get_path(name)).unwrap();
-    }
+    std::fs::remove_dir_all(workspace.get_path("voter-0/state")).unwrap();
     let mut source = workspace.spawn_process("node --data-dir voter-0");
     workspace.wait_for_status("voter-0", |status| status["pid"] == source.get_id());
     assert_refused_departure(&mut source, "has not rejoined");

@@ -2,11 +2,13 @@
 
 use std::time::Instant;
 
-use serde::Serialize;
 use shapeshift_node::{NodeDirectory, StoppedNode};
 use shapeshift_protocol::encoding::encode_versioned;
+use shapeshift_protocol::feed::StoredRecord;
 use shapeshift_protocol::identity::{PublicKey, SecretKey, compute_digest};
 use shapeshift_protocol::ledger::admission::{AdmissionStatus, InvitationTerms, Proposal};
+use shapeshift_protocol::ledger::{Ledger, LedgerConverter};
+use shapeshift_protocol::message::Snapshot;
 use shapeshift_storage::{OsFileSystem, Store};
 
 use crate::harness::Workspace;
@@ -15,16 +17,11 @@ use crate::harness::Workspace;
 const DEFAULT_DEPARTED_COUNT: usize = 65_000;
 const PROPOSALS_PER_MEMBER: usize = 5;
 
-#[derive(Serialize)]
-enum StoredRecord {
-    Snapshot(Vec<u8>, Option<()>),
-}
-
-/// Adds departed members and executed proposals to the ledger of a stopped node.
-fn extend_stored_ledger(directory: &NodeDirectory) {
+/// Gives a stopped node `ledger` with departed members and executed proposals. No certificate covers the result, so it
+/// takes the form of a converted ledger.
+fn store_extended_ledger(directory: &NodeDirectory, mut ledger: Ledger) {
     let departed_count =
         std::env::var("SHAPESHIFT_TEST_DEPARTED_COUNT").map_or(DEFAULT_DEPARTED_COUNT, |text| text.parse().unwrap());
-    let mut ledger = StoppedNode::read(directory).unwrap().unwrap().ledger;
     let mut record = ledger.admission.records.values().last().unwrap().clone();
     record.status = AdmissionStatus::Inactive;
     for index in 0..departed_count {
@@ -42,7 +39,11 @@ fn extend_stored_ledger(directory: &NodeDirectory) {
         ledger.record_execution(&proposal);
     }
     let (mut store, _) = Store::open(OsFileSystem::open(directory.get_state_path()).unwrap()).unwrap();
-    store.append_log("ledger.log", &encode_versioned(&StoredRecord::Snapshot(ledger.to_bytes(), None)), true).unwrap();
+    let converter = &mut LedgerConverter(&mut ledger);
+    converter.require_upgrade();
+    converter.ratify_members();
+    let record = StoredRecord::State(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: None }));
+    store.append_log("ledger.log", &encode_versioned(&record), true).unwrap();
 }
 
 #[test]
@@ -52,18 +53,17 @@ fn run_with_a_ledger_above_the_message_limit_recovers_admits_and_restarts() {
     let mut local = workspace.spawn_local("--steps 1000000 --rotation-interval 500ms --stages 3");
     local.wait_for_step(1);
     let voters = workspace.read_stage_nodes(0);
-    // The first voter stops last, so that the recovery continues from its ledger.
-    voters[1..].iter().for_each(|voter| voter.kill_process());
-    workspace
-        .wait_for_status(&voters[0].data_dir, |status| status["wait_reasons"].to_string().contains("no coordinator"));
-    voters[0].kill_process();
-    extend_stored_ledger(&NodeDirectory((&voters[0].data_dir).into()));
+    voters.iter().for_each(|voter| voter.kill_process());
+    let observer = &workspace.read_stage_nodes(1)[0].data_dir;
+    workspace.wait_for_status(observer, |status| status["wait_reasons"].to_string().contains("no coordinator"));
+    let ledger = StoppedNode::read(&NodeDirectory(observer.into())).unwrap().unwrap().ledger;
+    store_extended_ledger(&NodeDirectory((&voters[0].data_dir).into()), ledger);
     let start_time = Instant::now();
     let print_phase = |phase: &str| println!("{phase} after {:.1?}", start_time.elapsed());
     let survivor = workspace.restart_node(&voters[0]);
     workspace.wait_for_status(&voters[0].data_dir, |_| true);
     print_phase("loaded");
-    // The three voters may have confirmed an entry alone, and the restarted survivor may have an old disk.
+    // A converted ledger needs a majority of every stage.
     let recovery = format!("propose recover --voter {} --data-dir cluster", voters[0].identity);
     workspace.assert_failure(&recovery, "cannot recover as generation 1");
     workspace.run_successfully(&format!("{recovery} --accept-loss"));

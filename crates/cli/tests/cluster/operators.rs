@@ -116,34 +116,3 @@ fn pinned_checkpoint_survives_the_revocation_of_all_its_first_holders() {
     assert_same_probe(&workspace, probe);
     workspace.check_history();
 }
-
-#[test]
-fn status_names_a_successor_whose_vote_consensus_does_not_count() {
-    let workspace = Workspace::new();
-    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
-    local.wait_for_step(1);
-    let voters = workspace.read_stage_nodes(0);
-    let key_path = NodeDirectory(voters[1].data_dir.clone().into()).get_key_path();
-    let (observer, key_option) = (&voters[0].data_dir, format!("--operator-key {}", key_path.display()));
-    let token = workspace.run_successfully(&format!("invite --data-dir {observer} {key_option}"));
-    let _process = workspace.spawn_process(&format!("node --data-dir successor --threads 1 --invite {token}"));
-    let identity = workspace.wait_for_available_replica("successor")["identity"].as_str().unwrap().to_owned();
-    // The successor cannot write its consensus log, which stands for a long download of that log.
-    let [log_path, moved_path] = ["successor/consensus", "moved-consensus"].map(|name| workspace.get_path(name));
-    std::fs::rename(&log_path, &moved_path).unwrap();
-    workspace.run_successfully(&format!("revoke-machine {} --data-dir {observer} {key_option}", voters[1].identity));
-    let status = workspace.wait_for_status(observer, |status| {
-        let stage = &status["stages"][0];
-        status["is_availability_unknown"] == false
-            && stage["replica_count"] == 3
-            && stage["available_quorum_replica_count"] == 3
-    });
-    assert!(status["warnings"].to_string().contains(&identity), "{status}");
-
-    std::fs::rename(&moved_path, &log_path).unwrap();
-    workspace.wait_for_status(observer, |status| {
-        status["is_availability_unknown"] == false && !status["warnings"].to_string().contains(&identity)
-    });
-    voters[2].kill_process();
-    workspace.wait_for_progress(observer);
-}

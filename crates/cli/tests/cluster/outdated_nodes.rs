@@ -6,6 +6,7 @@ use shapeshift_node::NodeDirectory;
 use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredRecord};
 use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::message::Snapshot;
 use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use shapeshift_storage::{OsFileSystem, Store};
 
@@ -41,7 +42,8 @@ fn node_exits_with_code_13_for_a_newer_voter_and_for_a_newer_snapshot() {
     drop((newer_voter, runtime));
 
     let snapshot = encode_versioned(&json!({ "index": 1, "protocol_version": NEWER_VERSION }));
-    let record = encode_versioned(&StoredRecord::Snapshot(snapshot.into(), None));
+    let record =
+        encode_versioned(&StoredRecord::State(Box::new(Snapshot { bytes: snapshot.into(), endorsement: None })));
     let (mut store, _) =
         Store::open(OsFileSystem::open(NodeDirectory(workspace.get_path("node")).get_state_path()).unwrap()).unwrap();
     store.replace_log(LEDGER_LOG_NAME, &[record.into()]).unwrap();

@@ -1,4 +1,4 @@
-//! P1 across restarts of voters: old disks, the evidence that a restart needs, and the founders' recovery.
+//! P1 across restarts of validators: old disks, bare majorities, and the founders' recovery from a fork.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -7,13 +7,14 @@ use rustix::process::Signal;
 use serde_json::Value;
 use shapeshift_protocol::Event;
 
-use crate::harness::{NodeEntry, Process, Workspace, copy_directory, send_signal, snapshot_directory, wait_until};
+use crate::harness::{NodeEntry, Process, Workspace, copy_directory, send_signal, wait_until};
 use crate::outages::{ENDLESS_RUN, set_partition};
 
-/// Longer than the inquiry timeout and an election together.
+/// Several rounds of consensus.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(12);
 
-/// A run of two stages. Each group has one replica of stage 0 and one of stage 1, in that order.
+/// A run of two stages, whose six validators have a quorum of four and tolerate one old disk.
+/// Each group has one replica of stage 0 and one of stage 1, in that order.
 struct Run {
     /// Takes part in every save, and keeps its disks.
     holders: [NodeEntry; 2],
@@ -37,7 +38,7 @@ fn list_state_directories(nodes: &[NodeEntry]) -> Vec<PathBuf> {
     nodes.iter().flat_map(crate::disks::list_state_directories).collect()
 }
 
-/// Pauses the nodes meanwhile, because consensus would recognize an inconsistent copy as damaged.
+/// Pauses the nodes meanwhile, so that each copy is consistent.
 pub fn back_up_disks(nodes: &[NodeEntry], backup_name: &str) {
     nodes.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
     copy_disks(nodes, backup_name);
@@ -68,20 +69,6 @@ impl Run {
 
     fn start_nodes(&self, nodes: &[NodeEntry]) -> Vec<Process> {
         nodes.iter().map(|node| self.workspace.restart_node(node)).collect()
-    }
-
-    /// Trains without `lagging`, kills all nodes, and gives `restored` its disks from before. Returns a saved step that
-    /// only `holders` still know.
-    fn save_steps_and_restore_disks(&self) -> u64 {
-        kill_nodes(&self.lagging);
-        back_up_disks(&self.restored, "old");
-        self.workspace.wait_for_progress(&self.holders[1].data_dir);
-        self.workspace.wait_for_progress(&self.holders[1].data_dir);
-        let saved_step = self.read_saved_step();
-        kill_nodes(&self.restored);
-        kill_nodes(&self.holders);
-        restore_disks(&self.restored, "old");
-        saved_step
     }
 
     fn read_saved_step(&self) -> u64 {
@@ -116,13 +103,21 @@ impl Run {
 }
 
 #[test]
-fn waits_for_the_holders_of_later_saves_when_a_bare_majority_has_old_disks() {
+fn bare_majority_with_an_old_disk_keeps_the_saved_step_and_waits_for_its_holder() {
     let run = Run::start_run();
-    let saved_step = run.save_steps_and_restore_disks();
+    kill_nodes(&run.lagging);
+    back_up_disks(&run.restored[..1], "old");
+    run.workspace.wait_for_progress(&run.holders[1].data_dir);
+    run.workspace.wait_for_progress(&run.holders[1].data_dir);
+    let saved_step = run.read_saved_step();
+    kill_nodes(&run.restored);
+    kill_nodes(&run.holders);
+    restore_disks(&run.restored[..1], "old");
     let _majority = [run.start_nodes(&run.restored), run.start_nodes(&run.lagging)];
-    run.assert_run_waits(saved_step);
-    run.wait_for_reason(&run.restored[0].data_dir, "waiting for the voters");
-    run.workspace.assert_failure("usage --data-dir cluster", "may be outdated");
+    for node in run.restored.iter().chain(&run.lagging) {
+        let status = run.workspace.wait_for_status(&node.data_dir, |status| status["is_registered"] == true);
+        assert!(get_saved_step(&status) >= saved_step, "{status}");
+    }
 
     let _holders = run.start_nodes(&run.holders);
     run.wait_for_every_node(saved_step);
@@ -130,24 +125,23 @@ fn waits_for_the_holders_of_later_saves_when_a_bare_majority_has_old_disks() {
 }
 
 #[test]
-fn deposit_that_only_a_bare_majority_holds_is_not_reported() {
+fn deposit_is_not_reported_without_a_quorum_of_the_validators() {
     let run = Run::start_run();
     let workspace = &run.workspace;
     workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100 --data-dir cluster");
     kill_nodes(&run.lagging);
-    // These keep running, because a bare majority of restarted witnesses could have forgotten a recovery.
-    let witnesses = [&run.holders[1], &run.restored[1]];
-    witnesses.iter().for_each(|node| set_partition(node, 1));
+    let last_stage = [&run.holders[1], &run.restored[1]];
+    last_stage.iter().for_each(|node| set_partition(node, 1));
     let deposit = "propose account alice --deposit 5000 --data-dir cluster";
-    workspace.assert_failure(deposit, "too few replicas have confirmed its entry");
+    workspace.assert_failure(deposit, "no commit was seen");
 
-    witnesses.iter().for_each(|node| set_partition(node, 0));
+    last_stage.iter().for_each(|node| set_partition(node, 0));
     workspace.run_successfully(deposit);
     assert_eq!(workspace.query_json("usage", "cluster").unwrap()["members"][0]["balance"], 5100);
 }
 
 #[test]
-fn waits_for_the_last_current_voter_when_witnesses_hold_later_saves() {
+fn outdated_majority_of_stage_0_takes_the_later_saves_from_the_other_stage() {
     let run = Run::start_run();
     run.lagging[0].kill_process();
     back_up_disks(&run.restored[..1], "old");
@@ -157,10 +151,11 @@ fn waits_for_the_last_current_voter_when_witnesses_hold_later_saves() {
     restore_disks(&run.restored[..1], "old");
     let _voters = run.start_nodes(&[run.restored[0].clone(), run.lagging[0].clone()]);
     run.assert_run_waits(saved_step);
+    run.workspace.assert_failure("usage --data-dir cluster", "may be outdated");
 
-    let _witnesses = run.start_nodes(&[&run.holders[1..], &run.restored[1..], &run.lagging[1..]].concat());
-    run.workspace.wait_for_status(&run.restored[0].data_dir, |status| get_saved_step(status) >= saved_step);
-    run.assert_run_waits(saved_step);
+    let _last_stage = run.start_nodes(&[&run.holders[1..], &run.restored[1..], &run.lagging[1..]].concat());
+    let status = run.workspace.wait_for_status(&run.restored[0].data_dir, |status| status["is_registered"] == true);
+    assert!(get_saved_step(&status) >= saved_step, "{status}");
 
     let _holder = run.start_nodes(&run.holders[..1]);
     run.wait_for_every_node(saved_step);
@@ -222,7 +217,7 @@ fn stops_at_a_fork_and_keeps_both_histories_until_the_founders_choose() {
 }
 
 #[test]
-fn resumes_a_restarted_bare_majority_only_after_a_recovery() {
+fn bare_majority_resumes_after_a_restart_of_every_node() {
     let run = Run::start_run();
     kill_nodes(&run.lagging);
     run.workspace.wait_for_progress(&run.holders[1].data_dir);
@@ -230,26 +225,20 @@ fn resumes_a_restarted_bare_majority_only_after_a_recovery() {
     kill_nodes(&run.restored);
     kill_nodes(&run.holders);
     let _majority = [run.start_nodes(&run.restored), run.start_nodes(&run.holders)];
-    run.assert_run_waits(saved_step);
-    run.wait_for_reason(&run.restored[0].data_dir, "cannot rule out an old disk");
-
-    let voters = format!("--voter {} --voter {}", run.holders[0].identity, run.restored[0].identity);
-    run.workspace.run_successfully(&format!("propose recover --accept-loss {voters} --data-dir cluster"));
+    assert!(get_saved_step(&run.workspace.wait_for_available_replica(&run.restored[0].data_dir)) >= saved_step);
     run.workspace.wait_for_progress(&run.restored[1].data_dir);
     run.workspace.check_history();
 }
 
 #[test]
-fn resumes_without_one_voter_when_witnesses_confirm_the_ledger() {
+fn resumes_without_one_voter_and_with_an_old_disk_in_the_other_stage() {
     let run = Run::start_run();
     kill_nodes(&run.lagging);
     run.workspace.wait_for_progress(&run.holders[1].data_dir);
-    // A running majority of stage 1 confirms the ledger of one restarted voter.
     run.restored[0].kill_process();
     let voter = run.start_nodes(&run.restored[..1]);
     run.workspace.wait_for_progress(&run.restored[0].data_dir);
 
-    // After a restart of all nodes, it takes all three replicas of stage 1, and one of them may have an old disk.
     back_up_disks(&run.restored[1..], "old");
     run.workspace.wait_for_progress(&run.restored[0].data_dir);
     drop(voter);
@@ -262,24 +251,19 @@ fn resumes_without_one_voter_when_witnesses_confirm_the_ledger() {
 }
 
 #[test]
-fn suggests_a_recovery_when_two_voters_have_corrupt_logs() {
+fn continues_without_the_founders_when_two_voters_have_corrupt_logs() {
     let run = Run::start_run();
     let voters = [run.restored[0].clone(), run.lagging[0].clone()];
     kill_nodes(&voters);
-    let files = voters.iter().flat_map(|node| snapshot_directory(&Path::new(&node.data_dir).join("consensus")));
-    for (path, mut bytes) in files.filter(|(path, _)| path.ends_with("raft.log")) {
+    let saved_step = run.read_saved_step();
+    for node in &voters {
+        let path = Path::new(&node.data_dir).join("state/votes.log");
+        let mut bytes = std::fs::read(&path).unwrap();
         let index = bytes.len() / 2;
         bytes[index] ^= 1;
         std::fs::write(path, bytes).unwrap();
     }
     let _voters = run.start_nodes(&voters);
-    for directory in ["cluster", &run.holders[1].data_dir, &voters[0].data_dir] {
-        let status = run.wait_for_reason(directory, "propose recover");
-        assert_eq!(status["stages"][0]["available_replica_count"], 0);
-    }
-    run.wait_for_reason(&run.holders[0].data_dir, "2 of 3 voters have lost their consensus log");
-
-    run.workspace.run_successfully(&format!("propose recover --voter {} --data-dir cluster", run.holders[0].identity));
-    run.workspace.wait_for_progress(&voters[0].data_dir);
+    run.wait_for_every_node(saved_step);
     run.workspace.check_history();
 }

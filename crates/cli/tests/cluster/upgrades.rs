@@ -1,5 +1,6 @@
 //! Upgrades a run that a real build of the previous release was training when all of its nodes were stopped.
 
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -7,7 +8,7 @@ use serde_json::Value;
 use shapeshift_node::{NodeDirectory, StoppedNode};
 use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 
-use crate::harness::{Process, Workspace, allocate_address, is_running, send_signal, wait_for, wait_until};
+use crate::harness::{NodeEntry, Process, Workspace, allocate_address, is_running, send_signal, wait_for, wait_until};
 use crate::released_data::{assert_same_accounts, request_completion};
 
 fn build_previous_command(workspace: &Workspace, arguments: &str) -> Command {
@@ -71,6 +72,12 @@ fn upgrade_training_cluster(signal: Signal) {
     let late_node = &lagging_nodes[1];
     let early_nodes = nodes.iter().filter(|node| node.data_dir != late_node.data_dir);
     let mut processes = Vec::from_iter(early_nodes.map(|node| workspace.spawn_process(&node.command[1..].join(" "))));
+    for node in nodes.iter().filter(|node| node.data_dir != late_node.data_dir) {
+        workspace
+            .wait_for_status(&node.data_dir, |status| status["wait_reasons"].to_string().contains("propose upgrade"));
+    }
+    workspace.run_successfully("propose upgrade --data-dir cluster");
+    workspace.assert_failure("propose upgrade --data-dir cluster", "needs no upgrade");
     workspace.wait_for_status(&nodes[0].data_dir, |status| status["saved_step"].as_u64() > Some(saved_step + 10));
     let mut outdated = spawn_previous_release(&workspace, &late_node.command[1..].join(" "));
     assert_eq!(outdated.wait_for_exit().code(), Some(13));
@@ -78,6 +85,9 @@ fn upgrade_training_cluster(signal: Signal) {
     assert!(outdated.read_output().contains("upgrade shapeshift and start the node again"));
     processes.push(workspace.spawn_process(&late_node.command[1..].join(" ")));
     nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+
+    let has_raft_log = |node: &NodeEntry| Path::new(&node.data_dir).join("consensus").exists();
+    wait_until("the deletion of the Raft logs", || !nodes.iter().any(has_raft_log));
 
     let query = |command| workspace.query_json(command, "cluster").unwrap();
     assert_same_accounts(&query("usage"), &usage);

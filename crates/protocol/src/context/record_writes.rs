@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Environment;
 use crate::encoding::encode_versioned;
-use crate::io::StorageRequest;
+use crate::io::{FIRST_VOTE_REQUEST_ID, Output, StorageRequest};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -25,6 +25,13 @@ impl Environment {
         self.start_record_write(name.to_owned(), encode_versioned(value).into())
     }
 
+    /// Like [`Self::store`], for the write of the vote log with `write_number`.
+    pub fn store_votes(&mut self, write_number: u64, request: StorageRequest) -> u64 {
+        let request_id = FIRST_VOTE_REQUEST_ID + write_number;
+        self.outbox.outputs.push_back(Output::Store { request_id, request });
+        request_id
+    }
+
     /// Whether the last record of the log `name` is not yet known to be on disk.
     pub fn is_record_pending(&self, name: &str) -> bool {
         self.record_writes.contains_key(name)
@@ -37,6 +44,9 @@ impl Environment {
     }
 
     pub fn handle_storage_result(&mut self, request_id: u64, has_succeeded: bool) {
+        if request_id >= FIRST_VOTE_REQUEST_ID {
+            return;
+        }
         self.finished_request_id = request_id;
         if has_succeeded {
             self.record_writes.retain(|_, write| write.request_id != request_id);

@@ -208,6 +208,7 @@ impl VoteLog {
                 StorageRequest::ReplaceLog { name, records: vec![encode_versioned(&self.state).into()] }
             }
         };
-        (self.started_number, self.request_id) = (self.started_number + 1, Some(environment.store(request)));
+        self.started_number += 1;
+        self.request_id = Some(environment.store_votes(self.started_number, request));
     }
 }
