@@ -19,8 +19,8 @@ use rand::Rng;
 use shapeshift_model::compute::StateId;
 
 use self::address_book::AddressBook;
-use self::departure::Departure;
 pub(crate) use self::departure::REJOIN_WAIT_REASON;
+use self::departure::{Departure, consent_to_eviction};
 use self::departure_barrier::DepartureBarrier;
 use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
@@ -304,6 +304,9 @@ impl Participant {
         let Some(sender) = context.ledger.find_member_id(&peer) else {
             return self.recovery.record_unknown_sender(peer);
         };
+        if matches!(message, Message::Consensus(shapeshift_bft::Message::Votes(_))) {
+            context.environment.vote_monitor.record_vote(peer, context.now);
+        }
         match message {
             _ if self.fork.is_some() => self.handle_message_after_fork(environment, (peer, sender), message),
             Message::Consensus(message) => {
@@ -357,6 +360,7 @@ impl Participant {
             (report.health.is_current, report.health.missing_input) = (false, None);
         }
         report.health.is_leaving = self.is_departure_reported();
+        consent_to_eviction(context, report.health);
         let has_contact = self.group.has_coordinator_contact(context.now);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);

@@ -10,6 +10,7 @@ mod record_writes;
 mod send_credit;
 #[cfg(test)]
 mod tests;
+mod vote_monitor;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -23,6 +24,8 @@ use shapeshift_model::compute::{Job, JobError};
 use self::gate::Gate;
 use self::outbox::Outbox;
 use self::record_writes::RecordWrite;
+pub(crate) use self::vote_monitor::CONSENT_INTERVAL;
+use self::vote_monitor::VoteMonitor;
 use crate::event::Event;
 use crate::held_copies::HeldDatasets;
 use crate::identity::{PublicKey, Signer};
@@ -80,6 +83,7 @@ pub(crate) struct Environment {
     /// Commands on their way to the coordinator.
     pub proposals: Vec<Submission>,
     pub gate: Gate,
+    pub vote_monitor: VoteMonitor,
     pub ledger_log: LedgerLogState,
     /// The last generation that this node has promised a recovery to stop.
     pub promised_generation: Option<u64>,
@@ -114,6 +118,7 @@ impl Environment {
             outbox: Outbox::new(options.secret_key.get_public_key()),
             proposals: Vec::new(),
             gate: Gate::default(),
+            vote_monitor: VoteMonitor::default(),
             ledger_log: LedgerLogState::default(),
             promised_generation: None,
             job_submission_times: BTreeMap::new(),

@@ -215,7 +215,8 @@ impl Coordinator {
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_submission(ledger));
         // The replicas of stage 0 repeat a dropped command.
         self.queued_commands.retain(|it| !is_premature_rollback(ledger, &self.membership, now, &it.command));
-        let queued = self.queued_commands.drain(..).filter(|it| !self.removals.withhold_command(ledger, &it.command));
+        let queued =
+            self.queued_commands.drain(..).filter(|it| !self.removals.withhold_command(ledger, now, &it.command));
         entry.extend(registrations.chain(queued).filter(reserve_bytes));
         // An overdue entry may still commit, and may hold a removal too.
         if !self.is_commit_overdue {

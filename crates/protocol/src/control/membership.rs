@@ -259,7 +259,7 @@ impl Membership {
         certificates.retain(|certificate| ledger.is_saved_record(stage_index, &certificate.record));
         let choose_replicas = |certificates: &[VersionCertificate]| {
             let holders = list_holders(ledger, stage_index, &members, certificates);
-            Some((self.choose_replicas(ledger, now, stage_index, &members, &holders)?, holders))
+            Some((self.choose_replicas(context, stage_index, &members, &holders)?, holders))
         };
         // Few reports lead to a change, so only their signatures are verified.
         let changed_replicas = choose_replicas(&certificates).and_then(|_| {
@@ -304,12 +304,12 @@ impl Membership {
     /// A new replica set, given the `holders` of the saved version: learners that caught up join, absent replicas leave.
     fn choose_replicas(
         &self,
-        ledger: &Ledger,
-        now: Instant,
+        context: &Context,
         stage_index: usize,
         members: &[&MemberSummary],
         holders: &BTreeSet<MemberId>,
     ) -> Option<BTreeSet<MemberId>> {
+        let Context { ledger, now, .. } = *context;
         let current = &ledger.replicas[stage_index];
         let has_majority = |replicas: &BTreeSet<_>| contains_majority(ledger, holders, replicas);
 
@@ -336,7 +336,8 @@ impl Membership {
         let stays = |id: &MemberId| {
             (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id))
                 && ledger.admission.is_active(*id)
-                && !self.has_contact_expired(ledger, now, *id)
+                && (!self.has_contact_expired(ledger, now, *id)
+                    || context.environment.vote_monitor.protects_member(ledger, *id, now))
         };
         let retain_replicas = |is_retained: &dyn Fn(&MemberId) -> bool| {
             add_trailing(extended.iter().copied().filter(is_retained).collect())

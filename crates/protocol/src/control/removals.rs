@@ -62,6 +62,7 @@ struct Removal {
     proposal: Box<Proposal>,
     unix_time: u64,
     targets: BTreeSet<MemberId>,
+    submission_time: Instant,
     /// Since when the removal would keep a quorum.
     quorum_time: Option<Instant>,
     /// Whether the stage still needs a copy that one of `targets` holds.
@@ -85,7 +86,7 @@ impl PendingRemovals {
     }
 
     /// Keeps `command` if it removes a member, and returns whether it does.
-    pub fn withhold_command(&mut self, ledger: &Ledger, command: &Command) -> bool {
+    pub fn withhold_command(&mut self, ledger: &Ledger, now: Instant, command: &Command) -> bool {
         let Command::Admission(AdmissionCommand::Execute { proposal, unix_time }) = command else {
             return false;
         };
@@ -99,6 +100,7 @@ impl PendingRemovals {
                 proposal: proposal.clone(),
                 unix_time: *unix_time,
                 targets,
+                submission_time: now,
                 quorum_time: None,
                 awaits_copies: false,
             });
@@ -150,20 +152,31 @@ impl PendingRemovals {
         let Context { ledger, now, .. } = *context;
         self.check_copies(context, membership);
         let members = membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
-        let members = members.filter(|member| !member.health.is_leaving && !member.health.has_storage_failed);
-        let running = BTreeSet::from_iter(members.map(|member| member.member_id));
+        let leavers = BTreeSet::from_iter(members.filter(|it| it.health.is_leaving).map(|it| it.member_id));
         let changes_replicas = entry.iter().any(|it| matches!(it.command, Command::SetReplicas { .. }));
         let timeout = RATIFICATION_TIMEOUT + context.environment.timeout_margin;
-        let index = self.removals.iter_mut().position(|Removal { targets, quorum_time, awaits_copies, .. }| {
-            if *awaits_copies || changes_replicas || !targets.iter().any(|id| ledger.is_validator(*id)) {
-                return !*awaits_copies && !changes_replicas;
-            }
-            let (vote_count, quorum) = ledger.count_votes_after_removal(targets, |id| running.contains(&id));
-            // A removed validator signs nothing, so several removals at once could stop all ratifications.
-            vote_count >= quorum
-                && (ledger.ratifications.get_pending_index().is_none()
-                    || now - *quorum_time.get_or_insert(now) >= timeout)
-        })?;
+        let index = self.removals.iter_mut().position(
+            |Removal { targets, submission_time, quorum_time, awaits_copies, .. }| {
+                if *awaits_copies || !targets.iter().any(|id| ledger.is_validator(*id)) {
+                    return !*awaits_copies;
+                }
+                // A report lists a crashed validator until its timeout.
+                let has_voted = |id: MemberId| {
+                    id == context.member_id
+                        || context
+                            .environment
+                            .vote_monitor
+                            .has_voted_since(&ledger.members[&id].public_key, *submission_time)
+                };
+                let (vote_count, quorum) =
+                    ledger.count_votes_after_removal(targets, |id| !leavers.contains(&id) && has_voted(id));
+                // A removed validator signs nothing, so several removals at once could stop all ratifications.
+                !changes_replicas
+                    && vote_count >= quorum
+                    && (ledger.ratifications.get_pending_index().is_none()
+                        || now - *quorum_time.get_or_insert(now) >= timeout)
+            },
+        )?;
         Some(self.removals.remove(index).into_command())
     }
 }

@@ -39,6 +39,8 @@ pub enum ControlMessage {
     Metrics(Vec<StageMetrics>),
     /// To the coordinator, from a replica that has been ready for a while but is not live in the ledger.
     LeadObjection,
+    /// To the other validators, from one that is leaving or whose disk has failed.
+    EvictionConsent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

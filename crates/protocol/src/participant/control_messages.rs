@@ -49,7 +49,6 @@ impl Participant {
                 let peer_index = report.ledger_index;
                 self.handle_report(environment, sender, *report);
                 self.advance_coordinator(environment);
-                // An index counts as witnessed only once the lead has supplied the endorsed ledger that has it.
                 self.process.feed.observe_peer_index(environment, peer, peer_index);
             }
             ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted } if sender_stage == 0 => {
@@ -59,6 +58,7 @@ impl Participant {
             ControlMessage::Announcement(announcement) => {
                 self.group.announcements.handle_announcement(context, sender, *announcement)
             }
+            ControlMessage::EvictionConsent => context.environment.vote_monitor.record_consent(peer, context.now),
             ControlMessage::LeadObjection => {
                 self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))
             }

@@ -82,9 +82,6 @@ pub struct TestNode {
     pub rejections: Vec<String>,
     /// The stages that have sent this node state, tensors or seeds, with the message counts.
     pub restricted_counts: BTreeMap<usize, usize>,
-    /// The highest index and term that the present process has passed to consensus as witnessed.
-    pub witnessed: (u64, u64),
-    known_term: u64,
 }
 
 pub struct TestCluster {
@@ -105,8 +102,6 @@ pub struct TestCluster {
     pub is_consensus_stopped: bool,
     /// Consensus stays in its generation although a node has the ledger of a later one.
     pub is_generation_pinned: bool,
-    /// The voters that a survey finds, if a test keeps consensus from following the ledger's.
-    pub surveyed_voters: Option<Vec<usize>>,
     /// Otherwise a dispute about a training result fails the test.
     pub has_arithmetic_faults: bool,
     pub interceptor: Interceptor,
@@ -152,7 +147,6 @@ impl TestCluster {
             paused_nodes: BTreeSet::new(),
             is_consensus_stopped: false,
             is_generation_pinned: false,
-            surveyed_voters: None,
             has_arithmetic_faults: false,
             interceptor: Box::new(|_, _, _| true),
             written_bytes: None,
@@ -198,8 +192,6 @@ impl TestCluster {
             exit_reason: None,
             rejections: Vec::new(),
             restricted_counts: BTreeMap::new(),
-            witnessed: (0, 0),
-            known_term: 0,
         });
         self.restart_node(index);
         index
@@ -222,7 +214,7 @@ impl TestCluster {
         };
         self.world.create_process(index, options)?;
         node.backend = self.world.machines[index].process.as_ref().map(|process| process.backend.clone());
-        (node.exit_reason, node.witnessed, node.known_term) = (None, (0, 0), 0);
+        node.exit_reason = None;
         self.world.execute_outputs(index);
         self.finish_due_work();
         Ok(())
@@ -448,6 +440,18 @@ impl TestCluster {
         }
     }
 
+    /// Returns whether the validators commit an entry for node `index`, and that node receives it, within 20 s.
+    pub fn pass_read_barrier(&mut self, index: usize) -> bool {
+        let process = self.world.machines[index].process.as_mut().expect("the node is running");
+        let required_count = process.node.request_read_barrier().expect("the node is a member");
+        (0..40).any(|_| {
+            self.run_for(Duration::from_millis(500));
+            let ledger = self.get_process(index).and_then(Node::get_ledger);
+            let member = ledger.and_then(|it| it.members.get(&it.find_member_id(&self.nodes[index].identity)?));
+            member.is_some_and(|member| member.registration_count >= required_count)
+        })
+    }
+
     pub fn get_status(&self, index: usize) -> Status {
         self.get_process(index).unwrap().get_status()
     }
@@ -467,6 +471,11 @@ impl TestCluster {
         let mut voters = self.list_replicas(0);
         voters.retain(|index| self.get_member_id(*index).is_some_and(|id| self.ledger.is_consensus_member(id)));
         voters
+    }
+
+    pub fn list_validators(&self) -> Vec<usize> {
+        let members = self.ledger.list_validators().map(|member_id| &self.ledger.members[&member_id]);
+        members.map(|member| self.world.machine_indices[&member.public_key]).collect()
     }
 
     pub fn list_replicas(&self, stage_index: usize) -> Vec<usize> {

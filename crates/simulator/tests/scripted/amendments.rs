@@ -67,7 +67,7 @@ fn replaced_keys_authorize_nothing_new_while_their_members_stay() {
 
 #[test]
 fn amendments_apply_from_their_step_and_survive_a_snapshot() {
-    let LedgerDriver { mut run, mut ledger } = LedgerDriver::form(create_config(3, 3), 1);
+    let LedgerDriver { mut run, mut ledger, .. } = LedgerDriver::form(create_config(3, 3), 1);
     let set_rate = |factor, first_step, warmup_step_count| {
         FounderAction::SetLearningRate(LearningRateChange { factor, first_step, warmup_step_count })
     };

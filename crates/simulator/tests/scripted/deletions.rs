@@ -1,15 +1,11 @@
-//! A replica deletes a superseded file only once no restart can lose the superseding entry.
+//! A replica deletes a superseded file only once the superseding entry is committed and on its disk.
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::time::Duration;
 
-use shapeshift_protocol::io::ConsensusEvent;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::checkpoints::CheckpointKind;
 use shapeshift_protocol::ledger::disk_budget::LOG_BYTES_PER_PARAMETER;
-use shapeshift_protocol::ledger::{Command, Entry};
-use shapeshift_protocol::message::{ControlMessage, FeedMessage, Message};
+use shapeshift_protocol::message::{ControlMessage, Message};
 use shapeshift_protocol::{Input, Ledger, RunConfig, read_stored_ledger, restore_stored_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -21,10 +17,6 @@ fn form_paused_cluster() -> TestCluster {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     cluster
-}
-
-fn block_confirmations(cluster: &mut TestCluster) {
-    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::Durable(_))));
 }
 
 fn count_snapshots(cluster: &TestCluster, index: usize) -> usize {
@@ -42,24 +34,20 @@ fn count_holders(cluster: &TestCluster, ledger: &Ledger) -> usize {
 }
 
 #[test]
-fn superseded_bases_and_segments_are_deleted_after_the_confirmation() {
+fn superseded_bases_and_segments_are_deleted_after_the_commit() {
     for is_rotation in [true, false] {
         let mut cluster = form_paused_cluster();
-        let confirmed = cluster.ledger.clone();
-        block_confirmations(&mut cluster);
-        if is_rotation {
-            cluster.execute_action(0, FounderAction::SetRotationInterval(Duration::from_secs(5)));
-            cluster.wait_until(|cluster| cluster.ledger.rotation_count > confirmed.rotation_count);
-        } else {
-            cluster.execute_action(0, FounderAction::Resume);
-            cluster.wait_for_steps(10);
-            cluster.execute_action(0, FounderAction::Pause);
-        }
-        cluster.run_for(Duration::from_secs(2));
-        assert_eq!(count_holders(&cluster, &confirmed), 6, "is_rotation={is_rotation}");
-
-        cluster.interceptor = Box::new(|_, _, _| true);
-        cluster.wait_until(|cluster| count_holders(cluster, &confirmed) == 0);
+        let previous = cluster.ledger.clone();
+        let action = match is_rotation {
+            true => FounderAction::SetRotationInterval(Duration::from_secs(5)),
+            false => FounderAction::Resume,
+        };
+        cluster.execute_action(0, action);
+        cluster.wait_until(|cluster| {
+            let holder_count = count_holders(cluster, &previous);
+            assert!(holder_count == 6 || cluster.ledger.get_saved_position() > previous.get_saved_position());
+            holder_count == 0
+        });
     }
 }
 
@@ -86,14 +74,10 @@ fn form_cluster_with_checkpoints() -> (TestCluster, FounderAction) {
 }
 
 #[test]
-fn checkpoint_is_deleted_after_the_confirmation() {
+fn checkpoint_is_deleted_after_the_commit() {
     let (mut cluster, release) = form_cluster_with_checkpoints();
-    block_confirmations(&mut cluster);
-    cluster.execute_action(0, release);
-    cluster.run_for(Duration::from_secs(5));
     assert_eq!(count_archives(&cluster), [3; 6]);
-
-    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.execute_action(0, release);
     cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
 }
 
@@ -130,20 +114,6 @@ fn full_disk_is_freed_of_a_superseded_segment() {
 }
 
 #[test]
-fn full_disk_keeps_a_segment_whose_successor_is_unconfirmed() {
-    let mut cluster = form_paused_cluster();
-    let (confirmed, index) = (cluster.ledger.clone(), cluster.list_replicas(1)[2]);
-    block_confirmations(&mut cluster);
-    let disk = cluster.get_file_system(index);
-    disk.set_capacity(Some(disk.get_byte_count()));
-    cluster.execute_action(0, FounderAction::Resume);
-    cluster.wait_for_steps(10);
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(10));
-    assert_eq!(count_holders(&cluster, &confirmed), 6);
-}
-
-#[test]
 fn stage_trains_on_disks_without_space_for_a_full_log() {
     let mut config = create_config(2, 3);
     config.model.ffn_width = 2048;
@@ -157,56 +127,11 @@ fn stage_trains_on_disks_without_space_for_a_full_log() {
 }
 
 #[test]
-fn training_without_confirmations_retains_a_bounded_number_of_segments() {
+fn training_retains_a_bounded_number_of_segments() {
     let mut cluster = TestCluster::form(create_config(2, 3));
-    block_confirmations(&mut cluster);
     cluster.wait_for_steps(120);
     let snapshot_count = count_snapshots(&cluster, 0);
     assert!(snapshot_count <= 6, "snapshot_count={snapshot_count}");
-}
-
-#[test]
-fn last_holder_supplies_the_confirmed_version_after_its_save_is_set_aside() {
-    for is_restarted in [false, true] {
-        let mut cluster = form_paused_cluster();
-        let withheld_save = Rc::new(RefCell::new(None));
-        let recorded_save = withheld_save.clone();
-        cluster.entry_filter = Box::new(move |ledger, bytes| {
-            let mut next = ledger.clone();
-            next.apply_entry(ledger.index + 1, &bytes).unwrap();
-            if next.get_saved_position() == ledger.get_saved_position() {
-                return bytes;
-            }
-            recorded_save.replace(Some(bytes));
-            ledger.encode_entry(&[]).into()
-        });
-        cluster.execute_action(0, FounderAction::SetRotationInterval(Duration::from_secs(5)));
-        cluster.wait_until(|_| withheld_save.borrow().is_some());
-
-        // Only voter 2 applies the rotation's save, and the other voters lose the previous version.
-        let ledger = cluster.ledger.clone();
-        let save =
-            Entry { previous_index: ledger.index, index: ledger.index + 1, bytes: withheld_save.take().unwrap() };
-        cluster.partition.insert(2);
-        cluster.handle_input(2, Input::Consensus(ConsensusEvent::Committed(save)));
-        assert!(cluster.get_process(2).unwrap().get_ledger().unwrap().rotation_count > ledger.rotation_count);
-        for index in [0, 1] {
-            cluster.stop_node(index);
-            cluster.edit_disk(index, |disk| disk.files.retain(|name, _| !name.starts_with("stage-")));
-        }
-        let abort = ledger.encode_entry(&[Command::Abort { attempt: ledger.attempt }]);
-        cluster.ledger.apply_entry(ledger.index + 2, &abort).unwrap();
-        cluster.entry_filter = Box::new(|_, bytes| bytes);
-        [0, 1].into_iter().for_each(|index| cluster.restart_node(index));
-        cluster.run_for(Duration::from_secs(10));
-        if is_restarted {
-            cluster.restart_node(2);
-        }
-
-        cluster.partition.clear();
-        cluster.execute_action(0, FounderAction::Resume);
-        cluster.wait_for_steps(2);
-    }
 }
 
 /// Rolls back to step 0 after full disks have made stage 1 unavailable. Returns the cluster and the replaced step.
@@ -306,23 +231,6 @@ fn every_node_warns_of_dropped_periodic_checkpoints() {
     });
     let warnings = cluster.get_status(0).warnings.concat();
     assert!(warnings.contains("after step 4 is complete, because fewer than two members of stage 1"), "{warnings}");
-}
-
-#[test]
-fn restarts_in_an_unconfirmed_run_retain_no_further_segments() {
-    let mut cluster = TestCluster::form(create_config(2, 5));
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-    let (voters, replicas) = (cluster.list_replicas(0), cluster.list_replicas(1));
-    voters[3..].iter().chain(&replicas[2..]).for_each(|index| cluster.stop_node(*index));
-    cluster.execute_action(0, FounderAction::Resume);
-    cluster.wait_for_steps(20);
-    for _ in 0..4 {
-        cluster.restart_node(replicas[0]);
-        cluster.wait_for_steps(20);
-    }
-    let [restarted_count, peer_count] = [0, 1].map(|offset| count_snapshots(&cluster, replicas[offset]));
-    assert!(restarted_count <= peer_count + 1, "restarted_count={restarted_count}, peer_count={peer_count}");
 }
 
 #[test]

@@ -1,14 +1,12 @@
-//! No departure, replacement, revocation or removal takes the ledger's majority.
+//! No departure, replacement, revocation or removal takes the validators' quorum.
 
 use std::time::Duration;
 
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
-use shapeshift_protocol::message::FeedMessage;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::confirmation::confirm_ledger;
 use super::holders::{add_vetted_node, assert_handover_wait, leave_run};
 use super::operators::add_siblings;
 
@@ -42,24 +40,19 @@ fn submit_revocation(cluster: &mut TestCluster, submitter: usize, target: usize)
 }
 
 #[test]
-fn revoked_machine_votes_until_consensus_has_its_successor() {
+fn successor_of_a_revoked_machine_takes_its_vote() {
     let mut cluster = form_cluster(3, LONG_TIMEOUT);
     let [successor] = add_siblings(&mut cluster, 1);
-    cluster.surveyed_voters = Some(cluster.list_voters());
     submit_revocation(&mut cluster, successor, 1);
-    cluster.run_for(Duration::from_secs(5));
-    assert_eq!(cluster.nodes[1].exit_reason, None);
-    cluster.surveyed_voters = None;
     assert_eq!(cluster.wait_for_exit(1), ExitReason::Removed);
     cluster.stop_node(2);
     cluster.wait_for_steps(3);
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 }
 
 #[test]
-fn removal_that_keeps_a_majority_commits_although_the_voters_never_change() {
+fn removal_that_keeps_a_quorum_commits() {
     let mut cluster = form_cluster(4, LONG_TIMEOUT);
-    cluster.surveyed_voters = Some(cluster.list_voters());
     submit_removal(&mut cluster, 0, 1);
     assert_exits(&mut cluster, &[1], ExitReason::Removed);
 }
@@ -103,32 +96,25 @@ fn half_or_more_of_the_voters_leave_at_once() {
 #[test]
 fn leaver_waits_until_consensus_has_dropped_it() {
     let mut cluster = form_cluster(4, LONG_TIMEOUT);
-    cluster.surveyed_voters = Some(cluster.list_voters());
     cluster.stop_node(2);
     cluster.handle_input(1, Input::Leave);
     assert_handover_wait(&mut cluster, 1, "the ledger has 2 of the 3 reachable voters");
     assert!(!cluster.list_replicas(0).contains(&1));
-    cluster.surveyed_voters = None;
     assert_exits(&mut cluster, &[1], ExitReason::Left);
 }
 
 #[test]
-fn leaver_with_a_late_successor_waits_until_its_set_is_retired() {
+fn leaver_with_a_late_successor_exits_once_that_holds_the_saved_version() {
     let mut cluster = form_cluster(3, LONG_TIMEOUT);
     let [successor, leaver, _] = cluster.list_replicas(1)[..] else { panic!("stage 1 must have 3 replicas") };
-    // Without this voter, stage 0 cannot confirm alone.
     leave_run(&mut cluster, 2);
     leave_run(&mut cluster, successor);
     cluster.handle_input(leaver, Input::Leave);
     assert_handover_wait(&mut cluster, leaver, "1 of the 2 reachable vetted holders");
 
-    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::Durable(_))));
     cluster.restart_node(successor);
-    assert_handover_wait(&mut cluster, leaver, "confirmed the change of a replica set");
-    assert!(!cluster.list_replicas(1).contains(&leaver));
-    cluster.interceptor = Box::new(|_, _, _| true);
     assert_exits(&mut cluster, &[leaver], ExitReason::Left);
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 }
 
 #[test]
@@ -144,8 +130,9 @@ fn last_holder_does_not_leave_on_the_ledger_of_before_an_outage() {
     cluster.handle_input(leaver, Input::Leave);
     cluster.run_for(Duration::from_secs(7));
 
-    cluster.interceptor =
-        Box::new(move |_, recipient, message| recipient != leaver || !matches!(message, Message::Feed(_)));
+    cluster.interceptor = Box::new(move |_, recipient, message| {
+        recipient != leaver || !matches!(message, Message::Feed(_) | Message::Consensus(_))
+    });
     cluster.is_consensus_stopped = false;
     assert_handover_wait(&mut cluster, leaver, "no coordinator confirms");
     cluster.interceptor = Box::new(|_, _, _| true);
@@ -169,26 +156,14 @@ fn two_leavers_do_not_count_each_other_after_an_outage() {
     cluster.run_for(Duration::from_secs(7));
 
     let recipients = leavers.clone();
-    cluster.interceptor =
-        Box::new(move |_, recipient, message| !recipients.contains(&recipient) || !matches!(message, Message::Feed(_)));
+    cluster.interceptor = Box::new(move |_, recipient, message| {
+        !recipients.contains(&recipient) || !matches!(message, Message::Feed(_) | Message::Consensus(_))
+    });
     cluster.is_consensus_stopped = false;
     cluster.run_for(Duration::from_secs(10));
     cluster.interceptor = Box::new(|_, _, _| true);
     cluster.run_for(Duration::from_secs(30));
     assert!(leavers.iter().any(|index| cluster.nodes[*index].exit_reason.is_none()));
-}
-
-#[test]
-fn removal_waits_until_consensus_has_dropped_its_target() {
-    let mut cluster = form_cluster(4, LONG_TIMEOUT);
-    cluster.surveyed_voters = Some(cluster.list_voters());
-    cluster.stop_node(2);
-    cluster.run_for(Duration::from_secs(2));
-    submit_removal(&mut cluster, 0, 1);
-    cluster.run_for(Duration::from_secs(20));
-    assert_eq!(cluster.nodes[1].exit_reason, None);
-    cluster.surveyed_voters = None;
-    assert_exits(&mut cluster, &[1], ExitReason::Removed);
 }
 
 #[test]
@@ -233,8 +208,7 @@ fn removal_of_needed_voter_waits_for_successor_and_says_so() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: admission pauses after most voters have left")]
-fn known_issue_joiner_is_admitted_after_most_voters_have_left() {
+fn joiner_is_admitted_after_most_voters_have_left() {
     let mut cluster = form_cluster(7, LONG_TIMEOUT);
     let voters = cluster.list_voters();
     voters[3..].iter().for_each(|index| cluster.handle_input(*index, Input::Leave));
@@ -242,12 +216,11 @@ fn known_issue_joiner_is_admitted_after_most_voters_have_left() {
     cluster.stop_node(voters[2]);
     let joiner = cluster.invite_node(true);
     cluster.run_for(Duration::from_secs(40));
-    assert!(cluster.is_serving(joiner), "known issue: admission pauses after most voters have left");
+    assert!(cluster.is_serving(joiner));
 }
 
 #[test]
-#[should_panic(expected = "known issue: admission pauses after a voter and half of the witnesses have left")]
-fn known_issue_joiner_is_admitted_after_a_voter_and_half_of_the_witnesses_have_left() {
+fn joiner_is_admitted_after_a_voter_and_half_of_another_stage_have_left() {
     let mut config = create_config(2, 3);
     config.placement.formation_sizes = vec![5, 6];
     let mut cluster = TestCluster::form(config);
@@ -256,8 +229,5 @@ fn known_issue_joiner_is_admitted_after_a_voter_and_half_of_the_witnesses_have_l
     }
     let joiner = cluster.invite_node(true);
     cluster.run_for(Duration::from_secs(40));
-    assert!(
-        cluster.is_serving(joiner),
-        "known issue: admission pauses after a voter and half of the witnesses have left"
-    );
+    assert!(cluster.is_serving(joiner));
 }

@@ -1,13 +1,11 @@
-//! A node deletes nothing that its stored ledger names, and reports nothing that a restart could lose.
+//! A node deletes nothing that its stored ledger names.
 
 use std::time::Duration;
 
-use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
-use shapeshift_protocol::io::{ConsensusEvent, ExitReason, TICK_INTERVAL};
+use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, Entry};
-use shapeshift_protocol::message::FeedMessage;
-use shapeshift_protocol::{Input, Message, read_stored_ledger};
+use shapeshift_protocol::{Input, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 fn form_cluster() -> TestCluster {
@@ -52,33 +50,15 @@ fn skipped_entries_reach_the_disk_after_a_storage_backlog() {
 }
 
 #[test]
-fn confirmation_needs_a_strict_quorum_of_one_stage_or_a_majority_of_every_stage() {
-    let cases = [([0, 3, 3], true), ([1, 3, 0], true), ([1, 1, 1], true), ([1, 1, 2], false), ([1, 3, 3], false)];
+fn commit_needs_a_quorum_of_the_validators() {
+    let cases = [([0, 3, 0], true), ([2, 1, 0], true), ([1, 1, 1], true), ([1, 1, 2], false), ([0, 3, 3], false)];
     for (stopped_counts, expected) in cases {
         let mut cluster = form_cluster();
-        cluster.handle_input(0, Input::ConfirmLedger);
-        cluster.run_for(Duration::from_secs(1));
         for (stage_index, count) in stopped_counts.into_iter().enumerate() {
             cluster.list_replicas(stage_index).into_iter().rev().take(count).for_each(|index| cluster.stop_node(index));
         }
-        cluster.execute_action(0, FounderAction::Pause);
-        let ledger_index = cluster.ledger.index;
-        cluster.handle_input(0, Input::ConfirmLedger);
-        cluster.run_for(Duration::from_secs(5));
-        assert_eq!(cluster.get_status(0).confirmed_ledger_index >= ledger_index, expected, "{stopped_counts:?}");
+        assert_eq!(cluster.pass_read_barrier(0), expected, "{stopped_counts:?}");
     }
-}
-
-#[test]
-fn probe_waits_until_its_version_is_confirmed() {
-    let mut cluster = form_cluster();
-    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::Durable(_))));
-    cluster.handle_input(0, Input::Serving { request_id: 1, request: ServingRequest::Probe });
-    cluster.run_for(40 * TICK_INTERVAL);
-    assert!(cluster.responses.is_empty());
-    cluster.interceptor = Box::new(|_, _, _| true);
-    cluster.wait_until(|cluster| !cluster.responses.is_empty());
-    assert!(matches!(cluster.responses[&1][..], [ServingResponse::Scores(_)]));
 }
 
 #[test]

@@ -8,43 +8,12 @@ use shapeshift_protocol::inference::ServingRequest;
 use shapeshift_protocol::io::{ExitReason, Input, TICK_INTERVAL};
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::{
-    AdmissionStatus, Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError,
-    CertificateVerifier, ChangeAuthority, FounderAction, InvitationError, InvitationToken, Redemption, SignatureSet,
-    VOTER_SET_DOMAIN, VoterSet, VoterSetChange,
+    AdmissionStatus, Certificate, CertificateError, FounderAction, InvitationError, InvitationToken, Redemption,
 };
+use shapeshift_protocol::ledger::committee::Ratifications;
 use shapeshift_protocol::message::{AdmissionMessage, Audience, SeedMessage, ServingMessage, TransferMessage};
-use shapeshift_protocol::{Ledger, Message, PublicKey, SecretKey};
+use shapeshift_protocol::{Ledger, Message};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
-
-pub fn sign_by_all<T: serde::Serialize>(
-    voter_set: &VoterSet,
-    signers: &[SecretKey],
-    domain: &str,
-    value: &T,
-) -> SignatureSet {
-    let mut signatures = SignatureSet::default();
-    for signer in signers {
-        assert!(signatures.insert(&voter_set.voters, signer.get_public_key(), signer.sign(domain, value)));
-    }
-    signatures
-}
-
-fn create_certificate(
-    voter_set: &VoterSet,
-    signers: &[SecretKey],
-    identity: PublicKey,
-    stage_index: usize,
-    redemption: Redemption,
-) -> Certificate {
-    let root = Assignment { identity, stage_index, terms: redemption.terms }.get_digest();
-    let header = BatchHeader { run_id: voter_set.run_id, voter_set_index: voter_set.index, root };
-    let signatures = sign_by_all(voter_set, signers, BATCH_DOMAIN, &header);
-    Certificate {
-        stage_index,
-        redemption,
-        attestation: Attestation { voter_set_index: voter_set.index, proof: Vec::new(), signatures },
-    }
-}
 
 fn move_member(ledger: &mut Ledger, member_id: MemberId, stage_index: usize) {
     let member = ledger.members.get_mut(&member_id).unwrap();
@@ -65,37 +34,28 @@ pub fn has_rejection(cluster: &TestCluster, text: &str) -> bool {
 }
 
 #[test]
-fn certificate_needs_a_voter_majority_an_invitation_and_vetting_for_a_guarded_stage() {
+fn certificate_needs_a_ratification_an_invitation_and_vetting_for_a_guarded_stage() {
     let mut run = TestRun::new(create_config(8, 3), 0);
-    let mut ledger = Ledger::new(run.genesis.clone());
-    let (voter_set, identity) = (VoterSet::from_genesis(&run.genesis), run.create_key().get_public_key());
+    let [identity, other_identity] = [(); 2].map(|()| run.create_key().get_public_key());
     let open = run.invite_identity(identity, false).redeem(identity).unwrap();
+    let unrecorded = run.invite_identity(identity, false).redeem(identity).unwrap();
     let singly_vetted = run.create_invitation(Some(identity), DEFAULT_EXPIRY, 1).redeem(identity).unwrap();
-    let verify = |ledger: &Ledger, holder, certificate| {
-        CertificateVerifier::new(&run.genesis).verify(ledger, holder, &certificate)
+    let verify = |holder, [assigned_stage, stage_index]: [usize; 2], redemption: &Redemption, is_ratified: bool| {
+        let mut ledger = Ledger::new(run.genesis.clone());
+        let member_id = ledger.add_member(holder, assigned_stage, Vec::new());
+        let mut record = ledger.admission.records[&MemberId(0)].clone();
+        record.invitation = Some(open.terms);
+        ledger.admission.records.insert(member_id, record);
+        ledger.ratifications = Ratifications::new(&run.genesis.get_voter_keys(), member_id.0 + u32::from(is_ratified));
+        ledger.verify_certificate(member_id, &Certificate { stage_index, redemption: redemption.clone() })
     };
-    let certify = |signer_count, stage_index, redemption: &Redemption| {
-        create_certificate(&voter_set, &run.voters[..signer_count], identity, stage_index, redemption.clone())
-    };
-
-    assert_eq!(verify(&ledger, identity, certify(2, 4, &open)), Ok(()));
-    assert!(matches!(verify(&ledger, identity, certify(1, 4, &open)), Err(CertificateError::Unsigned(_))));
-    assert!(matches!(
-        verify(&ledger, identity, Certificate { stage_index: 5, ..certify(2, 4, &open) }),
-        Err(CertificateError::Unsigned(_))
-    ));
-    assert!(matches!(verify(&ledger, voter_set.voters[0], certify(2, 4, &open)), Err(CertificateError::Invitation(_))));
-    assert_eq!(verify(&ledger, identity, certify(3, 0, &open)), Err(CertificateError::Unvetted(0)));
-    assert!(matches!(verify(&ledger, identity, certify(3, 0, &singly_vetted)), Err(CertificateError::Invitation(_))));
-
-    // One voter writes a voter set of only itself into the ledger.
-    let byzantine_member = &run.voters[..1];
-    let toggled: Vec<_> = run.voters[1..].iter().map(SecretKey::get_public_key).collect();
-    let forged_set = voter_set.derive_next(&toggled);
-    let authority = ChangeAuthority::Voters(sign_by_all(&voter_set, byzantine_member, VOTER_SET_DOMAIN, &forged_set));
-    ledger.admission.voter_set_changes.push(VoterSetChange { toggled, authority });
-    let certificate = create_certificate(&forged_set, byzantine_member, identity, 4, open);
-    assert_eq!(verify(&ledger, identity, certificate), Err(CertificateError::UnknownVoterSet(1)));
+    assert_eq!(verify(identity, [4, 4], &open, true), Ok(()));
+    assert_eq!(verify(identity, [4, 4], &open, false), Err(CertificateError::Unratified));
+    assert_eq!(verify(identity, [4, 4], &unrecorded, true), Err(CertificateError::Unratified));
+    assert_eq!(verify(identity, [4, 5], &open, true), Err(CertificateError::WrongStage(5)));
+    assert!(matches!(verify(other_identity, [4, 4], &open, true), Err(CertificateError::Invitation(_))));
+    assert_eq!(verify(identity, [0, 0], &open, true), Err(CertificateError::Unvetted(0)));
+    assert!(matches!(verify(identity, [0, 0], &singly_vetted, true), Err(CertificateError::Invitation(_))));
 }
 
 #[test]
@@ -237,24 +197,26 @@ fn forged_certificate_is_refused_by_every_sender() {
     let mut cluster = TestCluster::form(create_config(4, 3));
     let key = cluster.run.create_key();
     let identity = key.get_public_key();
-    let invitation = cluster.run.invite_identity(identity, false);
+    let invitation = cluster.run.create_invitation(None, DEFAULT_EXPIRY, 0);
     let redemption = invitation.redeem(identity).unwrap();
     let colluder = cluster.add_node(key, Some(invitation));
     cluster.stop_node(colluder);
     cluster.forge_ledger(|ledger| {
         let member_id = ledger.add_member(identity, 2, Vec::new());
-        let record = ledger.admission.records[&MemberId(0)].clone();
+        let mut record = ledger.admission.records[&MemberId(0)].clone();
+        record.invitation = Some(redemption.terms);
         ledger.admission.records.insert(member_id, record);
+        // Even all validators together cannot replace the founders' signature.
+        ledger.ratifications = Ratifications::new(&ledger.genesis.get_voter_keys(), member_id.0 + 1);
     });
     request_state(&mut cluster, colluder, 2);
-    let certificate =
-        create_certificate(&cluster.ledger.admission.voter_set, &cluster.run.voters[..1], identity, 2, redemption);
+    let certificate = Certificate { stage_index: 2, redemption };
     for source in cluster.list_replicas(2) {
         cluster.inject_message(colluder, source, AdmissionMessage::Certificate(Box::new(certificate.clone())));
     }
     cluster.run_for(Duration::from_secs(1));
     for source in cluster.list_replicas(2) {
-        assert!(cluster.nodes[source].rejections.iter().any(|reason| reason.contains("lacks a majority of voters")));
+        assert!(cluster.nodes[source].rejections.iter().any(|reason| reason.contains("too few founder signatures")));
     }
     assert!(cluster.nodes[colluder].restricted_counts.is_empty());
 }

@@ -10,7 +10,6 @@ use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, R
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::confirmation::confirm_ledger;
 use super::recovery::{carries_ledger, submit_recovery, wait_for_refusal};
 
 pub fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
@@ -58,7 +57,7 @@ fn recovery_is_refused_if_only_the_other_history_may_be_confirmed() {
     let old_disk = cluster.read_disk(witnesses[2]);
     split_history(&mut cluster);
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 
     // Three of five witnesses have confirmed the entry, and one of them gets an old disk.
     voters.iter().filter(|index| **index != 2).chain(&witnesses[2..]).for_each(|index| cluster.stop_node(*index));
@@ -80,7 +79,7 @@ fn recovery_of_the_confirmed_history_needs_no_ledger_of_the_other() {
     cluster.run_for(Duration::from_secs(2));
     split_history(&mut cluster);
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 
     cluster.list_replicas(1)[1..].iter().chain(&[1]).for_each(|index| cluster.stop_node(*index));
     cluster.is_consensus_stopped = true;
@@ -189,7 +188,7 @@ fn member_that_has_missed_a_recovery_waits_for_it_after_the_document_of_another(
     let majority_ledger = cluster.ledger.clone();
     cluster.partition = (0..6).filter(|index| !minority.contains(index)).collect();
     recover_with_voter(&mut cluster, 2, 1);
-    assert!(confirm_ledger(&mut cluster, 2));
+    assert!(cluster.pass_read_barrier(2));
 
     cluster.restart_node(newcomer);
     cluster.wait_until(|cluster| cluster.read_disk(newcomer).logs.contains_key("promise.log"));

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-use shapeshift_protocol::encoding::decode_versioned;
 use shapeshift_protocol::ledger::Refusal;
 use shapeshift_protocol::ledger::admission::{
-    AdmissionRefusal, Certificate, CertificateVerifier, FounderAction, InvitationToken, Proposal, ProposalTerms,
+    AdmissionRefusal, FounderAction, InvitationToken, Proposal, ProposalTerms,
 };
 use shapeshift_protocol::{Input, Ledger};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
@@ -100,36 +99,10 @@ fn recovery_keeps_the_newest_witnessed_save_and_admits_new_voters() {
 
     let successors = [(); 2].map(|()| cluster.invite_node(true));
     cluster.wait_until(|cluster| {
-        successors.iter().all(|index| cluster.is_serving(*index)) && cluster.ledger.admission.get_voters().len() == 3
+        successors.iter().all(|index| cluster.is_serving(*index)) && cluster.list_voters().len() == 3
     });
     cluster.execute_action(5, FounderAction::Resume);
     cluster.wait_for_steps(2);
-}
-
-#[test]
-fn member_replaces_a_certificate_whose_voter_set_a_recovery_has_abandoned() {
-    let mut cluster = TestCluster::form(create_config(2, 4));
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-    let (witnesses, set_index) = (cluster.list_replicas(1), cluster.ledger.admission.voter_set.index);
-    let (member, identity) = (witnesses[1], cluster.nodes[witnesses[1]].identity);
-    let has_valid_certificate = |cluster: &TestCluster| {
-        cluster.read_disk(member).logs.get("certificate.log").is_some_and(|records| {
-            let certificate: Certificate = decode_versioned(&records[0]).unwrap();
-            CertificateVerifier::new(&cluster.ledger.genesis).verify(&cluster.ledger, identity, &certificate).is_ok()
-        })
-    };
-    cluster.partition = [0, witnesses[0]].into();
-    cluster.wait_until(|cluster| cluster.ledger.admission.voter_set.index > set_index);
-    cluster.stop_node(member);
-    cluster.edit_disk(member, |disk| _ = disk.logs.remove("certificate.log"));
-    cluster.restart_node(member);
-    cluster.wait_until(has_valid_certificate);
-
-    cluster.execute_action(0, FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true));
-    assert!(!has_valid_certificate(&cluster));
-    cluster.partition.clear();
-    cluster.wait_until(has_valid_certificate);
 }
 
 proptest! {

@@ -13,7 +13,7 @@ fn formation_gives_each_stage_its_configured_size_without_rejections() {
     config.placement.formation_sizes = vec![5, 2, 6, 3, 4];
     let mut cluster = TestCluster::form(config);
     assert_eq!(cluster.ledger.replicas.iter().map(BTreeSet::len).collect::<Vec<_>>(), [5, 2, 6, 3, 4]);
-    cluster.wait_until(|cluster| cluster.ledger.admission.get_voters().len() == 5);
+    cluster.wait_until(|cluster| cluster.ledger.ratifications.get_committee().get_validators().len() == 16);
     assert!(cluster.nodes.iter().all(|node| node.rejections.is_empty()));
     let open_member = cluster.invite_node(false);
     cluster.wait_until(|cluster| cluster.is_serving(open_member));
@@ -99,7 +99,7 @@ fn joining_continues_after_every_first_voter_is_replaced() {
         cluster.wait_until(|cluster| !cluster.ledger.is_available(cluster.get_member_id(first_voter).unwrap()));
         let successor = cluster.invite_node(true);
         cluster.wait_until(|cluster| {
-            let voters = cluster.ledger.admission.get_voters();
+            let voters = Vec::from_iter(cluster.list_voters().into_iter().map(|index| cluster.nodes[index].identity));
             voters.contains(&cluster.nodes[successor].identity)
                 && !voters.contains(&cluster.nodes[first_voter].identity)
         });

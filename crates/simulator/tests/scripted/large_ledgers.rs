@@ -46,7 +46,7 @@ fn get_chunk_bytes(message: &mut Message) -> Option<&mut bytes::Bytes> {
 
 /// Returns a run with `departed_count` inactive members, and the node of its first voter.
 fn create_aged_run(departed_count: u32) -> (Ledger, Node) {
-    let LedgerDriver { run, mut ledger } = LedgerDriver::form(create_config(3, 3), 0);
+    let LedgerDriver { run, mut ledger, .. } = LedgerDriver::form(create_config(3, 3), 0);
     for member in ledger.members.values_mut() {
         // Only a registration changes a member's addresses.
         (member.addresses, member.registration_count) = (vec!["127.0.0.1:7000".to_owned()], 1);

@@ -1,6 +1,6 @@
 //! Drives a ledger with real commands but without nodes, so that runs of 640 members take milliseconds an epoch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use shapeshift_protocol::encoding::encode_versioned;
@@ -8,8 +8,9 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::ledger::admission::{
     AdmissionCommand, AdmissionStatus, Candidate, DrawVote, InvitationTerms, InvitationToken, MachineClaim,
-    SignatureSet, compute_commitment,
+    compute_commitment,
 };
+use shapeshift_protocol::ledger::committee::Ratifications;
 use shapeshift_protocol::ledger::{Command, MemberId, Save, StageSave};
 use shapeshift_protocol::version::{Digest, Position};
 use shapeshift_protocol::{Ledger, PublicKey, RunConfig};
@@ -18,6 +19,7 @@ use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestRun};
 pub struct LedgerDriver {
     pub run: TestRun,
     pub ledger: Ledger,
+    keys: BTreeMap<PublicKey, SecretKey>,
 }
 
 impl LedgerDriver {
@@ -34,7 +36,8 @@ impl LedgerDriver {
         create_claim: impl FnMut(usize) -> MachineClaim,
     ) -> Self {
         let run = TestRun::new(config, seed);
-        let mut driver = Self { ledger: Ledger::new(run.genesis.clone()), run };
+        let keys = run.voters.iter().map(|key| (key.get_public_key(), key.clone())).collect();
+        let mut driver = Self { ledger: Ledger::new(run.genesis.clone()), run, keys };
         let claims = (0..driver.run.count_formation_volunteers()).map(create_claim);
         for volunteers in claims.map(|claim| (true, claim)).collect::<Vec<_>>().chunks(draw_size) {
             driver.admit_machines(volunteers);
@@ -48,6 +51,16 @@ impl LedgerDriver {
         for (command, result) in self.ledger.apply_entry(self.ledger.index + 1, &encode_versioned(&commands)).unwrap() {
             assert_eq!(result, Ok(()), "{command:?}");
         }
+        // The validators' signatures would take most of the time.
+        let member_count = self.ledger.members.len() as u32;
+        self.ledger.ratifications = Ratifications::new(&self.run.genesis.get_voter_keys(), member_count);
+    }
+
+    fn create_identity(&mut self) -> PublicKey {
+        let key = self.run.create_key();
+        let identity = key.get_public_key();
+        self.keys.insert(identity, key);
+        identity
     }
 
     /// Enqueues one new identity for each entry of `vetted_flags`, and returns those that receive a stage.
@@ -59,7 +72,7 @@ impl LedgerDriver {
 
     /// Like [`Self::admit_identities`], with a claim beside each flag.
     pub fn admit_machines(&mut self, machines: &[(bool, MachineClaim)]) -> Vec<MemberId> {
-        let identities: Vec<_> = machines.iter().map(|_| PublicKey(self.run.rng.random())).collect();
+        let identities: Vec<_> = machines.iter().map(|_| self.create_identity()).collect();
         let candidates = identities.iter().zip(machines).map(|(&key, &(is_vetted, claim))| Candidate {
             claim,
             contact: Contact { public_key: key, addresses: Vec::new() },
@@ -74,7 +87,7 @@ impl LedgerDriver {
     /// Enqueues one new identity for each of `tokens`, and returns those that receive a stage.
     pub fn admit_bearers(&mut self, tokens: &[InvitationToken]) -> Vec<MemberId> {
         let candidates = Vec::from_iter(tokens.iter().map(|token| Candidate {
-            contact: Contact { public_key: PublicKey(self.run.rng.random()), addresses: Vec::new() },
+            contact: Contact { public_key: self.create_identity(), addresses: Vec::new() },
             terms: token.get_terms(),
             claim: Default::default(),
         }));
@@ -82,15 +95,18 @@ impl LedgerDriver {
         candidates.iter().filter_map(|candidate| self.ledger.find_member_id(&candidate.contact.public_key)).collect()
     }
 
-    /// Runs a draw in which two voters contribute, with clocks that show `unix_times`.
+    /// Runs a draw in which a majority of the validators contributes, with clocks that show `unix_times` in turn.
     pub fn draw_candidates(&mut self, candidates: Vec<Candidate>, unix_times: [u64; 2]) {
-        let (round, secrets) = (self.ledger.admission.draw.round, self.run.rng.random::<[[u8; 32]; 2]>());
+        let (ledger, round) = (&self.ledger, self.ledger.admission.draw.round);
+        let secrets = Vec::from_iter((0..ledger.get_draw_majority_size()).map(|_| self.run.rng.random()));
+        let keys =
+            ledger.list_validators().filter_map(|member_id| self.keys.get(&ledger.members[&member_id].public_key));
         let mut commands = vec![AdmissionCommand::Enqueue(candidates)];
-        for ((voter, secret), unix_time) in self.run.voters.iter().zip(&secrets).zip(unix_times) {
+        for ((key, secret), unix_time) in keys.zip(&secrets).zip(unix_times.into_iter().cycle()) {
             let vote = DrawVote::Commit { commitment: compute_commitment(secret), unix_time };
-            commands.push(AdmissionCommand::sign_vote(&self.ledger, vote, voter));
+            commands.push(AdmissionCommand::sign_vote(ledger, vote, key));
         }
-        commands.extend(secrets.map(|secret| AdmissionCommand::Reveal { round, secret }));
+        commands.extend(secrets.into_iter().map(|secret| AdmissionCommand::Reveal { round, secret }));
         self.commit_commands(commands.into_iter().map(Command::from).collect());
     }
 
@@ -103,8 +119,6 @@ impl LedgerDriver {
         {
             stages[member.stage_index].insert(*member_id);
         }
-        let genesis_voters = ledger.admission.voter_set.clone();
-        self.sign_voter_set(&stages[0]);
         let (ledger, mut commands) = (&self.ledger, Vec::new());
         for (stage_index, replicas) in stages.into_iter().enumerate() {
             let promoted: Vec<_> =
@@ -122,19 +136,6 @@ impl LedgerDriver {
         }
         commands.extend(leavers.iter().map(|member_id| AdmissionCommand::ExpireLearner(*member_id).into()));
         self.commit_commands(commands);
-        // Later draws need votes, and only the genesis voters have secret keys.
-        self.ledger.admission.voter_set = genesis_voters;
-    }
-
-    /// Records that every voter has signed `replicas` as stage 0. The driver's identities have no secret keys.
-    fn sign_voter_set(&mut self, replicas: &BTreeSet<MemberId>) {
-        let admission = &self.ledger.admission;
-        let mut signatures = SignatureSet::default();
-        for voter in &admission.voter_set.voters {
-            // The ledger counts collected signatures without checking them again, so any signature will do.
-            signatures.insert(&admission.voter_set.voters, *voter, SecretKey::from_bytes([0; 32]).sign("test", &()));
-        }
-        self.ledger.admission.pending_change = (self.ledger.get_toggled_voters(replicas), signatures);
     }
 
     pub fn commit_rotation(&mut self) {

@@ -387,20 +387,6 @@ fn send_no_second_stage_under_forged_ledger() {
     }
 }
 
-/// A Byzantine coordinator lists its operator's machines as operators of their own.
-#[test]
-fn sign_no_voter_set_with_two_machines_of_one_operator() {
-    let mut cluster = TestCluster::form(create_config(3, 3));
-    let [sibling] = add_siblings(&mut cluster, 0);
-    let member_id = cluster.get_member_id(sibling).unwrap();
-    cluster.forge_ledger(|ledger| {
-        ledger.admission.records.get_mut(&member_id).unwrap().invitation.as_mut().unwrap().delegation = None;
-    });
-    assert_eq!(cluster.ledger.get_voter_set_difference(), [cluster.nodes[sibling].identity]);
-    cluster.run_for(Duration::from_secs(10));
-    assert_eq!(cluster.ledger.admission.get_voters(), cluster.run.genesis.get_voter_keys());
-}
-
 #[test]
 fn refuse_new_invitation_of_machine_revoked_by_its_first_one() {
     let mut cluster = TestCluster::form(create_config(3, 3));

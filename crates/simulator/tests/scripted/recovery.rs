@@ -12,7 +12,6 @@ use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage
 use shapeshift_protocol::{Input, Ledger, Message, PublicKey, StoredContents};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::confirmation::confirm_ledger;
 use super::ledger_driver::LedgerDriver;
 
 pub fn holds_saved_version(cluster: &TestCluster, index: usize) -> bool {
@@ -157,7 +156,7 @@ fn recovery_activates_an_evicted_voter() {
 fn recovery_refuses_open_and_removed_members_and_those_of_other_stages() {
     let mut driver = LedgerDriver::form(create_config(3, 4), 1);
     let open_member = driver.admit_identities(&[false])[0];
-    let LedgerDriver { mut run, mut ledger } = driver;
+    let LedgerDriver { mut run, mut ledger, .. } = driver;
     let [removed_member, last_stage_member] = [0, 2].map(|stage_index| *ledger.replicas[stage_index].last().unwrap());
     let removal = FounderAction::RemoveIdentity(ledger.members[&removed_member].public_key);
     ledger.execute_proposal(&run.create_proposal(removal, 2), 0).unwrap();
@@ -331,13 +330,13 @@ fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
         (1..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
         cluster.wait_until(|cluster| cluster.get_status(1).is_registered);
         cluster.execute_action(1, FounderAction::Resume);
-        assert!(!confirm_ledger(&mut cluster, 1), "{replica_count} voters");
+        assert!(!cluster.pass_read_barrier(1), "{replica_count} voters");
         assert_eq!(cluster.ledger.get_saved_position(), saved_position);
 
         cluster.restart_node(0);
         cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
         assert!(has_superseded_ledger(&cluster, 1) && !has_superseded_ledger(&cluster, 0));
-        assert!(confirm_ledger(&mut cluster, 1));
+        assert!(cluster.pass_read_barrier(1));
     }
 }
 
@@ -405,7 +404,7 @@ fn confirm_in_ended_generation(
     cluster.wait_until(|cluster| cluster.get_status(index).is_registered);
     cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
     assert_eq!(cluster.ledger.get_generation_number(), 0);
-    let is_confirmed = confirm_ledger(cluster, 1);
+    let is_confirmed = cluster.pass_read_barrier(1);
     assert!(is_confirmed || cluster.get_status(1).wait_reasons.join("; ").contains("has forgotten a recovery"));
     is_confirmed
 }
@@ -419,7 +418,7 @@ fn ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise() {
         cluster.partition = stale_nodes.into();
         let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(index));
         recover_run(&mut cluster, 0);
-        assert!(confirm_ledger(&mut cluster, 0));
+        assert!(cluster.pass_read_barrier(0));
         let is_confirmed = confirm_in_ended_generation(&mut cluster, old_ledger, (index, old_disk), &stale_nodes);
         assert!(!is_confirmed, "the old disk is in stage {stage_index}");
     }
@@ -433,7 +432,7 @@ fn recovery_is_refused_if_a_registered_witness_may_have_lost_its_promise() {
         cluster.partition = [1, 2, stale].into();
         let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(restored));
         recover_run(&mut cluster, 0);
-        assert!(confirm_ledger(&mut cluster, 0));
+        assert!(cluster.pass_read_barrier(0));
         assert!(!confirm_in_ended_generation(&mut cluster, old_ledger, (restored, old_disk), &[1, 2, stale]));
         if is_holder_evicted {
             let settings = [("membership.eviction_timeout".to_owned(), "4s".to_owned())].into();
@@ -465,7 +464,7 @@ fn restart_all_voters_and_bare_majorities() -> (TestCluster, [usize; 2]) {
 fn known_issue_all_voters_and_bare_majorities_confirm_after_a_restart_of_every_node() {
     let (mut cluster, _) = restart_all_voters_and_bare_majorities();
     assert!(
-        confirm_ledger(&mut cluster, 0),
+        cluster.pass_read_barrier(0),
         "known issue: restarted voters and bare majorities cannot rule out a recovery"
     );
 }
@@ -477,7 +476,7 @@ fn ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage() 
     cluster.partition = [1, 2, stale].into();
     let (old_ledger, old_disks) = (cluster.ledger.clone(), [0, restored].map(|it| (it, cluster.read_disk(it))));
     recover_run(&mut cluster, 0);
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 
     (0..6).for_each(|index| cluster.stop_node(index));
     old_disks.into_iter().for_each(|(index, old_disk)| cluster.edit_disk(index, |contents| *contents = old_disk));
@@ -485,7 +484,7 @@ fn ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage() 
     (cluster.ledger, cluster.leader) = (old_ledger, None);
     (0..6).filter(|index| *index != holder).for_each(|index| cluster.restart_node(index));
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
-    assert!(!confirm_ledger(&mut cluster, 0));
+    assert!(!cluster.pass_read_barrier(0));
 }
 
 /// Restarts voter 0 and the first replica of stage 1, and stops the last one. Returns whether the run confirms an entry.
@@ -495,7 +494,7 @@ fn confirm_after_two_restarts_and_a_crash(cluster: &mut TestCluster) -> bool {
     cluster.stop_node(absent);
     cluster.execute_action(1, FounderAction::Resume);
     cluster.wait_for_steps(3);
-    let is_confirmed = confirm_ledger(cluster, 1);
+    let is_confirmed = cluster.pass_read_barrier(1);
     assert!(is_confirmed || cluster.get_status(1).wait_reasons.join("; ").contains("has forgotten a recovery"));
     is_confirmed
 }
@@ -521,7 +520,7 @@ fn ended_generation_confirms_nothing_after_two_restarts_and_a_crash() {
     cluster.wait_until(|cluster| is_loss_refused(cluster, 0) || cluster.ledger.get_generation_number() == 1);
     assert!(!is_loss_refused(&cluster, 0));
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 
     for (index, old_disk) in old_disks {
         cluster.stop_node(index);
@@ -538,7 +537,7 @@ fn ended_generation_confirms_nothing_after_two_restarts_and_a_crash() {
 fn each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm() {
     for remedy in ["start", "propose remove", "propose recover"] {
         let (mut cluster, absent) = restart_all_voters_and_bare_majorities();
-        assert!(!confirm_ledger(&mut cluster, 0));
+        assert!(!cluster.pass_read_barrier(0));
         let identities = absent.map(|index| cluster.nodes[index].identity);
         let running = Vec::from_iter((0..9).filter(|index| !absent.contains(index)));
         for index in &running {
@@ -554,7 +553,7 @@ fn each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm()
                 cluster.execute_action(0, FounderAction::create_recovery(1, voters, true));
             }
         }
-        assert!(running.iter().all(|index| confirm_ledger(&mut cluster, *index)), "remedy={remedy}");
+        assert!(running.iter().all(|index| cluster.pass_read_barrier(*index)), "remedy={remedy}");
         cluster.execute_action(0, FounderAction::Resume);
         cluster.wait_until(|cluster| running.iter().all(|index| cluster.get_status(*index).wait_reasons.is_empty()));
     }
@@ -566,16 +565,15 @@ fn sole_survivors_confirm_after_the_lost_nodes_have_returned_together() {
     let lost = [&[1, 2], &cluster.list_replicas(1)[1..]].concat();
     lost.iter().for_each(|index| cluster.stop_node(*index));
     recover_accepting_loss(&mut cluster, 0);
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 
     // The survivors' sets stay unretired, and the returning nodes unverified, until all have joined.
-    cluster.interceptor =
-        Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::DurabilityRequest(_))));
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::ForkNotice { .. })));
     cluster.execute_action(0, FounderAction::Resume);
     lost.iter().for_each(|index| cluster.restart_node(*index));
     cluster.wait_until(|cluster| lost.iter().all(|index| cluster.is_serving(*index)));
     cluster.interceptor = Box::new(|_, _, _| true);
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 }
 
 #[test]
@@ -588,7 +586,7 @@ fn replicas_that_restart_one_at_a_time_still_confirm_as_bare_majorities() {
     }
     (0..2).for_each(|stage_index| cluster.stop_node(cluster.list_replicas(stage_index)[2]));
     cluster.execute_action(0, FounderAction::Resume);
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
 }
 
 /// Returns a run with bare majorities in which one witness has restarted, and the absent witness.
@@ -608,24 +606,9 @@ fn restart_witness_of_bare_majority() -> (TestCluster, usize) {
 fn known_issue_bare_majorities_confirm_after_a_restart_of_a_witness() {
     let (mut cluster, _) = restart_witness_of_bare_majority();
     assert!(
-        confirm_ledger(&mut cluster, 0),
+        cluster.pass_read_barrier(0),
         "known issue: bare majorities with a restarted witness cannot rule out a recovery"
     );
-}
-
-#[test]
-fn wait_for_a_verified_quorum_ends_when_an_absent_witness_returns() {
-    let (mut cluster, absent) = restart_witness_of_bare_majority();
-    cluster.execute_action(0, FounderAction::Pause);
-    let has_wait_reason =
-        |cluster: &TestCluster| cluster.get_status(0).wait_reasons.join("; ").contains("has forgotten a recovery");
-    cluster.handle_input(0, Input::ConfirmLedger);
-    cluster.wait_until(has_wait_reason);
-    // The requested round ends without a result.
-    cluster.run_for(Duration::from_secs(30));
-    cluster.restart_node(absent);
-    cluster.wait_until(|cluster| !has_wait_reason(cluster));
-    assert!(confirm_ledger(&mut cluster, 0));
 }
 
 #[test]
@@ -644,9 +627,9 @@ fn recovery_is_confirmed_only_once_other_stages_have_its_ledger() {
         cluster.interceptor = Box::new(|_, recipient, message| recipient < 3 || !matches!(message, Message::Feed(_)));
         submit_recovery(&mut cluster, voters);
         cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
-        assert!(!confirm_ledger(&mut cluster, 0), "{voters:?}");
+        assert!(!cluster.pass_read_barrier(0), "{voters:?}");
         cluster.interceptor = Box::new(|_, _, _| true);
-        assert!(confirm_ledger(&mut cluster, 0), "{voters:?}");
+        assert!(cluster.pass_read_barrier(0), "{voters:?}");
     }
 }
 
@@ -680,7 +663,7 @@ fn confirm_entry_without_minority(cluster: &mut TestCluster) -> Vec<usize> {
     let witnesses = cluster.list_replicas(1);
     cluster.partition = [0, witnesses[0]].into();
     cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
-    assert!(confirm_ledger(cluster, 1));
+    assert!(cluster.pass_read_barrier(1));
     witnesses
 }
 
@@ -766,7 +749,7 @@ fn recovery_that_accepts_a_loss_supersedes_confirmed_entries() {
 #[test]
 fn signatures_of_a_recovery_do_not_cover_the_acceptance_of_a_loss() {
     let mut driver = LedgerDriver::form(create_config(2, 3), 1);
-    let voters = Vec::from_iter(driver.ledger.admission.get_voters().iter().copied());
+    let voters = Vec::from_iter(driver.ledger.get_voter_ids().map(|id| driver.ledger.members[&id].public_key));
     let mut proposal = driver.run.create_proposal(FounderAction::create_recovery(1, voters.clone(), false), 2);
     assert!(proposal.verify_signatures(&driver.ledger.genesis).is_ok());
     proposal.terms.action = FounderAction::create_recovery(1, voters, true);

@@ -9,7 +9,6 @@ use shapeshift_protocol::message::AdmissionMessage;
 use shapeshift_protocol::{Input, Message, PublicKey};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
 
-use super::confirmation::confirm_ledger;
 use super::holders::{assert_handover_wait, leave_run};
 
 fn replace_contacts_with_absent_one(cluster: &mut TestCluster, index: usize) {
@@ -101,7 +100,7 @@ fn member_with_a_new_invitation_is_a_witness_of_its_stored_ledger() {
     let witnesses = cluster.list_replicas(1);
     cluster.partition = [0, witnesses[0]].into();
     cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
-    assert!(confirm_ledger(&mut cluster, 1));
+    assert!(cluster.pass_read_barrier(1));
     [1, 2, witnesses[1], witnesses[2]].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.partition.clear();
 

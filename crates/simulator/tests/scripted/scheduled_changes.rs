@@ -94,7 +94,7 @@ fn each_version_keeps_the_rope_theta_of_its_step() {
 
 #[test]
 fn every_step_of_the_schedule_must_have_valid_settings() {
-    let LedgerDriver { mut run, mut ledger } = LedgerDriver::form(create_config(3, 3), 1);
+    let LedgerDriver { mut run, mut ledger, .. } = LedgerDriver::form(create_config(3, 3), 1);
     for (first_step, settings, expected_error) in [
         (Some(20), "model.sequence_length=8", None),
         (Some(10), "training.batch_tokens=28", Some("from step 20, training.batch_tokens is 28")),
@@ -126,7 +126,7 @@ fn every_step_of_the_schedule_must_have_valid_settings() {
 fn mixture_reads_each_sequence_of_each_dataset_once() {
     let mut config = create_config(3, 3);
     config.training.microbatch_sequences = 4;
-    let LedgerDriver { mut run, mut ledger } = LedgerDriver::form(config, 1);
+    let LedgerDriver { mut run, mut ledger, .. } = LedgerDriver::form(config, 1);
     let mixture = Some(Mixture(vec![(Digest([1; 32]), 7), (Digest([2; 32]), 3)]));
     let action = FounderAction::ScheduleChange(ScheduledChange { mixture, ..Default::default() });
     ledger.execute_proposal(&run.create_proposal(action, 2), 0).unwrap();

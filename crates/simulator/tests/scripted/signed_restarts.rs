@@ -10,7 +10,6 @@ use shapeshift_protocol::status::LedgerQueryResult;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
 
-use super::confirmation::confirm_ledger;
 use super::forks::split_history;
 use super::recovery::{create_paused_cluster, get_generation_number, has_superseded_ledger, wait_for_refusal};
 
@@ -150,7 +149,7 @@ fn interrupt_restart(cluster: &mut TestCluster) -> usize {
     cluster.stop_node(RECOVERY_VOTER);
     cluster.partition.clear();
     cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
-    assert!(confirm_ledger(cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
     witness
 }
 
@@ -177,7 +176,7 @@ fn later_generation_supersedes_a_restart_whose_first_voter_has_crashed() {
         cluster.wait_until(|cluster| (0..6).all(|index| cluster.is_serving(index)));
         cluster.wait_for_steps(2);
         assert_eq!(cluster.ledger.total_steps, EXTENDED_STEP_COUNT);
-        assert!(has_superseded_ledger(&cluster, RECOVERY_VOTER) && confirm_ledger(&mut cluster, RECOVERY_VOTER));
+        assert!(has_superseded_ledger(&cluster, RECOVERY_VOTER) && cluster.pass_read_barrier(RECOVERY_VOTER));
     }
 }
 
@@ -194,7 +193,7 @@ fn two_documents_of_one_generation_halt_every_node_until_the_founders_choose() {
         cluster.wait_until(|cluster| get_generation_number(cluster, 0) == 1);
         cluster.ledger = cluster.get_process(0).unwrap().get_ledger().unwrap().clone();
         (cluster.term, cluster.leader, cluster.is_generation_pinned) = (cluster.ledger.index, None, false);
-        assert!(confirm_ledger(&mut cluster, 0));
+        assert!(cluster.pass_read_barrier(0));
 
         cluster.partition.clear();
         cluster.wait_until(|cluster| (0..6).all(|index| is_halted(cluster, index)));
@@ -228,7 +227,7 @@ fn follow_interrupted_restart(fault: HolderFault) -> (TestCluster, u64) {
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
     let confirmed_step = cluster.ledger.get_saved_step();
-    assert!(confirm_ledger(&mut cluster, 0));
+    assert!(cluster.pass_read_barrier(0));
     match fault {
         HolderFault::None | HolderFault::Crash => {}
         HolderFault::EmptyDisk => cluster.wipe_disk(holder),
@@ -275,7 +274,7 @@ fn restart_that_accepts_no_loss_leaves_no_later_save_to_replace() {
     cluster.stop_node(RECOVERY_VOTER);
     cluster.partition.clear();
     cluster.run_for(Duration::from_secs(60));
-    assert!(!confirm_ledger(&mut cluster, 0));
+    assert!(!cluster.pass_read_barrier(0));
     assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.get_saved_step()), (0, saved_step));
 
     cluster.is_generation_pinned = false;
@@ -305,7 +304,7 @@ fn founders_return_to_the_history_that_a_restart_without_holders_has_replaced() 
         assert!(cluster.ledger.get_saved_step() >= confirmed_step, "restarts_nodes={restarts_nodes}");
         assert_eq!(cluster.ledger.total_steps, EXTENDED_STEP_COUNT);
         cluster.wait_for_steps(3);
-        assert!(confirm_ledger(&mut cluster, 1));
+        assert!(cluster.pass_read_barrier(1));
         // The proposals that generation 1 had lost are in effect again.
         assert!(!cluster.get_status(0).warnings.concat().contains("--id"), "{:?}", cluster.get_status(0).warnings);
     }
@@ -432,11 +431,11 @@ fn recover_from_checkpoint_of_lost_replicas() -> TestCluster {
 #[test]
 fn recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
     let mut cluster = recover_from_checkpoint_of_lost_replicas();
-    assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
+    assert!(cluster.pass_read_barrier(RECOVERY_VOTER));
     cluster.execute_action(RECOVERY_VOTER, FounderAction::RollBack { step: 50, skipped_step_count: 0 });
     (0..4).for_each(|_| _ = cluster.invite_node(true));
     cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == 50);
-    assert!(confirm_ledger(&mut cluster, RECOVERY_VOTER));
+    assert!(cluster.pass_read_barrier(RECOVERY_VOTER));
 }
 
 #[test]

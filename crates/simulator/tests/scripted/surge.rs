@@ -104,7 +104,7 @@ fn few_replicas_of_a_stage_report_while_its_connections_are_slow_after_a_restart
 #[test]
 fn restart_costs_few_ledger_bytes_and_voters_receive_no_second_copy() {
     let mut cluster = TestCluster::form(create_config(3, 16));
-    cluster.wait_until(|cluster| cluster.ledger.admission.get_voters().len() == 16);
+    cluster.wait_until(|cluster| cluster.ledger.ratifications.get_committee().get_validators().len() == 48);
     let recording = record_messages(&mut cluster, |_, _, _| true);
     (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
     cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));

@@ -1,14 +1,12 @@
 //! The charges of delivered answers that cannot commit at once.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use serde::{Deserialize, Serialize};
 use shapeshift_protocol::Input;
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::serving::Settlement;
-use shapeshift_protocol::message::{AdmissionMessage, FeedMessage, Message, ServingMessage};
+use shapeshift_protocol::message::{AdmissionMessage, ServingMessage};
 
 use super::*;
 
@@ -91,32 +89,6 @@ fn delivered_answer_is_charged_after_loss_of_gateway() {
         cluster.run_for(Duration::from_secs(5));
         assert_eq!(cluster.get_token_counts(), (60, 0), "are_peers_restarted={are_peers_restarted}");
     }
-}
-
-#[test]
-fn gateway_without_a_recent_confirmation_does_not_answer() {
-    let mut cluster = Cluster::new(ServingConfig::default());
-    cluster.add_account("alice", None);
-    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
-    cluster.wait_for_answer(request_id);
-    cluster.finish_request(1, request_id, 10);
-    let drops_confirmations = Arc::new(AtomicBool::new(true));
-    let is_dropping = Arc::clone(&drops_confirmations);
-    let mut interceptor = std::mem::replace(&mut cluster.interceptor, Box::new(|_, _, _| true));
-    cluster.interceptor = Box::new(move |sender, recipient, message| {
-        !(is_dropping.load(Ordering::Relaxed) && matches!(message, Message::Feed(FeedMessage::DurabilityRequest(_))))
-            && interceptor(sender, recipient, message)
-    });
-    cluster.run_for(Duration::from_secs(10));
-    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
-    cluster.wait_for_last_response(request_id);
-    let expected = ServingError::UnconfirmedLedger { timeout: ServingConfig::default().progress_timeout };
-    assert_eq!(cluster.responses[&request_id], [ServingResponse::Failed(expected)]);
-    drops_confirmations.store(false, Ordering::Relaxed);
-    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
-    cluster.wait_for_answer(request_id);
-    cluster.finish_request(1, request_id, 10);
-    assert_eq!(cluster.get_token_counts(), (20, 0));
 }
 
 #[test]
