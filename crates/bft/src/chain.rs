@@ -203,6 +203,11 @@ impl ChainTip {
         (round as usize).checked_sub(1).map_or(first, |offset| get_validator(start_index + offset))
     }
 
+    /// Returns the time of the next block, if this node creates it.
+    pub fn get_next_time(&self) -> u64 {
+        self.compute_next_time(self.last_commit.as_ref().map(|(_, certificate)| certificate))
+    }
+
     /// Returns the time of the next block, given a `certificate` for this tip.
     pub(crate) fn compute_next_time(&self, certificate: Option<&VoteSet>) -> u64 {
         let mut times: Vec<_> = certificate.iter().flat_map(|set| &set.votes).map(|vote| vote.unix_time_ms).collect();

@@ -77,6 +77,20 @@ pub trait Signer {
     fn verify_batch(&self, items: &[SignedDigest]) -> bool;
 }
 
+impl<T: Signer + ?Sized> Signer for std::sync::Arc<T> {
+    fn get_node_id(&self) -> NodeId {
+        (**self).get_node_id()
+    }
+
+    fn sign_digest(&self, digest: Digest) -> Signature {
+        (**self).sign_digest(digest)
+    }
+
+    fn verify_batch(&self, items: &[SignedDigest]) -> bool {
+        (**self).verify_batch(items)
+    }
+}
+
 impl Signer for identity::Signer {
     fn get_node_id(&self) -> NodeId {
         NodeId(self.get_public_key().0)

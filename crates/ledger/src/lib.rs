@@ -189,7 +189,7 @@ pub struct Ledger {
     queued_rotations: Vec<Rotation>,
     /// Committed rotations, not counting the initial weights.
     pub rotation_count: u64,
-    /// An epoch, and the coordinator's Unix time in seconds when it began. Only the rotation timer reads it.
+    /// An epoch, and the validators' median Unix time in seconds when it began. Only the rotation timer reads it.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     epoch_start: Option<(u64, u64)>,
     /// The plans for unsaved steps, ordered by `first_step`.

@@ -277,7 +277,7 @@ impl Driver {
             Output::Store { request_id, request } => self.storage.submit_request(request_id, request),
             Output::ReadFile(name) => self.storage.read_file(name),
             Output::ReadContents => self.storage.read_contents(),
-            Output::Committed(_) => {}
+            Output::Committed(_) | Output::Proposal { .. } => {}
             Output::GenesisReceived(genesis) => {
                 // A member that has lost its ledger must be able to return.
                 if !self.contact_files.has_run_begun() {

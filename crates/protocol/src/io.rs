@@ -19,7 +19,7 @@ use crate::identity::{PublicKey, SecretKey};
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::ledger::Entry;
 use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
-use crate::ledger::evidence::{EvidenceError, Submission};
+use crate::ledger::evidence::Submission;
 use crate::memory_limits::MemoryLimits;
 use crate::message::{EntryBatch, Message, Snapshot};
 use crate::protocol_version::UnsupportedProtocolVersion;
@@ -98,6 +98,11 @@ pub enum Input {
     /// Answers `Output::ReadContents`.
     ContentsRead(Result<StoredContents, String>),
     Consensus(ConsensusEvent),
+    /// Answers `Output::Proposal`. The node proposes `submissions` without checking them.
+    Proposal {
+        ledger_index: u64,
+        submissions: Vec<Submission>,
+    },
     /// The state of the transport, a few times a second.
     Links {
         peers: BTreeMap<PublicKey, LinkState>,
@@ -156,10 +161,10 @@ pub struct LinkState {
 #[derive(Clone, Debug)]
 pub enum ConsensusEvent {
     Committed(Box<EntryBatch>),
-    /// This validator has refused a proposal for the entry after `ledger_index`, because a command's evidence was false.
-    EvidenceRejected {
+    /// This validator has voted against a proposal of the entry after `ledger_index`.
+    ProposalRefused {
         ledger_index: u64,
-        error: EvidenceError,
+        reason: String,
     },
     /// Replaces the ledger with a later one.
     Restored(Box<Snapshot>),
@@ -209,6 +214,11 @@ pub enum Output {
     ReadContents,
     /// This node has seen the entry become final. Only checkers need this.
     Committed(Entry),
+    /// The coordinator's entry after `ledger_index`. See `Node::divert_proposals`.
+    Proposal {
+        ledger_index: u64,
+        submissions: Vec<Submission>,
+    },
     /// A joining node has learned its run. The next output spends its invitation.
     GenesisReceived(Arc<Genesis>),
     /// The node knows its run and stage, once per process.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_model::compute::StateId;
@@ -135,6 +136,16 @@ impl Node {
     /// Replaces the credit that each peer starts with. A simulation scales it down with the model.
     pub fn set_send_window(&mut self, byte_count: NonZeroUsize) {
         self.environment.outbox.set_window_bytes(byte_count.get());
+    }
+
+    /// Replaces the key's own signer of votes. A simulation shares the results of verifications between its nodes.
+    pub fn set_consensus_signer(&mut self, signer: Arc<dyn shapeshift_bft::Signer + Send + Sync>) {
+        self.environment.consensus_signer = signer;
+    }
+
+    /// Passes the coordinator's entries through `Output::Proposal` and `Input::Proposal`, so that a simulation can lie.
+    pub fn divert_proposals(&mut self) {
+        self.environment.diverts_proposals = true;
     }
 
     /// Adds voters that an earlier process knew. The node asks them if those of its ledger or invitation do not answer.

@@ -35,7 +35,6 @@ use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
-use crate::ledger::evidence::EvidenceError;
 use crate::ledger::serving::FinalCharges;
 use crate::ledger::{Ledger, MemberId, Registration};
 use crate::message::{AdmissionMessage, Message};
@@ -90,8 +89,8 @@ pub(crate) struct Participant {
     required_registration_count: u64,
     address_book: AddressBook,
     voter_search: VoterSearch,
-    /// The ledger index at which this validator has last refused false evidence, and the reason.
-    false_evidence: Option<(u64, EvidenceError)>,
+    /// The ledger index before the last proposal that this validator has refused, and the reason.
+    refused_proposal: Option<(u64, String)>,
     fork: Option<Fork>,
     /// See `Status::history_id`.
     history_id: u32,
@@ -147,7 +146,7 @@ impl Participant {
             required_registration_count: 0,
             address_book: AddressBook::default(),
             voter_search: VoterSearch::default(),
-            false_evidence: None,
+            refused_proposal: None,
             contact_time: environment.now,
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
@@ -252,6 +251,9 @@ impl Participant {
             Input::FileRead(result) => self.replica.handle_file_contents(context, result),
             Input::ContentsRead(result) => self.replica.handle_directory_contents(context, result),
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
+            Input::Proposal { ledger_index, submissions } => {
+                self.validator.set_pending_entry(ledger_index, submissions)
+            }
             Input::SendCredit(_) => self.replica.handle_send_credit(context),
             Input::Datasets(datasets) => {
                 self.serving.set_datasets(datasets.clone());

@@ -17,11 +17,15 @@ fn main() {
     cluster.proposal_filter = Some(Box::new(|ledger, submissions| {
         let Some(save @ Submission { command: Command::Save(_), .. }) = submissions.first() else { return };
         let (bytes, start_time) = (ProposedEntry::new(ledger, vec![save.clone()]).encode(), Instant::now());
-        let entry = ProposedEntry::decode(&bytes).and_then(|it| ledger.verify_entry(it)).expect("a valid encoding");
+        let proposed = ProposedEntry::decode(&bytes).expect("a valid encoding");
+        let entry_byte_count = proposed.entry.len();
+        for Submission { command, evidence } in proposed.into_submissions(ledger).expect("a valid encoding") {
+            ledger.check_evidence(&command, &evidence).expect("the coordinator is honest");
+        }
         println!(
             "{} bytes, {} without evidence, checked in {:.2?}",
             bytes.len(),
-            entry.bytes.len(),
+            entry_byte_count,
             start_time.elapsed()
         );
     }));

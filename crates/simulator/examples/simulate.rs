@@ -35,9 +35,6 @@ struct Arguments {
     /// Crashes a voter of a recovery in every seed, and lets the lost voters return.
     #[arg(long)]
     recovery_crashes: bool,
-    /// Injects the faults of `--planted-bug ReportUnconfirmed` without that defect.
-    #[arg(long)]
-    unconfirmed_entries: bool,
     /// Makes every coordinator propose commands with false evidence.
     #[arg(long)]
     lying_coordinator: bool,
@@ -58,7 +55,6 @@ fn main() -> ExitCode {
         operator_machines,
         rare_faults,
         recovery_crashes,
-        unconfirmed_entries,
         lying_coordinator,
         planted_bug,
     } = Arguments::parse();
@@ -71,7 +67,6 @@ fn main() -> ExitCode {
             reports_slow_uplinks: slow_uplinks,
             favors_rare_faults: rare_faults,
             crashes_recovery_voters: recovery_crashes,
-            loses_unconfirmed_entries: unconfirmed_entries,
             forges_commands: lying_coordinator,
             adds_operator_machines: operator_machines,
         },

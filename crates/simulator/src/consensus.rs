@@ -2,11 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shapeshift_protocol::Ledger;
+use rand::seq::IteratorRandom;
+use shapeshift_protocol::ledger::evidence::Submission;
 use shapeshift_protocol::ledger::{Command, Entry};
+use shapeshift_protocol::message::RecoveryMessage;
+use shapeshift_protocol::validator::decode_entry;
+use shapeshift_protocol::{Ledger, Message};
 
 use crate::checkers::{Promise, StepSchedule};
 use crate::machine::MachineIndex;
+use crate::vote_signer::KnownSignatures;
 use crate::world::World;
 
 pub(crate) struct Consensus {
@@ -20,12 +25,18 @@ pub(crate) struct Consensus {
     pub leader: Option<MachineIndex>,
     /// The encoding of each command that a lying coordinator has proposed.
     pub forged_commands: BTreeSet<Vec<u8>>,
+    /// Whether the next entry changes the number of steps in flight.
+    pub is_depth_change_due: bool,
+    /// The entries that validators have reported to a recovery as possibly committed.
+    locked_entries: Vec<Entry>,
+    pub known_signatures: KnownSignatures,
 }
 
 impl Consensus {
     pub fn new(ledger: Ledger) -> Self {
         let voters = (0..ledger.genesis.voters.len()).collect();
-        Self { ledger, log: BTreeMap::new(), voters, leader: None, forged_commands: BTreeSet::new() }
+        let (log, leader, forged_commands, is_depth_change_due, locked_entries, known_signatures) = Default::default();
+        Self { ledger, log, voters, leader, forged_commands, is_depth_change_due, locked_entries, known_signatures }
     }
 }
 
@@ -44,10 +55,45 @@ fn list_save_schedules(ledger: &Ledger, entry: &Entry) -> VecDeque<StepSchedule>
 }
 
 impl World {
-    /// Returns whether machine `index` runs, and the ledger has registered its process.
-    pub(crate) fn is_current_voter(&self, index: MachineIndex) -> bool {
-        let machine = &self.machines[index];
-        machine.is_running() && machine.process.as_ref().is_some_and(|process| process.node.get_status().is_registered)
+    /// Changes the number of steps in flight at times and by amounts that the planner would rarely choose, and lies.
+    pub(crate) fn alter_proposal(&mut self, index: MachineIndex, submissions: &mut Vec<Submission>) {
+        if std::mem::take(&mut self.consensus.is_depth_change_due) {
+            let ledger = &self.consensus.ledger;
+            let depth = ledger.get_depth_range().filter(|depth| ledger.accepts_depth(*depth)).choose(&mut self.rng);
+            submissions.extend(depth.map(|depth| Command::SetDepth(depth).into()));
+        }
+        self.falsify_proposal(index, submissions);
+    }
+
+    pub(crate) fn record_locked_entry(&mut self, message: &Message) {
+        if let Message::Recovery(RecoveryMessage::Report(report)) = message
+            && let Some(entry) = report.locked_entry.as_ref().and_then(|locked| decode_entry(&locked.block.commands))
+        {
+            self.consensus.locked_entries.retain(|known| known.previous_index == self.consensus.ledger.index);
+            self.consensus.locked_entries.push(entry);
+        }
+    }
+
+    /// Continues with `first`, the first ledger of a later generation. It may contain an entry that was only locked.
+    pub(crate) fn begin_generation(&mut self, index: MachineIndex, first: Ledger) {
+        let is_contained = |entry: &Entry| {
+            let mut next = self.consensus.ledger.clone();
+            entry.follows_index(next.index)
+                && next.apply_entry(entry.index, &entry.bytes).is_ok()
+                && first.get_lineage().contains_history(next.get_lineage()) == Some(true)
+        };
+        if let Some(entry) = self.consensus.locked_entries.iter().rfind(|entry| is_contained(entry)).cloned() {
+            self.record_commit(index, entry);
+        }
+        self.check_lost_entries(&first);
+        (self.consensus.ledger, self.consensus.leader) = (first, None);
+        self.update_voters();
+    }
+
+    fn update_voters(&mut self) {
+        let ledger = &self.consensus.ledger;
+        self.consensus.voters =
+            ledger.get_voter_ids().map(|id| self.machine_indices[&ledger.members[&id].public_key]).collect();
     }
 
     pub(crate) fn record_commit(&mut self, index: MachineIndex, entry: Entry) {
@@ -60,11 +106,13 @@ impl World {
             }
             return;
         }
+        if entry.previous_index != self.consensus.ledger.index {
+            return self.check_superseded_commit(index, &entry);
+        }
         let schedules = list_save_schedules(&self.consensus.ledger, &entry);
-        let ledger = &mut self.consensus.ledger;
-        let results = ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
-        self.consensus.voters =
-            ledger.get_voter_ids().map(|id| self.machine_indices[&ledger.members[&id].public_key]).collect();
+        let results =
+            self.consensus.ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
+        self.update_voters();
         self.consensus.log.insert(entry.previous_index, entry);
         self.check_entry(&results, schedules);
         self.check_forged_commands(&results);

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::amendments::LearningRateChange;
+use shapeshift_protocol::ledger::committee::VALIDATOR_STAGE_COUNT;
 use shapeshift_protocol::{Event, Input};
 use shapeshift_storage::MemoryFileSystem;
 
@@ -110,6 +111,7 @@ impl World {
             let index = self.rng.random_range(0..self.machines.len());
             if !self.faults.next_fault_time.is_zero() {
                 self.add_operator_machine();
+                self.consensus.is_depth_change_due = true;
                 self.inject_fault(index);
             }
             self.faults.next_fault_time =
@@ -132,10 +134,6 @@ impl World {
     }
 
     fn inject_fault(&mut self, index: MachineIndex) {
-        // Only a complete `Rollback` loses entries, and one more fault takes the bare majority that it needs.
-        if self.options.targets_unconfirmed_entries() {
-            return;
-        }
         let (fault, _) = *FAULT_WEIGHTS.choose_weighted(&mut self.rng, |entry| entry.1).expect("weights are positive");
         self.statistics.fault_count += 1;
         self.trace(index, format_args!("FAULT {fault:?}"));
@@ -224,11 +222,24 @@ impl World {
         self.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
     }
 
-    /// Two holders tolerate one lost disk, so a stage gets the next such fault only after it has recovered.
+    fn may_validate(&self, index: MachineIndex) -> bool {
+        self.is_vetted(index) && self.machines[index].stage_index.is_some_and(|stage| stage < VALIDATOR_STAGE_COUNT)
+    }
+
+    /// Returns how many further validators may get an old, empty or corrupt disk.
+    pub(crate) fn count_tolerated_disks(&self) -> usize {
+        let is_damaged = |index: &usize| self.machines[*index].has_damaged_disk && self.may_validate(*index);
+        let damaged_count = (0..self.machines.len()).filter(is_damaged).count();
+        self.consensus.ledger.get_committee().get_fault_tolerance().saturating_sub(damaged_count)
+    }
+
+    /// Two holders tolerate one lost disk, so a stage gets the next such fault only after it has recovered. At
+    /// most `f` validators have such a fault at a time.
     pub(crate) fn damage_disk(&mut self, index: MachineIndex, fault: Fault) {
         let stage_index = self.machines[index].stage_index;
         if stage_index.is_none()
             || self.machines.iter().any(|other| other.stage_index == stage_index && other.has_damaged_disk)
+            || (self.may_validate(index) && self.count_tolerated_disks() == 0)
         {
             return;
         }
@@ -284,16 +295,9 @@ impl World {
             }
             self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
         }
-        // P5 covers running majorities. A restarted bare majority of every stage cannot rule out old disks.
-        let is_running = self.consensus.voters.iter().all(|index| self.is_current_voter(*index));
         let has_damaged_disk =
             (0..self.machines.len()).any(|index| self.machines[index].has_damaged_disk && self.is_vetted(index));
-        if self.faults.dead_machines.is_none()
-            && !self.advance_fork()
-            && self.consensus.ledger.saved.is_some()
-            && !has_damaged_disk
-            && is_running
-        {
+        if self.faults.dead_machines.is_none() && self.consensus.ledger.saved.is_some() && !has_damaged_disk {
             self.kill_machines();
         }
         // An identity that was evicted during formation is replaced, which can leave another stage short.
@@ -316,8 +320,17 @@ impl World {
     }
 
     fn kill_machines(&mut self) {
-        // The engine cannot start a later generation yet, so no run needs a recovery.
-        let mut dead_machines = self.select_minorities();
+        if self.faults.recovery.is_none() && self.rng.random_bool(NEEDLESS_RECOVERY_PROBABILITY) {
+            self.faults.recovery = Some(Recovery::default());
+        }
+        let selected = if self.faults.recovery.is_some() {
+            Some(BTreeSet::new())
+        } else if self.scenario.loses_majorities || self.options.crashes_recovery_voters {
+            self.select_lost_majorities()
+        } else {
+            Some(self.select_minorities())
+        };
+        let Some(mut dead_machines) = selected else { return };
         if self.rng.random() {
             dead_machines.extend(self.list_open_machines());
         }

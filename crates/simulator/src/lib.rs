@@ -1,7 +1,7 @@
 //! Seeded whole-cluster simulation with one checker per promise.
 //!
 //! The simulator runs the production `Node` state machine, the production storage code and a small real model. It
-//! replaces the network, the disks, the clock and Raft. One seed determines the cluster's shape, every delay and
+//! replaces the network, the disks and the clock. One seed determines the cluster's shape, every delay and
 //! every fault, so a failure replays exactly.
 //!
 //! A run has two phases. In the first, faults of every kind arrive at random. In the second, the largest possible
@@ -20,8 +20,8 @@ pub mod endorsements;
 mod false_offers;
 mod faults;
 mod faulty_device;
-mod forks;
 mod invalid_input;
+mod lost_admissions;
 mod lost_majorities;
 mod lying_coordinator;
 mod machine;
@@ -41,6 +41,7 @@ pub mod scripted;
 mod setting_changes;
 mod spool;
 mod unrounded_sums;
+mod vote_signer;
 mod world;
 mod wrong_replicas;
 
@@ -74,8 +75,6 @@ pub struct Options {
     pub favors_rare_faults: bool,
     /// Ends every run with the loss of stage 0's majority, a recovery, a crash of its voter and the lost voters' return.
     pub crashes_recovery_voters: bool,
-    /// Replaces the independent faults by restarts with an old disk after entries that no witness has received.
-    pub loses_unconfirmed_entries: bool,
     /// Makes every coordinator propose commands with false evidence.
     pub forges_commands: bool,
 }
@@ -83,11 +82,6 @@ pub struct Options {
 impl Options {
     fn has_lying_coordinator(&self) -> bool {
         self.forges_commands || self.planted_bug == Some(PlantedBug::SkipEvidence)
-    }
-
-    /// `ReportUnconfirmed` implies `loses_unconfirmed_entries`, because no other faults expose it.
-    fn targets_unconfirmed_entries(&self) -> bool {
-        self.loses_unconfirmed_entries || self.planted_bug == Some(PlantedBug::ReportUnconfirmed)
     }
 }
 
@@ -103,7 +97,7 @@ pub struct Statistics {
     pub fault_count: u64,
     pub catch_up_count: u64,
     pub false_offer_count: u64,
-    /// Entries from which the voters have removed a command with false evidence.
+    /// Proposals with a command whose evidence is false.
     pub false_evidence_count: u64,
     /// Transfer files that failed their check at the source.
     pub corruption_count: u64,
@@ -111,8 +105,8 @@ pub struct Statistics {
     pub delegated_sum_count: u64,
     /// Runs whose minorities kept running behind cut links.
     pub partial_partition_count: u64,
-    /// Restarts of a voter that needed a quorum of witnesses.
-    pub witnessed_restart_count: u64,
+    /// Restarts in which validators with old disks met those that had missed the last entries.
+    pub old_disk_restart_count: u64,
     pub rejected_message_count: u64,
     pub answer_count: u64,
     /// Wrong replicas that a gateway identified.
@@ -129,13 +123,6 @@ pub struct Statistics {
     pub checkpoint_rollback_count: u64,
     /// Saves of a stage in which a machine that its operator had invited held the vote.
     pub successor_vote_count: u64,
-    /// Activations of a protocol version.
-    /// Restarts that lost committed entries which no node had confirmed.
-    pub unreported_loss_count: u64,
-    /// Nodes that gave up such entries without the founders.
-    pub resolved_fork_count: u64,
-    /// Nodes that stopped for the founders, because they could not rule out a confirmation of such entries.
-    pub reported_fork_count: u64,
 }
 
 impl Statistics {
@@ -152,7 +139,7 @@ impl Statistics {
         self.corruption_count += other.corruption_count;
         self.delegated_sum_count += other.delegated_sum_count;
         self.partial_partition_count += other.partial_partition_count;
-        self.witnessed_restart_count += other.witnessed_restart_count;
+        self.old_disk_restart_count += other.old_disk_restart_count;
         self.rejected_message_count += other.rejected_message_count;
         self.wrong_result_count += other.wrong_result_count;
         self.check_count += other.check_count;
@@ -160,9 +147,6 @@ impl Statistics {
         self.message_count += other.message_count;
         self.invalid_message_count += other.invalid_message_count;
         self.open_majority_count += other.open_majority_count;
-        self.unreported_loss_count += other.unreported_loss_count;
-        self.resolved_fork_count += other.resolved_fork_count;
-        self.reported_fork_count += other.reported_fork_count;
         self.checkpoint_rollback_count += other.checkpoint_rollback_count;
         self.successor_vote_count += other.successor_vote_count;
         self.recovery_count += other.recovery_count;

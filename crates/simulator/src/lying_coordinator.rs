@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, Candidate, InvitationToken};
 use shapeshift_protocol::ledger::checkpoints::CheckpointCommand;
-use shapeshift_protocol::ledger::evidence::{Evidence, ProposedEntry, Submission, VerifiedEntry, VersionCertificate};
+use shapeshift_protocol::ledger::evidence::{Evidence, Submission, VersionCertificate};
 use shapeshift_protocol::ledger::serving::{LeaseCommand, LeaseUpdate};
 use shapeshift_protocol::ledger::{Command, MemberId, Refusal, Registration, Transition};
 use shapeshift_protocol::version::{Digest, Version, VersionRecord};
@@ -21,6 +20,7 @@ use crate::checkers::Promise;
 use crate::machine::MachineIndex;
 use crate::world::World;
 
+/// Each forgery costs its coordinator the role.
 const FORGERY_PROBABILITY: f64 = 0.1;
 
 /// A command that the ledger's rules accept, and that only its evidence shows to be false.
@@ -112,38 +112,32 @@ impl FalseCommand {
 
 impl World {
     /// Sometimes puts a forgery before the commands that the coordinator `index` has proposed.
-    pub(crate) fn falsify_proposal(&mut self, index: MachineIndex, bytes: Bytes) -> Bytes {
+    pub(crate) fn falsify_proposal(&mut self, index: MachineIndex, submissions: &mut Vec<Submission>) {
         if !self.options.has_lying_coordinator() || !self.rng.random_bool(FORGERY_PROBABILITY) {
-            return bytes;
+            return;
         }
-        let ledger = &self.consensus.ledger;
-        let proposed = ProposedEntry::decode(&bytes).and_then(|proposed| proposed.into_submissions(ledger));
-        let mut submissions = proposed.expect("this build encoded the entry");
-        let kind = FalseCommand::VARIANTS.choose(&mut self.rng).expect("the enum has variants");
-        let Some(forgery) = kind.forge_submission(ledger, &self.machines[index].secret_key, &submissions) else {
-            return bytes;
-        };
-        self.consensus.forged_commands.insert(encode_versioned(&forgery.command));
-        submissions.insert(0, forgery);
-        ProposedEntry::new(ledger, submissions).encode()
-    }
-
-    /// Does once what every voter does with a committed proposal.
-    pub(crate) fn verify_proposal(&mut self, bytes: &[u8]) -> Bytes {
-        let proposed = ProposedEntry::decode(bytes).expect("this build encoded the entry");
-        if self.options.planted_bug == Some(PlantedBug::SkipEvidence) {
-            return proposed.entry;
-        }
-        let VerifiedEntry { bytes, error } =
-            self.consensus.ledger.verify_entry(proposed).expect("this build encoded the entry");
-        match error {
-            Some(_) if self.options.has_lying_coordinator() => self.statistics.false_evidence_count += 1,
-            Some(error) => {
-                self.report_violation(Promise::Progress, format!("an honest coordinator is blamed: {error}"))
+        let kind = *FalseCommand::VARIANTS.choose(&mut self.rng).expect("the enum has variants");
+        let Some(ledger) = self.get_node_ledger(index) else { return };
+        let forgery = match self.options.planted_bug {
+            // Evidence with the victim's own signature passes as an unchecked one would.
+            Some(PlantedBug::SkipEvidence) => {
+                let victim = ledger
+                    .get_voter_ids()
+                    .map(|id| self.machine_indices[&ledger.members[&id].public_key])
+                    .find(|it| *it != index);
+                victim.and_then(|victim| {
+                    let (key, member_id) =
+                        (&self.machines[victim].secret_key, ledger.find_member_id(&self.machines[victim].public_key)?);
+                    Some(Registration::new(ledger, member_id, 0, &[], key).into_submission(ledger))
+                })
             }
-            None => {}
+            _ => kind.forge_submission(ledger, &self.machines[index].secret_key, submissions),
+        };
+        if let Some(forgery) = forgery {
+            self.statistics.false_evidence_count += 1;
+            self.consensus.forged_commands.insert(encode_versioned(&forgery.command));
+            submissions.insert(0, forgery);
         }
-        bytes
     }
 
     pub(crate) fn check_forged_commands(&mut self, results: &[(Command, Result<(), Refusal>)]) {

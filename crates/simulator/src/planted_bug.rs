@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use shapeshift_protocol::Message;
+use shapeshift_protocol::feed::VOTE_LOG_NAME;
 use shapeshift_protocol::inference::ServingResponse;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::message::{RecoveryMessage, SeedMessage, StepBody, StepMessage, TensorKind};
@@ -27,15 +28,15 @@ pub enum PlantedBug {
     MislabelAnswer,
     /// Seeds are not delivered to the stage before their boundary.
     LoseSeeds,
-    /// A restarted voter accepts a bare majority after a timeout, without a quorum of witnesses.
-    TrustBareMajority,
-    /// A node reports its ledger to a user without confirming it.
-    ReportUnconfirmed,
+    /// The quorum is too small for the old disks: they and the validators that have missed an entry reach it.
+    SmallQuorum,
+    /// A restarted validator has forgotten its votes, and with them its lock.
+    ForgetLock,
     /// A replica deletes the saved boundary bases as soon as it has written those of an unsaved epoch.
     DeleteBeforeSave,
     /// The members resume their generation after a recovery, because they claim a promise without making it.
     SkipPromise,
-    /// The voters accept the commands of a lying coordinator without checking their evidence.
+    /// The validators accept the commands of a lying coordinator, because any evidence passes their check.
     SkipEvidence,
 }
 
@@ -67,6 +68,13 @@ impl BugInjector {
 }
 
 impl World {
+    /// Called before machine `index` starts a process.
+    pub(crate) fn delete_vote_log(&mut self, index: MachineIndex) {
+        if self.bug_injector.bug == Some(PlantedBug::ForgetLock) {
+            self.machines[index].disk.remove_file(VOTE_LOG_NAME).ok();
+        }
+    }
+
     /// Called after machine `index` has executed `request`.
     pub(crate) fn delete_bases_early(&mut self, index: MachineIndex, request: &StorageRequest) {
         let (Some(PlantedBug::DeleteBeforeSave), StorageRequest::WriteFile { name: new_name, .. }) =

@@ -1,4 +1,4 @@
-//! The founders' recoveries: after lost majorities, at a fork that does not resolve itself, and of a healthy run.
+//! The founders' recoveries: after lost majorities, and of a healthy run.
 //!
 //! The first proposal names any members of stage 0 in any order. Later ones name those that run, in any order. A proposal
 //! names a ledger from the founders' last query, or none.
@@ -9,13 +9,14 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
-use shapeshift_protocol::ledger::recovery::{LedgerSummary, RestartTerms};
+use shapeshift_protocol::ledger::recovery::RestartTerms;
 use shapeshift_protocol::status::LedgerQueryResult;
 use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Input, Ledger, read_stored_ledger};
 use shapeshift_storage::read_contents;
 
 use crate::machine::MachineIndex;
+use crate::recovery_crashes::VoterCrash;
 use crate::world::World;
 
 /// How often the founders repeat their proposal, or invite a volunteer for a stage that has a single survivor.
@@ -28,8 +29,6 @@ const SUBMISSION_COUNT: u32 = 6;
 pub(crate) struct Recovery {
     /// The newest save that each surviving replica has seen. Empty if no machine is lost.
     witnessed_positions: BTreeMap<MachineIndex, Option<Position>>,
-    /// The newest committed index when the founders first submitted a proposal.
-    start_index: u64,
     proposal: Option<Proposal>,
     submission_count: u32,
     /// The founders accept a loss only after a node has reported that it cannot be ruled out.
@@ -64,7 +63,7 @@ impl World {
         };
         recovery.founder_time = self.now + FOUNDER_INTERVAL;
         if recovery.submission_count == 0 {
-            (recovery.start_index, self.faults.voter_crash) = (self.consensus.ledger.index, self.draw_voter_crash());
+            self.faults.voter_crash = self.draw_voter_crash();
         }
         let signed_generation = recovery.proposal.as_ref().and_then(Proposal::get_recovery_generation).unwrap_or(1);
         let is_recovered = self.consensus.ledger.get_generation_number() >= signed_generation;
@@ -106,16 +105,10 @@ impl World {
             (0, is_running) => self.rng.random_bool(if is_running { 0.75 } else { 0.05 }),
             (_, is_running) => is_running && replicas.contains(index),
         });
-        // Founders that accept a loss choose the run's history, and not the one that a restart of Raft has lost.
-        let run_history = LedgerSummary::from_ledger(&self.consensus.ledger);
         let histories = recovery.query_result.iter().flat_map(|result| &result.histories);
         let ledgers = histories.map(|history| &history.newest_ledger);
-        let ledger = ledgers.filter(|it| !accepts_loss || run_history.contains_ledger(it)).choose(&mut self.rng);
+        let ledger = ledgers.choose(&mut self.rng);
         let ledger = ledger.filter(|_| self.rng.random_bool(0.7)).cloned();
-        voters.sort_by_key(|index| (accepts_loss || proposal_index > 1) && self.holds_lost_entries(*index));
-        if accepts_loss && voters.iter().all(|index| self.holds_lost_entries(*index)) {
-            voters.clear();
-        }
         self.trace(
             0,
             format_args!("the founders name the voters {voters:?} and {ledger:?}, accepts_loss={accepts_loss}"),
@@ -140,6 +133,22 @@ impl World {
         let members = self.machines.iter().enumerate().filter(|(_, machine)| machine.stage_index == Some(stage_index));
         let members = members.filter(|(index, machine)| machine.is_running() && self.is_vetted(*index));
         BTreeSet::from_iter(members.map(|(index, _)| self.get_operator(index))).len() < required_count
+    }
+
+    /// Follows the node at `index` into a generation that it has just begun.
+    pub(crate) fn follow_recovery(&mut self, index: MachineIndex) {
+        let Some((recovery, ledger)) = self.faults.recovery.as_ref().zip(self.get_node_ledger(index)) else { return };
+        if ledger.get_generation_number() <= self.consensus.ledger.get_generation_number() {
+            return;
+        }
+        if self.faults.voter_crash == VoterCrash::AtGenerationStart {
+            return self.crash_voter(index);
+        }
+        let witnessed_position = recovery.witnessed_positions.values().copied().max().flatten();
+        self.begin_generation(index, ledger.clone());
+        self.trace(index, format_args!("recovered {:?}", self.consensus.ledger.get_saved_position()));
+        self.statistics.recovery_count += 1;
+        self.check_recovery(witnessed_position);
     }
 
     /// After a power loss, the survivor at `index` remains a witness of the saves that are on its disk.

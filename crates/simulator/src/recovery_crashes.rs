@@ -49,7 +49,7 @@ impl World {
     /// `voters` are those that the founders have named last.
     pub(crate) fn advance_voter_crash(&mut self, voters: &[MachineIndex]) {
         let ledger = &self.consensus.ledger;
-        // The consensus model cannot return to a generation, so the new one must first be on a disk.
+        // The checkers cannot return to a generation, so the new one must first be on a disk.
         let is_starting = ledger.get_generation_number() > 0 && ledger.index == ledger.get_generation().first_index;
         match self.faults.voter_crash {
             VoterCrash::AtTime(time) if self.now >= time && !is_starting => {

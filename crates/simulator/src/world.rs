@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use shapeshift_model::compute::{Backend, JobError};
 use shapeshift_protocol::MemoryLimits;
 use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::identity::Signer;
 use shapeshift_protocol::io::{
     ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,
 };
@@ -24,7 +25,6 @@ use crate::byzantine_member::ByzantineMember;
 use crate::checkers::{Checkers, Promise, Violation};
 use crate::consensus::Consensus;
 use crate::faults::{Faults, Repair};
-use crate::forks::LostHistory;
 use crate::invalid_input::InvalidInput;
 use crate::machine::{Machine, MachineIndex, Process};
 use crate::network::{Network, QUEUE_TIMEOUT, choose_send_window};
@@ -34,6 +34,7 @@ use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
 use crate::scripted::ScriptOutputs;
 use crate::spool::SimulatedSpool;
 use crate::unrounded_sums::RecordingBackend;
+use crate::vote_signer::VoteSigner;
 use crate::{Options, Statistics};
 
 /// The period of consensus, fault injection and the liveness check.
@@ -73,7 +74,6 @@ pub(crate) struct World {
     pub consensus: Consensus,
     pub faults: Faults,
     pub rollback: Option<Rollback>,
-    pub lost_history: Option<LostHistory>,
     pub bug_injector: BugInjector,
     pub invalid_input: Option<InvalidInput>,
     pub byzantine_member: Option<ByzantineMember>,
@@ -112,7 +112,6 @@ impl World {
             consensus: Consensus::new(Ledger::new(scenario.genesis.clone())),
             faults: Faults::default(),
             rollback: None,
-            lost_history: None,
             bug_injector: BugInjector::new(options.planted_bug),
             checkers: Checkers::default(),
             statistics: Statistics::default(),
@@ -124,8 +123,7 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Statistics, Violation> {
-        while self.checkers.violation.is_none() && !self.checkers.is_liveness_shown && !self.checkers.has_unmodeled_loss
-        {
+        while self.checkers.violation.is_none() && !self.checkers.is_liveness_shown {
             self.handle_next_timer();
         }
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
@@ -232,8 +230,13 @@ impl World {
 
     /// Starts a process from the machine's disk, without a tick timer.
     pub fn create_process(&mut self, index: MachineIndex, options: NodeOptions) -> Result<&mut Node, Box<dyn Error>> {
+        self.delete_vote_log(index);
         let (store, contents) = Store::open(self.machines[index].disk.clone())?;
         let mut node = Node::new(options, self.mutate_contents(contents.into()), self.get_instant())?;
+        let (key, known_signatures) =
+            (Signer::clone(&self.machines[index].secret_key), self.consensus.known_signatures.clone());
+        node.set_consensus_signer(Arc::new(VoteSigner { key, known_signatures }));
+        node.divert_proposals();
         node.handle(self.get_instant(), Input::MemoryLimits(self.machines[index].memory_limits));
         let (backend, job_queues, storage_queue) = Default::default();
         let machine = &mut self.machines[index];
@@ -385,6 +388,7 @@ impl World {
                     self.checkers.generation_change_times.insert(index, self.now);
                 }
                 self.execute_outputs(index);
+                self.follow_recovery(index);
             }
         }
     }
@@ -437,6 +441,10 @@ impl World {
                 }
                 Output::ReadContents => self.schedule_process(index, Duration::ZERO, ProcessTimer::ReadContents),
                 Output::Committed(entry) => self.record_commit(index, entry),
+                Output::Proposal { ledger_index, mut submissions } => {
+                    self.alter_proposal(index, &mut submissions);
+                    self.handle_input(index, Input::Proposal { ledger_index, submissions });
+                }
                 Output::Admitted { stage_index, .. } => {
                     self.machines[index].stage_index = Some(stage_index);
                     if stage_index == 0 {

@@ -19,10 +19,8 @@ fn keep_every_promise_on_a_thousand_seeds() {
         totals.answer_count,
     ];
     assert!(counts.iter().all(|count| *count > 1000) && totals.abort_count > 0, "too little happened: {totals:?}");
-    assert!(totals.witnessed_restart_count > 30, "too few restarts needed witnesses: {totals:?}");
-    assert!((5..100).contains(&totals.unreported_loss_count), "unexpected count of lost entries: {totals:?}");
+    assert!(totals.old_disk_restart_count > 30, "too few restarts had old disks: {totals:?}");
     assert!(totals.wrong_result_count > 300, "too few wrong replicas were identified: {totals:?}");
-    assert!(totals.resolved_fork_count >= 5, "too few forks resolved themselves: {totals:?}");
     assert!(totals.corruption_count > 30, "too few corrupt transfer files were read: {totals:?}");
     assert!(totals.partial_partition_count > 200, "too few lasting partitions: {totals:?}");
     assert!(totals.checkpoint_rollback_count > 100, "too few rollbacks finished: {totals:?}");
@@ -37,7 +35,6 @@ fn keep_every_promise_with_overlapped_steps() {
     assert_eq!(failures, [], "replay with the example `simulate --overlap-steps --trace --first-seed N`");
     assert!(totals.overlapped_rotation_count > 500 && totals.catch_up_count > 300, "too little happened: {totals:?}");
     assert!(totals.delegated_sum_count > 1000, "too few sums were delegated: {totals:?}");
-    assert!(totals.unreported_loss_count < 25, "too many seeds skipped the liveness phase: {totals:?}");
     let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(PlantedBug::AcceptOldEpoch), ..options });
     let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Consistency).count();
     assert!(caught_count >= 3, "an activation of an old epoch was caught in {caught_count} of 10 seeds: {failures:?}");
@@ -60,7 +57,6 @@ fn keep_every_promise_with_a_byzantine_member() {
     let (totals, failures) = simulate_byzantine_member(0..200, Options::default());
     assert_eq!(failures, [], "replay with the example `simulate --byzantine-member --trace --first-seed N`");
     assert!(totals.invalid_message_count > 10_000, "too few forgeries were sent: {totals:?}");
-    assert!(totals.unreported_loss_count < 15, "too many seeds skipped the liveness phase: {totals:?}");
 }
 
 #[test]
@@ -78,7 +74,6 @@ fn keep_every_promise_with_several_machines_an_operator() {
     let (totals, failures) = simulate_seeds(0..100, Options { adds_operator_machines: true, ..Options::default() });
     assert_eq!(failures, [], "replay with the example `simulate --operator-machines --trace --first-seed N`");
     assert!(totals.successor_vote_count > 50, "too few votes passed to another machine: {totals:?}");
-    assert!(totals.unreported_loss_count < 10, "too many seeds skipped the liveness phase: {totals:?}");
 }
 
 #[test]
@@ -89,30 +84,22 @@ fn replay_a_seed_exactly() {
 }
 
 #[test]
-fn catch_a_rollback_by_a_bare_majority() {
-    for (bug, seed_count) in [(PlantedBug::TrustBareMajority, 60), (PlantedBug::ReportUnconfirmed, 40)] {
+fn catch_a_small_quorum_and_a_lost_lock() {
+    for (bug, seed_count) in [(PlantedBug::SmallQuorum, 60), (PlantedBug::ForgetLock, 40)] {
         let (_, failures) = simulate_seeds(0..seed_count, Options { planted_bug: Some(bug), ..Options::default() });
         let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
         assert!(caught_count >= 3, "{bug:?} was caught in {caught_count} of {seed_count} seeds: {failures:?}");
     }
 }
 
-/// The control for `ReportUnconfirmed` in `catch_a_rollback_by_a_bare_majority`, with the same seeds and faults.
 #[test]
-fn keep_every_promise_when_a_restart_loses_unconfirmed_entries() {
-    let (totals, failures) = simulate_seeds(0..40, Options { loses_unconfirmed_entries: true, ..Options::default() });
-    assert_eq!(failures, [], "replay with the example `simulate --unconfirmed-entries --trace --first-seed N`");
-    assert!(totals.unreported_loss_count >= 3, "too few restarts lost entries: {totals:?}");
-}
-
-#[test]
-fn catch_a_previous_generation_that_confirms_while_the_voter_of_a_recovery_is_down() {
+fn catch_a_previous_generation_that_commits_while_the_voter_of_a_recovery_is_down() {
     let options = Options { crashes_recovery_voters: true, ..Options::default() };
     let (totals, failures) = simulate_seeds(0..100, options);
     assert_eq!(failures, [], "replay with the example `simulate --recovery-crashes --trace --first-seed N`");
     assert!(totals.recovery_crash_count > 50, "too few voters of a recovery crashed: {totals:?}");
     let (_, failures) = simulate_seeds(0..100, Options { planted_bug: Some(PlantedBug::SkipPromise), ..options });
-    let is_loss = |description: &str| description.starts_with("the recovery lacks the reported index");
+    let is_loss = |description: &str| description.starts_with("the recovery lacks the committed index");
     let caught_count = failures.iter().filter(|(_, violation)| is_loss(&violation.description)).count();
     assert!(caught_count >= 3, "a skipped promise was caught in {caught_count} of 100 seeds: {failures:?}");
 }

@@ -116,8 +116,9 @@ impl<A: Application> Engine<A> {
     }
 
     fn handle_new_tip(&mut self) {
-        self.successor
-            .take_if(|it| self.tip.proposers.first != self.node_id || self.tip.committee.find_index(*it).is_none());
+        // A node that has just received the role does not pass it on to the successor that it had prepared.
+        let keeps_role = self.tip.proposers.first == self.node_id && self.tip.proposers.since_height < self.tip.height;
+        self.successor.take_if(|it| !keeps_role || self.tip.committee.find_index(*it).is_none());
         (self.committed_at, self.own_submissions) = (self.now.monotonic, self.successor.map(|_| Vec::new()));
         self.outputs.rejected_commands.extend(self.pool.remove_invalid(&self.application));
         self.start_height();

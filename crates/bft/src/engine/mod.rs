@@ -167,6 +167,11 @@ impl<A: Application> Engine<A> {
         &mut self.application
     }
 
+    /// Safety does not depend on these settings, so they may change at any time.
+    pub fn get_config_mut(&mut self) -> &mut Config {
+        &mut self.config
+    }
+
     pub fn get_tip(&self) -> &ChainTip {
         &self.tip
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::authors::AuthorSignature;
 pub use self::holders::{VersionCertificate, has_checksum_conflict};
-pub use self::proposed_entry::{ProposedEntry, VerifiedEntry};
+pub use self::proposed_entry::ProposedEntry;
 use crate::admission::{AdmissionCommand, Candidate, InvitationError, Redemption};
 use crate::identity::{PublicKey, Signature};
 use crate::version::Position;

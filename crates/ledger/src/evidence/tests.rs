@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use super::authors::MAX_SIGNATURE_AGE_INDICES;
 use super::*;
-use crate::encoding::encode_versioned;
 use crate::serving::{LeaseCommand, LeaseUpdate};
 use crate::tests::{apply_command, begin_rotation, create_key, create_ledger, list_members};
 use crate::version::{Digest, Version, VersionRecord};
@@ -197,25 +196,6 @@ fn only_a_gateway_updates_its_lease_and_any_gateway_expires_it() {
     assert_eq!(ledger.check_evidence(&create_command(1, true), &update.evidence), expected);
     ledger.index += MAX_SIGNATURE_AGE_INDICES + 1;
     assert_eq!(check_submission(&ledger, &update), Err(EvidenceError::Outdated));
-}
-
-#[test]
-fn verified_entry_has_only_the_valid_commands_and_no_evidence() {
-    let ledger = create_ledger();
-    let verify_entry = |submissions| {
-        let bytes = ProposedEntry::new(&ledger, submissions).encode();
-        ledger.verify_entry(ProposedEntry::decode(&bytes).unwrap()).unwrap()
-    };
-    let registration = create_registration(&ledger, MemberId(3));
-    let commands = [registration.command.clone()];
-    let verified = verify_entry(vec![registration.clone()]);
-    assert_eq!((verified.bytes, verified.error), (ledger.encode_entry(&commands).into(), None));
-
-    let unsigned = Submission::from(create_registration(&ledger, MemberId(4)).command);
-    let verified = verify_entry(vec![unsigned.clone(), registration]);
-    assert_eq!(verified.bytes, encode_versioned(&commands[..]));
-    assert!(matches!(verified.error, Some(EvidenceError::Missing(_))));
-    assert!(ledger.decode_entry(&verify_entry(vec![unsigned]).bytes).unwrap().is_empty());
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Intake {
         }
         ledger.verify_redemption(identity, redemption)?;
         ledger.check_spendable(identity, &terms)?;
-        let unix_time = context.environment.get_unix_time().as_secs();
+        let unix_time = context.environment.get_ledger_time().as_secs();
         terms.check_expiry(unix_time)?;
         ledger.check_operator(identity, &terms, unix_time)?;
         let is_fully_guarded = ledger.get_config().placement.guards_every_stage(ledger.get_stage_count());

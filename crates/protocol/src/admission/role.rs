@@ -165,7 +165,7 @@ impl AdmissionRole {
 
     /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
     pub fn submit_proposal(&mut self, context: &mut Context, proposal: Box<Proposal>) {
-        let unix_time = context.environment.get_unix_time().as_secs();
+        let unix_time = context.environment.get_ledger_time().as_secs();
         context.propose(AdmissionCommand::Execute { proposal, unix_time }.into());
     }
 

@@ -60,6 +60,12 @@ pub(crate) struct Environment {
     pub now: Instant,
     start: (Instant, Duration),
     pub signer: Signer,
+    /// Signs and verifies votes.
+    pub consensus_signer: Arc<dyn shapeshift_bft::Signer + Send + Sync>,
+    /// See `Node::divert_proposals`.
+    pub diverts_proposals: bool,
+    /// The validators' median clock at the last block. `None` outside the committee, and before a generation's first block.
+    pub block_time: Option<Duration>,
     pub public_key: PublicKey,
     pub addresses: Vec<String>,
     pub rng: ChaCha20Rng,
@@ -101,6 +107,9 @@ impl Environment {
             now,
             start: (now, options.unix_time),
             signer: Signer::clone(&options.secret_key),
+            consensus_signer: Arc::new(Signer::clone(&options.secret_key)),
+            diverts_proposals: false,
+            block_time: None,
             public_key: options.secret_key.get_public_key(),
             addresses: options.addresses.clone(),
             rng: ChaCha20Rng::from_seed(options.entropy),
@@ -148,6 +157,11 @@ impl Environment {
 
     pub fn get_unix_time(&self) -> Duration {
         self.start.1 + (self.now - self.start.0)
+    }
+
+    /// Returns the time against which proposals and invitations expire. One wrong clock does not move a validator's.
+    pub fn get_ledger_time(&self) -> Duration {
+        self.block_time.unwrap_or_else(|| self.get_unix_time())
     }
 
     pub fn return_credit(&mut self, credit: SendCredit) {

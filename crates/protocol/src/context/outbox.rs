@@ -9,6 +9,7 @@ use crate::identity::PublicKey;
 use crate::inference::ServingResponse;
 use crate::io::{ConsensusRequest, ExitReason, Output, SendCredit};
 use crate::ledger::Entry;
+use crate::ledger::evidence::Submission;
 use crate::message::Message;
 
 pub(crate) struct Outbox {
@@ -73,6 +74,10 @@ impl Outbox {
 
     pub fn request_consensus(&mut self, request: ConsensusRequest) {
         self.consensus_requests.push(request);
+    }
+
+    pub fn divert_proposal(&mut self, ledger_index: u64, submissions: Vec<Submission>) {
+        self.outputs.push_back(Output::Proposal { ledger_index, submissions });
     }
 
     pub fn report_commit(&mut self, entry: Entry) {

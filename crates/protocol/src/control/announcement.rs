@@ -2,15 +2,15 @@
 //!
 //! Heartbeats and reports carry only the version of the sender's announcement, and a peer with a newer announcement
 //! answers with it. The coordinator renews its announcement periodically, which shows a member that its lead really
-//! reaches the coordinator.
+//! reaches the coordinator. A commit certificate proves each term, so no member can name another coordinator.
 
 use std::cmp::Ordering;
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
-use crate::identity::Signer;
+use crate::identity::{PublicKey, Signer};
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Message};
+use crate::message::{AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Endorsement, Message};
 
 const ANNOUNCEMENT_DOMAIN: &str = "shapeshift coordinator hint v1";
 /// Every node verifies one signature per interval.
@@ -37,6 +37,12 @@ pub(crate) struct AnnouncementTracker {
     /// The term and the leader that consensus has named to this node.
     consensus_leader: Option<(u64, MemberId)>,
     renewal_time: Option<Instant>,
+    /// A certified block of the highest term.
+    term_proof: Option<Endorsement>,
+}
+
+fn get_term(block: &Endorsement) -> u64 {
+    block.header.proposers.since_height.saturating_add(1)
 }
 
 impl AnnouncementTracker {
@@ -44,17 +50,39 @@ impl AnnouncementTracker {
         self.announcement.as_ref()
     }
 
-    /// The announcement of a former voter has the lowest version, so that a false term does not outlast its signer.
-    pub fn get_version(&self, context: &Context) -> AnnouncementVersion {
-        let announcement = self.announcement.filter(|announcement| {
-            announcement.signer == context.member_id || context.ledger.is_voter(announcement.signer)
-        });
-        announcement.map(|announcement| announcement.version).unwrap_or_default()
+    pub fn get_version(&self) -> AnnouncementVersion {
+        self.announcement.map(|announcement| announcement.version).unwrap_or_default()
     }
 
-    /// Whether a voter has announced a later term than the last one that consensus has named to this node.
-    pub fn has_later_term(&self, context: &Context) -> bool {
-        self.consensus_leader.is_some_and(|(term, _)| self.get_version(context).term > term)
+    /// The certificate of `block` must be verified.
+    pub fn record_certified_block(&mut self, block: &Endorsement) {
+        if self.term_proof.as_ref().map(get_term) < Some(get_term(block)) {
+            self.term_proof = Some(block.clone());
+        }
+    }
+
+    /// Ignores a block of another committee. The ledger that this node then lacks has a later one.
+    pub fn handle_term_proof(&mut self, context: &Context, block: &Endorsement) {
+        if self.term_proof.as_ref().map(get_term) < Some(get_term(block))
+            && block.verify_successor(context.environment, context.ledger).is_ok()
+        {
+            self.record_certified_block(block);
+        }
+    }
+
+    /// Returns the highest term that this node can prove, and its coordinator.
+    fn get_certified_term(&self, ledger: &Ledger) -> (u64, Option<MemberId>) {
+        let generation = ledger.get_generation();
+        let named = self.term_proof.as_ref().map(|block| (get_term(block), PublicKey(block.header.proposers.first.0)));
+        let (term, key) = named
+            .filter(|(term, _)| *term > generation.first_index)
+            .unwrap_or((generation.first_index + 1, generation.voters[0]));
+        (term, ledger.find_member_id(&key))
+    }
+
+    /// Whether a peer has proven a later term than the last one that consensus has named to this node.
+    pub fn has_later_term(&self) -> bool {
+        self.consensus_leader.is_some_and(|(term, _)| self.get_version().term > term)
     }
 
     /// Returns the leader with which this node's consensus member is in contact.
@@ -71,7 +99,7 @@ impl AnnouncementTracker {
     /// for renewal.
     pub fn renew_announcement(&mut self, context: &Context) {
         let Some((term, member_id)) = self.consensus_leader else { return };
-        let (current, is_leader) = (self.get_version(context), member_id == context.member_id);
+        let (current, is_leader) = (self.get_version(), member_id == context.member_id);
         let is_due = is_leader
             && self
                 .renewal_time
@@ -89,23 +117,26 @@ impl AnnouncementTracker {
 
     /// Sends this node's announcement to `peer` if it is newer than `peer_version`.
     pub fn answer_version(&self, context: &mut Context, peer: MemberId, peer_version: AnnouncementVersion) {
-        if let Some(announcement) = self.announcement.filter(|_| self.get_version(context) > peer_version) {
+        if let Some(announcement) = self.announcement.filter(|_| self.get_version() > peer_version) {
+            if let Some(block) = self.term_proof.as_ref().filter(|block| get_term(block) > peer_version.term) {
+                context.send(peer, Message::Control(ControlMessage::TermProof(Box::new(block.clone()))));
+            }
             context.send(peer, Message::Control(ControlMessage::Announcement(Box::new(announcement))));
         }
     }
 
-    /// Adopts `announcement` if it is newer and a voter has signed it.
+    /// Adopts `announcement` if it is newer and of the certified term.
     pub fn handle_announcement(
         &mut self,
         context: &mut Context,
         sender: MemberId,
         announcement: CoordinatorAnnouncement,
     ) {
-        let (ledger, current) = (context.ledger, self.get_version(context));
+        let (ledger, current) = (context.ledger, self.get_version());
         let CoordinatorAnnouncement { version, member_id, ledger_index, signer, signature } = announcement;
-        // The signer may be a voter in a newer ledger. The sender repeats the announcement.
-        // The term of a later generation would outrank every coordinator of this one.
-        if version <= current || !ledger.is_voter(signer) || ledger.compare_generation(ledger_index).is_lt() {
+        // The sender repeats the announcement and its proof.
+        let is_authorized = signer == member_id || (version.sequence == 0 && ledger.members.contains_key(&signer));
+        if version <= current || !is_authorized || self.get_certified_term(ledger) != (version.term, Some(member_id)) {
             return;
         }
         let content = (ledger.get_run_id(), version, member_id, ledger_index);

@@ -124,7 +124,7 @@ impl Lead {
             self.certificate_times.clear();
         }
         let mut report = summarize_stage(context, view);
-        report.announcement_version = announcements.get_version(context);
+        report.announcement_version = announcements.get_version();
         let get_key = |certificate: &VersionCertificate| (certificate.record.attempt, certificate.record.version);
         let saved = context.ledger.get_saved_version(context.stage_index);
         self.certificate_times.retain(|key, time| {

@@ -110,7 +110,7 @@ impl PendingRemovals {
 
     /// An operator may have added a machine since the submission.
     pub fn handle_ledger_change(&mut self, context: &Context) {
-        let unix_time = context.environment.get_unix_time().as_secs();
+        let unix_time = context.environment.get_ledger_time().as_secs();
         self.removals.retain_mut(|Removal { proposal, targets, .. }| {
             *targets = list_removal_targets(context.ledger, proposal);
             unix_time <= proposal.terms.expires_at && !context.ledger.has_executed_proposal(proposal)

@@ -113,9 +113,9 @@ impl Schedule {
     /// Records the start of a new epoch. A start that an earlier coordinator recorded replaces this process's first
     /// sight of the epoch, which may follow a restart.
     pub fn decide_epoch_start(&mut self, context: &Context) -> Option<Command> {
-        let (Context { ledger, now, .. }, unix_time) = (context, context.environment.get_unix_time());
+        let (Context { ledger, now, .. }, unix_time) = (context, context.environment.get_ledger_time());
         let Some(start_time) = ledger.get_epoch_start() else {
-            let is_recordable = ledger.saved.is_some();
+            let is_recordable = ledger.saved.is_some() && context.environment.block_time.is_some();
             self.has_epoch_start = true;
             return is_recordable.then_some(Command::SetEpochStart { unix_seconds: unix_time.as_secs() });
         };

@@ -307,7 +307,7 @@ impl StageGroup {
         let heartbeat = Heartbeat {
             margin_milliseconds: self.announced_margin.as_millis() as u16,
             ledger_index: context.ledger.index,
-            announcement_version: self.announcements.get_version(context),
+            announcement_version: self.announcements.get_version(),
             is_established_lead: self.is_established_lead(context.now),
             has_second_lead: self.get_live_peers(context).any(|(id, peer)| {
                 peer.heartbeat.ping.is_some() && Some(id) != self.lead_id && context.ledger.is_quorum_replica(id)

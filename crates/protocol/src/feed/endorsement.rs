@@ -76,7 +76,7 @@ impl Endorsement {
             &self.certificate,
             compute_chain_id(ledger),
             committee,
-            &environment.signer,
+            &environment.consensus_signer,
         )?)
     }
 
@@ -127,7 +127,9 @@ impl LockedEntry {
         let (header, committee) = (&self.block.header, ledger.get_committee());
         let entry =
             self.decode_entry().filter(|entry| entry.follows_index(ledger.index) && !ledger.awaits_upgrade())?;
-        header.verify_prevotes(&self.prevotes, compute_chain_id(ledger), &committee, &environment.signer).ok()?;
+        header
+            .verify_prevotes(&self.prevotes, compute_chain_id(ledger), &committee, &environment.consensus_signer)
+            .ok()?;
         let mut next = ledger.clone();
         next.apply_entry(entry.index, &entry.bytes).ok()?;
         let state_digest =

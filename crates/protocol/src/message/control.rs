@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{PassCounts, StageMetrics};
+use super::{Endorsement, PassCounts, StageMetrics};
 use crate::encoding::is_default;
 use crate::identity::Signature;
 use crate::ledger::evidence::{Submission, VersionCertificate};
@@ -25,6 +25,8 @@ pub enum ControlMessage {
     /// The answer to a heartbeat, a report or a reply with an older `announcement_version`.
     #[serde(rename = "Hint")]
     Announcement(Box<CoordinatorAnnouncement>),
+    /// Precedes an `Announcement` to a peer with an earlier term: a block that names the coordinator.
+    TermProof(Box<Endorsement>),
     /// Commands for the coordinator to propose.
     Proposals(Vec<Submission>),
     /// From a voter to the coordinator: the report of a lead that does not reach the coordinator itself.
@@ -229,13 +231,13 @@ pub struct MemberSummary {
 /// Orders announcements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AnnouncementVersion {
-    /// The coordinator's consensus term. An entry of this term is committed.
+    /// The first height at which the chain has named the coordinator as its proposer.
     pub term: u64,
     /// The number of renewals within the term.
     pub sequence: u64,
 }
 
-/// A voter's statement that `member_id` is the coordinator.
+/// A statement that `member_id` is the coordinator. Only the coordinator signs a `sequence` above 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoordinatorAnnouncement {
     pub version: AnnouncementVersion,

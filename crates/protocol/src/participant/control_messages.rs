@@ -58,6 +58,7 @@ impl Participant {
             ControlMessage::Announcement(announcement) => {
                 self.group.announcements.handle_announcement(context, sender, *announcement)
             }
+            ControlMessage::TermProof(block) => self.group.announcements.handle_term_proof(context, &block),
             ControlMessage::EvictionConsent => context.environment.vote_monitor.record_consent(peer, context.now),
             ControlMessage::LeadObjection => {
                 self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))
@@ -122,7 +123,7 @@ impl Participant {
         // Consensus may not tell a coordinator that is evicted, or cut off from its successor, about the election.
         let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue())
             && context.ledger.is_consensus_member(context.member_id)
-            && !self.group.announcements.has_later_term(context);
+            && !self.group.announcements.has_later_term();
         if let Some(coordinator) = &mut self.coordinator {
             let lead_index = report.ledger_index;
             coordinator.handle_report(context, lead_id, report);
@@ -140,8 +141,7 @@ impl Participant {
 
     fn send_report_reply(&self, environment: &mut Environment, lead_id: MemberId, is_accepted: bool) {
         let context = &mut self.process.get_context(environment);
-        let (ledger_index, announcement_version) =
-            (context.ledger.index, self.group.announcements.get_version(context));
+        let (ledger_index, announcement_version) = (context.ledger.index, self.group.announcements.get_version());
         let reply = ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted };
         context.send(lead_id, Message::Control(reply));
     }
@@ -155,7 +155,7 @@ impl Participant {
     ) {
         let Some(coordinator) = &mut self.coordinator else { return };
         let context = &mut self.process.get_context(environment);
-        let unix_time = context.environment.get_unix_time().as_secs();
+        let unix_time = context.environment.get_ledger_time().as_secs();
         crate::admission::send_expiry_notice(context, proposer, &submissions, unix_time);
         let ledger = context.ledger;
         let is_accepted = |Submission { command, evidence }: &Submission| {

@@ -43,8 +43,8 @@ impl Participant {
                     self.append_entries(environment, *batch);
                 }
             }
-            ConsensusEvent::EvidenceRejected { ledger_index, error } => {
-                self.false_evidence = Some((ledger_index, error))
+            ConsensusEvent::ProposalRefused { ledger_index, reason } => {
+                self.refused_proposal = Some((ledger_index, reason))
             }
             ConsensusEvent::Restored(snapshot) => match Ledger::from_bytes(&snapshot.bytes) {
                 Ok(ledger) => {
@@ -58,6 +58,10 @@ impl Participant {
                 let ledger = self.process.feed.get_ledger();
                 let member_id = peer.and_then(|peer| ledger.find_member_id(&peer));
                 let leader = member_id.map(|member_id| (term, member_id));
+                self.validator
+                    .get_tip()
+                    .into_iter()
+                    .for_each(|tip| self.group.announcements.record_certified_block(tip));
                 self.group.announcements.set_consensus_leader(&self.process.get_context(environment), leader);
                 self.coordinator = (member_id == Some(self.process.member_id)).then(|| {
                     environment.emit_event(Event::BecameCoordinator { term });
@@ -147,6 +151,11 @@ impl Participant {
             }
             _ => {}
         }
+        self.process
+            .feed
+            .get_endorsement()
+            .into_iter()
+            .for_each(|it| self.group.announcements.record_certified_block(it));
         self.address_book.handle_ledger_change(context);
         let rotation_count = ledger.saved.as_ref().map(|_| ledger.rotation_count);
         if self.last_rotation.0 != rotation_count {

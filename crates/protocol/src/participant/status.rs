@@ -41,10 +41,8 @@ impl Participant {
                 .warnings
                 .push("this node's event loop stalls repeatedly; check the machine's load and memory".into());
         }
-        status.warnings.extend(self.false_evidence.as_ref().map(|(ledger_index, error)| {
-            format!(
-                "this validator has refused a command of the coordinator after ledger entry {ledger_index}: {error}"
-            )
+        status.warnings.extend(self.refused_proposal.as_ref().map(|(ledger_index, reason)| {
+            format!("this validator has refused the coordinator's entry after ledger index {ledger_index}: {reason}")
         }));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));

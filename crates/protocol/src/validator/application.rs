@@ -9,9 +9,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shapeshift_bft::{self as bft, Application, Block, BlockResult, Committee};
 
+use super::objections::Observations;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::feed::hash_endorsed_state;
-use crate::ledger::evidence::{EvidenceError, ProposedEntry, Submission};
+use crate::ledger::evidence::{ProposedEntry, Submission};
 use crate::ledger::{Entry, Ledger};
 use crate::message::LedgerStateId;
 use crate::version::Digest;
@@ -62,8 +63,9 @@ pub(super) struct LedgerApplication {
     later_entries: Vec<Entry>,
     /// One for each block of the engine's next outputs.
     pub decisions: Vec<Decision>,
-    /// The last false evidence in a proposal, and the ledger index before it.
-    pub false_evidence: RefCell<Option<(u64, EvidenceError)>>,
+    pub observations: Observations,
+    /// Why this validator has last refused a proposal, and the ledger index before that.
+    pub refusal: RefCell<Option<(u64, String)>>,
 }
 
 impl LedgerApplication {
@@ -74,7 +76,8 @@ impl LedgerApplication {
             base: None,
             later_entries: Vec::new(),
             decisions: Vec::new(),
-            false_evidence: RefCell::default(),
+            observations: Observations::default(),
+            refusal: RefCell::default(),
         }
     }
 
@@ -113,18 +116,7 @@ impl LedgerApplication {
     }
 }
 
-/// Returns the entry that follows `ledger`, without those of `submissions` whose evidence is no longer valid. With
-/// `starts_range`, it skips an index (see `Lineage`).
-pub(super) fn create_submission(
-    ledger: &Ledger,
-    mut submissions: Vec<Submission>,
-    starts_range: bool,
-) -> bft::Submission {
-    submissions.retain(|it| ledger.check_evidence(&it.command, &it.evidence).is_ok());
-    encode_submission(ledger, submissions, starts_range)
-}
-
-/// Like `create_submission`, without a check of the evidence.
+/// Returns the entry that follows `ledger`. With `starts_range`, it skips an index (see `Lineage`).
 pub fn encode_submission(ledger: &Ledger, submissions: Vec<Submission>, starts_range: bool) -> bft::Submission {
     let ProposedEntry { entry: bytes, evidence } = ProposedEntry::new(ledger, submissions);
     let entry = Entry { previous_index: ledger.index, index: ledger.index + 1 + u64::from(starts_range), bytes };
@@ -144,7 +136,7 @@ impl Application for LedgerApplication {
         let ledger = self.get_ledger();
         let is_valid = |it: &Submission| {
             let result = ledger.check_evidence(&it.command, &it.evidence);
-            result.map_err(|error| self.false_evidence.replace(Some((ledger.index, error)))).is_ok()
+            result.map_err(|error| self.refusal.replace(Some((ledger.index, error.to_string())))).is_ok()
         };
         preceding.is_empty()
             && matches!(command, bft::Command::Public(_))
@@ -155,8 +147,11 @@ impl Application for LedgerApplication {
         false
     }
 
-    fn has_objection(&self, _: &Block) -> bool {
-        false
+    fn has_objection(&self, block: &Block) -> bool {
+        let ledger = self.get_ledger();
+        let commands = decode_entry(&block.commands).and_then(|entry| ledger.decode_entry(&entry.bytes).ok());
+        let objection = self.observations.find_objection(&ledger, &block.header, &commands.unwrap_or_default());
+        objection.map(|objection| self.refusal.replace(Some((ledger.index, objection.to_string())))).is_some()
     }
 
     fn has_private_state(&self) -> bool {

@@ -5,15 +5,17 @@
 
 mod application;
 mod locked_entry;
+mod objections;
 mod proposer;
 mod vote_log;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shapeshift_bft::{self as bft, Engine, NodeId, Segment};
 
 use self::application::{Decision, LedgerApplication};
 pub use self::application::{decode_entry, encode_submission, list_submissions};
+use self::objections::{StallTimer, is_timely};
 use self::proposer::Proposer;
 use self::vote_log::VoteLog;
 pub(crate) use self::vote_log::read_stored_votes;
@@ -22,8 +24,12 @@ use crate::feed::{LedgerFeed, create_chain_tip};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StoredContents};
 use crate::ledger::Ledger;
+use crate::ledger::evidence::Submission;
 use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry};
 use crate::stored_records::CHECKED_AT_START;
+
+/// An idle coordinator proposes an empty block at this interval, so that the validators notice its failure.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// When a first voter may help to decide the run's first entry.
 #[derive(Clone, Copy)]
@@ -38,10 +44,22 @@ pub(crate) struct Validator {
     engine: Option<Engine<LedgerApplication>>,
     log: VoteLog,
     proposer: Proposer,
+    stall_timer: StallTimer,
     start_time: Instant,
     pub formation: Formation,
     /// The last ledger index at which this node was found outside the committee.
     excluded_index: Option<u64>,
+}
+
+/// Extends the engine's timeouts by `margin`.
+fn create_config(margin: Duration) -> bft::Config {
+    let config = bft::Config::default();
+    bft::Config {
+        propose_timeout: config.propose_timeout + margin,
+        vote_timeout: config.vote_timeout + margin,
+        idle_interval: IDLE_INTERVAL,
+        ..config
+    }
 }
 
 impl Validator {
@@ -50,6 +68,7 @@ impl Validator {
             engine: None,
             log: VoteLog::new(read_stored_votes(contents).expect(CHECKED_AT_START)),
             proposer: Proposer::default(),
+            stall_timer: StallTimer::new(now),
             start_time: now,
             formation: Formation::NotBefore(now),
             excluded_index: None,
@@ -81,6 +100,15 @@ impl Validator {
             )),
             _ => None,
         }
+    }
+
+    /// Returns the last decided block, if it has no entry.
+    pub fn get_tip(&self) -> Option<&Endorsement> {
+        self.log.get_state().tip.as_ref()
+    }
+
+    pub fn set_pending_entry(&mut self, ledger_index: u64, submissions: Vec<Submission>) {
+        self.proposer.set_pending_entry(ledger_index, submissions);
     }
 
     /// Calls the engine, if it runs.
@@ -123,6 +151,10 @@ impl Validator {
                 }
             }
             message => {
+                if let (bft::Message::Proposal(_), Some(engine)) = (&message, &mut self.engine) {
+                    engine.get_application_mut().observations =
+                        self.stall_timer.list_observations(environment, feed.get_ledger());
+                }
                 let result = self.run_engine(environment, feed, |engine, _, now| {
                     engine.handle_message(NodeId(peer.0), message, now)
                 });
@@ -153,6 +185,9 @@ impl Validator {
 
     pub fn handle_tick(&mut self, environment: &Environment, feed: &LedgerFeed) {
         self.run_engine(environment, feed, |engine, _, now| {
+            let link = environment.links.get(&PublicKey(engine.get_proposer().0));
+            *engine.get_config_mut() =
+                create_config(environment.timeout_margin + link.map_or(Duration::ZERO, |it| it.round_trip_time));
             if now.monotonic >= engine.get_deadline() {
                 engine.handle_timeout(now);
             }
@@ -171,13 +206,23 @@ impl Validator {
         feed: &LedgerFeed,
         is_stopped: bool,
     ) -> Result<Vec<ConsensusEvent>, ExitReason> {
-        let (ledger, own_key) = (feed.get_ledger(), environment.public_key);
+        let ledger = feed.get_ledger();
         self.record_outputs(feed)?;
         self.follow_ledger(environment, feed, is_stopped);
+        let tip = self.engine.as_ref().map(Engine::get_tip);
+        tip.into_iter().for_each(|tip| self.stall_timer.observe_tip(ledger, tip, environment.now));
+        let unix_time_ms = tip.map_or(0, bft::ChainTip::get_next_time);
+        environment.block_time = (unix_time_ms > 0).then(|| Duration::from_millis(unix_time_ms));
         for request in std::mem::take(&mut environment.outbox.consensus_requests) {
             match request {
-                ConsensusRequest::Propose { ledger_index, submissions } => {
-                    self.proposer.set_pending_entry(ledger_index, submissions)
+                ConsensusRequest::Propose { ledger_index, mut submissions } => {
+                    submissions.retain(|it| {
+                        ledger.check_evidence(&it.command, &it.evidence).is_ok() && is_timely(&it.command, unix_time_ms)
+                    });
+                    match environment.diverts_proposals {
+                        true => environment.outbox.divert_proposal(ledger_index, submissions),
+                        false => self.set_pending_entry(ledger_index, submissions),
+                    }
                 }
                 ConsensusRequest::TransferLeadership(successor) => {
                     self.run_engine(environment, feed, |engine, _, now| {
@@ -188,18 +233,17 @@ impl Validator {
         }
         self.record_outputs(feed)?;
         if self.log.get_state().ledger_index == ledger.index {
+            let is_stalled = self.stall_timer.is_run_stalled(environment, ledger);
             self.run_engine(environment, feed, |engine, proposer, now| {
-                proposer.act_as_proposer(engine, ledger, own_key, now)
+                proposer.act_as_proposer(environment, engine, ledger, is_stalled, now)
             });
             self.record_outputs(feed)?;
         }
         let decisions = self.log.flush_log(environment, ledger.index);
         decisions.iter().flat_map(|batch| &batch.entries).for_each(|it| environment.outbox.report_commit(it.clone()));
         let mut events = Vec::from_iter(decisions.into_iter().map(|batch| ConsensusEvent::Committed(Box::new(batch))));
-        let false_evidence = self.engine.as_ref().and_then(|engine| engine.get_application().false_evidence.take());
-        events.extend(
-            false_evidence.map(|(ledger_index, error)| ConsensusEvent::EvidenceRejected { ledger_index, error }),
-        );
+        let refusal = self.engine.as_ref().and_then(|engine| engine.get_application().refusal.take());
+        events.extend(refusal.map(|(ledger_index, reason)| ConsensusEvent::ProposalRefused { ledger_index, reason }));
         if self.log.get_state().ledger_index == ledger.index || !self.is_running() {
             events.extend(self.proposer.poll_leader_change(self.engine.as_ref(), ledger));
         }
@@ -241,10 +285,12 @@ impl Validator {
             self.run_engine(environment, feed, |engine, _, now| engine.skip_to_tip(tip, now));
             return;
         }
-        let (signer, nonce) = (Box::new(environment.signer.clone()), rand::Rng::random(&mut environment.rng));
+        let (signer, nonce) = (Box::new(environment.consensus_signer.clone()), rand::Rng::random(&mut environment.rng));
         let inputs = Vec::from_iter(state.inputs.iter().filter(|input| input.height == tip.height + 1).cloned());
         let now = self.get_time(environment);
-        self.engine = Engine::start(bft::Config::default(), signer, application, tip, &inputs, nonce, now).ok();
+        self.engine =
+            Engine::start(create_config(environment.timeout_margin), signer, application, tip, &inputs, nonce, now)
+                .ok();
         // The engine may relay a stored vote, and a full disk must show before the first one.
         self.log.require_sync();
     }

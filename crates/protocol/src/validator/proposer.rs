@@ -1,24 +1,32 @@
 //! The coordinator as the engine's proposer. It needs a replica of stage 0, so any other proposer transfers the role.
 
-use shapeshift_bft::{Engine, NodeId, Time};
+use std::time::{Duration, Instant};
 
-use super::application::{LedgerApplication, create_submission};
+use shapeshift_bft::{ChainTip, Engine, NodeId, Time};
+
+use super::application::{LedgerApplication, encode_submission};
+use crate::context::Environment;
 use crate::identity::PublicKey;
-use crate::io::ConsensusEvent;
+use crate::io::{ConsensusEvent, TICK_INTERVAL};
 use crate::ledger::Ledger;
 use crate::ledger::evidence::Submission;
+
+/// A failed round has ended with the votes of this period.
+const RECENT_VOTE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Proposer {
     /// The coordinator's next entry, and the ledger index that it follows.
     pending_entry: Option<(u64, Vec<Submission>)>,
-    /// The last height at which the engine has received `pending_entry`, or a transfer of the role.
+    /// The last height at which the engine has received `pending_entry`.
     proposal_height: Option<u64>,
     /// The digest of the commands of the last entry that this process has proposed.
     proposed_digest: Option<shapeshift_bft::Digest>,
     /// The index of the last decided entry, if this process has proposed it.
     own_index: Option<u64>,
     reported_term: Option<u64>,
+    /// The height at which this node has last chosen a successor, and when.
+    successor_choice: Option<(u64, Instant)>,
 }
 
 impl Proposer {
@@ -28,7 +36,7 @@ impl Proposer {
     }
 
     pub fn handle_engine_start(&mut self) {
-        self.proposal_height = None;
+        (self.proposal_height, self.successor_choice) = (None, None);
     }
 
     pub fn handle_decided_entry(&mut self, index: u64, commands_digest: shapeshift_bft::Digest) {
@@ -38,28 +46,27 @@ impl Proposer {
     /// `ledger` is the state after the engine's tip.
     pub fn act_as_proposer(
         &mut self,
+        environment: &Environment,
         engine: &mut Engine<LedgerApplication>,
         ledger: &Ledger,
-        own_key: PublicKey,
+        is_stalled: bool,
         now: Time,
     ) {
         let tip = engine.get_tip();
         self.pending_entry.take_if(|(ledger_index, _)| *ledger_index < ledger.index);
-        if self.proposal_height == Some(tip.height) || tip.get_proposer(0).0 != own_key.0 {
-            return;
-        }
-        if !is_voter(ledger, &own_key) {
-            self.proposal_height = Some(tip.height);
-            // The ledger may list a failed voter as live, so each height tries another.
-            let voters = ledger.get_voter_ids().map(|voter| (ledger.is_live(voter), ledger.members[&voter].public_key));
-            let has_live_voter = voters.clone().any(|(is_live, _)| is_live);
-            let voters = Vec::from_iter(voters.filter(|(is_live, _)| *is_live || !has_live_voter));
-            if let Some(index) = usize::from(tip.digest.0[0]).checked_rem(voters.len()) {
-                engine.transfer_proposer_role(NodeId(voters[index].1.0), now);
+        if tip.proposers.first.0 != environment.public_key.0 || !is_voter(ledger, &environment.public_key) {
+            // A block of this node, in any round, then names the successor at once.
+            let is_recent = |(height, time)| height == tip.height && environment.now - time < TICK_INTERVAL;
+            if !self.successor_choice.is_some_and(is_recent) {
+                self.successor_choice = Some((tip.height, environment.now));
+                let successor = choose_successor(environment, ledger, tip, is_stalled);
+                successor.into_iter().for_each(|key| engine.transfer_proposer_role(NodeId(key.0), now));
             }
-        } else if let Some((_, submissions)) = &self.pending_entry {
+        } else if let Some((_, submissions)) =
+            self.pending_entry.as_ref().filter(|_| self.proposal_height != Some(tip.height))
+        {
             self.proposal_height = Some(tip.height);
-            let submission = create_submission(ledger, submissions.clone(), self.own_index != Some(ledger.index));
+            let submission = encode_submission(ledger, submissions.clone(), self.own_index != Some(ledger.index));
             self.proposed_digest = Some(shapeshift_bft::hash_commands(std::slice::from_ref(&submission.command)));
             engine.propose_commands(vec![submission], now);
         }
@@ -79,6 +86,22 @@ impl Proposer {
     }
 }
 
+/// Prefers the voter after the coordinator in key order, to which the leads already report. In a stalled run, faulty
+/// voters could keep the role among themselves that way, so each validator starts from its own key instead.
+fn choose_successor(environment: &Environment, ledger: &Ledger, tip: &ChainTip, is_stalled: bool) -> Option<PublicKey> {
+    let (coordinator, own_key) = (PublicKey(tip.proposers.first.0), environment.public_key);
+    let (start_key, vote_time) =
+        (if is_stalled { own_key } else { coordinator }, environment.now.checked_sub(RECENT_VOTE_DURATION));
+    let voters = ledger.get_voter_ids().filter(|voter| ledger.is_validator(*voter));
+    let ranks = voters.map(|voter| {
+        let key = ledger.members[&voter].public_key;
+        let has_voted =
+            key == own_key || vote_time.is_none_or(|time| environment.vote_monitor.has_voted_since(&key, time));
+        (key == coordinator, !has_voted, !ledger.is_live(voter), key < start_key, key)
+    });
+    ranks.min().map(|(.., key)| key)
+}
+
 fn is_voter(ledger: &Ledger, key: &PublicKey) -> bool {
-    ledger.find_member_id(key).is_some_and(|member_id| ledger.is_consensus_member(member_id))
+    ledger.find_member_id(key).is_some_and(|member_id| ledger.is_voter(member_id))
 }

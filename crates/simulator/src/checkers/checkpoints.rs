@@ -47,7 +47,6 @@ impl World {
             return self.report_violation(Promise::Consistency, description);
         };
         self.checkers.saved_models.insert(saved.position, stages.clone());
-        self.checkers.save_indices.insert(self.consensus.ledger.index, saved.position);
         self.checkers.reset_step_goal(saved.position.step);
         self.statistics.checkpoint_rollback_count += 1;
         (0..saved.stages.len()).for_each(|stage_index| self.check_saved_copy(stage_index, "the rollback"));

@@ -42,6 +42,7 @@ impl World {
         if let Message::Step(StepMessage { body: StepBody::Shard(part), .. }) = message {
             self.statistics.delegated_sum_count += u64::from(part.delegation.is_some());
         }
+        self.record_locked_entry(message);
         let Some(sender_stage) = self.machines[sender].stage_index else { return };
         let find_stage = |ledger: &Ledger| {
             ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id))

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use shapeshift_model::StageState;
 use shapeshift_protocol::io::StorageRequest;
-use shapeshift_protocol::ledger::Save;
+use shapeshift_protocol::ledger::admission::Proposal;
+use shapeshift_protocol::ledger::{Entry, Save};
 use shapeshift_protocol::version::{Digest, Position, Version};
 use shapeshift_protocol::{Ledger, StoredContents, restore_stored_version};
 use shapeshift_storage::{FileSystem, read_contents};
@@ -19,6 +20,10 @@ const MAX_DISK_LAG: usize = 8;
 
 fn contains_version(models: &BTreeMap<Position, Vec<Arc<StageState>>>, stage_index: usize, version: Version) -> bool {
     models.get(&version.position).is_some_and(|stages| stages[stage_index].get_digest() == version.digest.0)
+}
+
+fn accepts_loss(ledger: &Ledger) -> bool {
+    ledger.admission.find_last_recovery().is_some_and(Proposal::accepts_loss)
 }
 
 impl World {
@@ -65,14 +70,6 @@ impl World {
         Some(stages)
     }
 
-    /// Acts as users do: relies on the ledger of every node.
-    pub(super) fn poll_ledgers(&mut self) {
-        let indices = (0..self.machines.len()).filter_map(|index| Some(self.get_node_ledger(index)?.index));
-        self.checkers.reported_index = indices.fold(self.checkers.reported_index, u64::max);
-        let reported_save = self.checkers.save_indices.range(..=self.checkers.reported_index).next_back();
-        self.checkers.reported_position = reported_save.map(|(_, position)| *position);
-    }
-
     /// After every deletion, a surviving machine of that stage still holds the saved version.
     pub(crate) fn check_deletion(&mut self, index: MachineIndex, request: &StorageRequest) {
         if let (StorageRequest::Delete { name }, Some(stage_index), None) =
@@ -110,20 +107,23 @@ impl World {
         }
     }
 
-    /// The previous generation has confirmed nothing after `start_index` that `recovered` lacks.
-    pub(crate) fn check_reported_entries(&mut self, recovered: &Ledger, start_index: u64) {
-        let (ledger, reported_index) = (&self.consensus.ledger, self.checkers.reported_index);
-        let is_abandoned = |index: &u64| {
-            *index > start_index
-                && recovered.get_lineage().contains_history(&ledger.get_lineage().get_prefix(*index)) == Some(false)
-        };
-        let end_index = ledger.index + 1;
-        self.checkers.abandoned_indices = (start_index..end_index).find(is_abandoned).unwrap_or(end_index)..end_index;
-        if is_abandoned(&reported_index) {
+    /// Unless the founders have accepted a loss, the `first` ledger of a generation has every committed entry.
+    pub(crate) fn check_lost_entries(&mut self, first: &Ledger) {
+        let ledger = &self.consensus.ledger;
+        if !accepts_loss(first) && first.get_lineage().contains_history(ledger.get_lineage()) == Some(false) {
             self.report_violation(
                 Promise::Durability,
-                format!("the recovery lacks the reported index {reported_index}"),
+                format!("the recovery lacks the committed index {}", ledger.index),
             );
+        }
+    }
+
+    /// Unless the founders have accepted a loss, no generation commits an `entry` that the next one lacks.
+    pub(crate) fn check_superseded_commit(&mut self, index: MachineIndex, entry: &Entry) {
+        let ledger = &self.consensus.ledger;
+        if !(ledger.compare_generation(entry.index).is_gt() && accepts_loss(ledger)) {
+            let description = format!("the recovery lacks the committed index {} of machine {index}", entry.index);
+            self.report_violation(Promise::Durability, description);
         }
     }
 
@@ -135,16 +135,12 @@ impl World {
             self.report_violation(Promise::Durability, description);
         }
         let (ledger, checkers) = (&self.consensus.ledger, &mut self.checkers);
-        if ledger.get_saved_version(0).is_some_and(|version| !contains_version(&checkers.saved_models, 0, version)) {
-            std::mem::swap(&mut checkers.saved_models, &mut checkers.lost_models);
-        }
         checkers.abandoned_models = checkers.saved_models.extract_if(.., |saved, _| Some(*saved) > position).collect();
         (0..ledger.get_stage_count()).for_each(|stage_index| self.check_saved_copy(stage_index, "the recovery"));
     }
 
-    /// No node reports a version as saved unless it is the one that committed. An entry of the previous
-    /// generation can still arrive after a recovery; `check_reported_entries` rules out that it was confirmed, and
-    /// `check_abandoned_confirmations` that it is confirmed later.
+    /// No node reports a version as saved unless it is the one that committed. `check_superseded_commit` covers
+    /// the entries of a previous generation.
     pub(super) fn check_reported_save(
         &mut self,
         index: MachineIndex,
@@ -152,12 +148,9 @@ impl World {
         position: Position,
         digest: Digest,
     ) {
-        let is_previous_generation = self.consensus.ledger.compare_generation(ledger_index).is_gt();
         let is_committed = |stage_index| {
-            [&self.checkers.saved_models, &self.checkers.lost_models]
-                .into_iter()
-                .chain(is_previous_generation.then_some(&self.checkers.abandoned_models))
-                .any(|models| contains_version(models, stage_index, Version { position, digest }))
+            self.consensus.ledger.compare_generation(ledger_index).is_gt()
+                || contains_version(&self.checkers.saved_models, stage_index, Version { position, digest })
         };
         if !self.machines[index].stage_index.is_some_and(is_committed) {
             self.report_violation(Promise::Durability, format!("machine {index} reports {digest:?} at {position:?}"));
@@ -166,7 +159,9 @@ impl World {
 
     /// A restarted node resumes from a version that was saved.
     pub(super) fn check_resumption(&mut self, index: MachineIndex, position: Option<Position>) {
-        if position.is_some_and(|position| !self.checkers.saved_models.contains_key(&position)) {
+        let is_superseded =
+            self.get_node_ledger(index).is_some_and(|own| self.consensus.ledger.compare_generation(own.index).is_gt());
+        if !is_superseded && position.is_some_and(|position| !self.checkers.saved_models.contains_key(&position)) {
             self.report_violation(Promise::Durability, format!("machine {index} resumes from unsaved {position:?}"));
         }
         let machine = &mut self.machines[index];
@@ -179,13 +174,12 @@ impl World {
         for index in 0..self.machines.len() {
             let machine = &self.machines[index];
             let Some(process) = machine.process.as_ref().filter(|_| machine.has_damaged_disk) else { continue };
-            let is_amnesiac = self.consensus.voters.contains(&index) && !self.is_current_voter(index);
             let has_state = self.consensus.ledger.saved.is_none() || process.node.get_saved_state().is_some();
-            // A replica that has lost its certificate stays unavailable until the voters have replaced it.
+            // A replica that has lost its certificate stays unavailable until the ledger has its new invitation.
             let (ledger, member_id) =
                 (&self.consensus.ledger, self.consensus.ledger.find_member_id(&machine.public_key));
             let is_absent = member_id.is_some_and(|id| ledger.is_replica(id) && !ledger.is_live(id));
-            if !is_amnesiac && !is_absent && has_state && process.node.get_status().is_registered {
+            if !is_absent && has_state && process.node.get_status().is_registered {
                 let saved = process.node.get_saved_state().map(|(version, _)| version);
                 let versions = &mut self.machines[index].confirmed_versions;
                 versions.extend(saved.filter(|saved| versions.last() != Some(saved)));

@@ -9,7 +9,6 @@ mod inference;
 mod progress;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -53,24 +52,10 @@ pub struct Violation {
 pub(crate) struct Checkers {
     pub violation: Option<Violation>,
     pub is_liveness_shown: bool,
-    /// The logs that end in this range lacked only unwitnessed entries when a voter last got an old disk.
-    pub unwitnessed_indices: Range<u64>,
-    /// The newest index that a node has reported to a user.
-    reported_index: u64,
-    /// The saved position at `reported_index`.
-    pub reported_position: Option<Position>,
-    /// The saved position after each entry that has changed it.
-    save_indices: BTreeMap<u64, Position>,
-    /// A restart has lost entries in a way that the consensus model cannot continue from.
-    pub has_unmodeled_loss: bool,
     /// When each machine's ledger moved to a later generation. A `HistorySetAside` at that time consumes the entry.
     pub generation_change_times: BTreeMap<MachineIndex, Duration>,
-    /// The saved versions of the history that a restart has lost.
-    lost_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     /// The committed versions that the last recovery has given up.
     abandoned_models: BTreeMap<Position, Vec<Arc<StageState>>>,
-    /// The indices that the last recovery has given up, after its `start_index`.
-    abandoned_indices: Range<u64>,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
@@ -86,11 +71,6 @@ impl Checkers {
     pub fn find_saved_state(&self, position: Position, stage_index: usize) -> Option<&StageState> {
         Some(&self.saved_models.get(&position)?[stage_index])
     }
-
-    /// Returns the saved position after the entry at `ledger_index`.
-    pub fn find_saved_position(&self, ledger_index: u64) -> Option<Position> {
-        self.save_indices.range(..=ledger_index).next_back().map(|(_, position)| *position)
-    }
 }
 
 impl World {
@@ -101,7 +81,6 @@ impl World {
     pub(crate) fn advance_checkers(&mut self) {
         self.record_recovered_disks();
         self.check_ledger_copies();
-        self.poll_ledgers();
         self.check_spooled_files();
         self.send_random_request();
         self.check_progress();
@@ -110,8 +89,10 @@ impl World {
     /// No node may follow a ledger that consensus has not committed.
     fn check_ledger_copies(&mut self) {
         let ledgers = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.get_ledger());
-        let ledgers = ledgers.filter(|ledger| !self.lost_history.iter().any(|lost| lost.contains_ledger(ledger)));
-        if let Some(index) = ledgers.map(|ledger| ledger.index).find(|index| *index > self.consensus.ledger.index) {
+        let committed = &self.consensus.ledger;
+        // A paused node is followed into a later generation once it has resumed.
+        let is_uncommitted = |index: &u64| *index > committed.index && committed.compare_generation(*index).is_eq();
+        if let Some(index) = ledgers.map(|ledger| ledger.index).find(is_uncommitted) {
             self.report_violation(Promise::Durability, format!("a node has applied the uncommitted index {index}"));
         }
     }
@@ -141,7 +122,6 @@ impl World {
                     if let Some((stages, schedule)) = self.check_durability(save).zip(schedules.pop_front()) {
                         self.check_consistency(save.position, schedule, &stages);
                         self.checkers.saved_models.insert(save.position, stages);
-                        self.checkers.save_indices.insert(self.consensus.ledger.index, save.position);
                     }
                     self.revive_last_holders();
                 }
@@ -172,10 +152,6 @@ impl World {
             }
             Event::BecameLead if !self.is_vetted(index) => {
                 self.report_violation(Promise::Durability, format!("the open machine {index} leads its stage"));
-            }
-            Event::ForkDetected { .. } if self.lost_history.is_some() => self.statistics.reported_fork_count += 1,
-            Event::HistorySetAside { .. } if self.lost_history.is_some() && !self.holds_lost_entries(index) => {
-                self.statistics.resolved_fork_count += 1
             }
             Event::HistorySetAside { .. } if self.faults.recovery.is_some() && has_changed_generation => {}
             Event::ForkDetected { .. } | Event::HistorySetAside { .. } => {

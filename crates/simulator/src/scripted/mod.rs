@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use shapeshift_data::Dataset;
 use shapeshift_model::Seed;
 use shapeshift_model::compute::Executor;
+use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::inference::ServingResponse;
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason, InitialWeights, TICK_INTERVAL};
 use shapeshift_protocol::ledger::MemberId;
@@ -38,10 +39,10 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 /// Sees each message with its sender and recipient. It may change the message, and returns whether to deliver it.
 type Interceptor = Box<dyn FnMut(usize, usize, &mut Message) -> bool>;
 
-/// Changes the commands that the coordinator proposes after a ledger, before the voters check their evidence.
+/// Changes the commands that the coordinator proposes after a ledger, before the validators check their evidence.
 type ProposalFilter = Box<dyn FnMut(&Ledger, &mut Vec<Submission>)>;
 
-/// Replaces an entry whose evidence the voters have checked, given the ledger that it follows.
+/// Replaces the encoded commands of a proposal, given the ledger that it follows. A command keeps its evidence.
 type EntryFilter = Box<dyn FnMut(&Ledger, Bytes) -> Bytes>;
 
 /// The outputs that the world leaves to the script.
@@ -58,6 +59,7 @@ impl ScriptOutputs {
             Output::Store { request, .. } => self.written_bytes.extend_from_slice(get_payloads(request)),
             Output::Send { .. }
             | Output::Committed(_)
+            | Output::Proposal { .. }
             | Output::Admitted { .. }
             | Output::Serving { .. }
             | Output::Event(_)
@@ -105,7 +107,6 @@ pub struct TestCluster {
     /// Otherwise a dispute about a training result fails the test.
     pub has_arithmetic_faults: bool,
     pub interceptor: Interceptor,
-    /// Without one, false evidence fails the test.
     pub proposal_filter: Option<ProposalFilter>,
     pub entry_filter: EntryFilter,
     /// The responses to each inference request, whose ID must be unique in the cluster, except `Progress`.
@@ -305,8 +306,12 @@ impl TestCluster {
                 *self.progress_counts.entry(request_id).or_default() += 1
             }
             Output::Serving { request_id, response } => self.responses.entry(request_id).or_default().push(response),
-            Output::Committed(entry) if entry.index > self.ledger.index => {
+            Output::Committed(entry) if entry.follows_index(self.ledger.index) => {
                 self.ledger.apply_entry(entry.index, &entry.bytes).unwrap();
+            }
+            Output::Proposal { ledger_index, submissions } => {
+                let submissions = self.filter_proposal(index, submissions);
+                self.world.handle_input(index, Input::Proposal { ledger_index, submissions });
             }
             Output::Event(Event::BecameCoordinator { term }) if term >= self.term => {
                 (self.leader, self.term) = (Some(index), term)
@@ -331,6 +336,21 @@ impl TestCluster {
         }
     }
 
+    fn filter_proposal(&mut self, index: usize, mut submissions: Vec<Submission>) -> Vec<Submission> {
+        let Some(ledger) = self.world.get_node_ledger(index) else { return submissions };
+        self.proposal_filter.iter_mut().for_each(|filter| filter(ledger, &mut submissions));
+        let bytes = Bytes::from(encode_versioned(&Vec::from_iter(submissions.iter().map(|it| &it.command))));
+        let filtered = (self.entry_filter)(ledger, bytes.clone());
+        if filtered == bytes {
+            return submissions;
+        }
+        let add_evidence = |command| {
+            let original = submissions.iter().find(|it| encode_versioned(&it.command) == encode_versioned(&command));
+            original.cloned().unwrap_or(Submission::from(command))
+        };
+        ledger.decode_entry(&filtered).unwrap().into_iter().map(add_evidence).collect()
+    }
+
     /// Moves the clock by `duration`, delivers the messages in flight, commits the proposals and ticks every node.
     pub fn run_round(&mut self, duration: Duration) {
         self.elapsed += duration;
@@ -352,6 +372,11 @@ impl TestCluster {
         for index in 0..self.nodes.len() {
             if !self.paused_nodes.contains(&index) {
                 self.handle_input(index, Input::Tick);
+            }
+            let is_later =
+                |own: &&Ledger| self.ledger.compare_generation(own.index).is_lt() && !self.is_generation_pinned;
+            if let Some(first) = self.world.get_node_ledger(index).filter(is_later) {
+                self.ledger = first.clone();
             }
         }
     }

@@ -6,8 +6,9 @@ use shapeshift_protocol::inference::ServingRequest;
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError};
 use shapeshift_protocol::ledger::amendments::LearningRateChange;
-use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, Snapshot};
+use shapeshift_protocol::message::{AdmissionMessage, FeedMessage, Snapshot};
 use shapeshift_protocol::{Input, Ledger, Message};
+use shapeshift_simulator::endorsements::create_endorsement;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::ledger_driver::LedgerDriver;
@@ -39,15 +40,13 @@ fn replaced_keys_authorize_nothing_new_while_their_members_stay() {
     recovered.execute_proposal(&old_recovery, 0).unwrap();
     for change_count in [2, 0] {
         recovered.amendments.founder_changes.truncate(change_count);
-        let endorsement = Endorsement::new(
-            &recovered,
-            cluster.get_member_id(former_voter).unwrap(),
-            &cluster.nodes[former_voter].key,
-        );
+        let (committee, proposer) = (recovered.get_committee(), cluster.nodes[former_voter].identity);
+        let find_signer = |key| cluster.nodes.iter().find(|node| node.identity == key).map(|node| &*node.key);
+        let endorsement = Some(create_endorsement(&recovered, &committee, (recovered.index, proposer), find_signer));
         let snapshot = Box::new(Snapshot { bytes: recovered.to_bytes().into(), endorsement });
         let (peer, message) = (cluster.nodes[former_voter].identity, Message::Feed(FeedMessage::Snapshot(snapshot)));
         cluster.handle_input(0, Input::Message { peer, message });
-        assert!(cluster.nodes[0].rejections.pop().unwrap().contains("not a voter"));
+        assert!(cluster.nodes[0].rejections.pop().unwrap().contains("have not signed the restart"));
     }
 
     // A member of the earlier founders rejoins with its old token, and the present founders invite and recover.

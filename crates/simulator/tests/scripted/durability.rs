@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
+use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_protocol::{Input, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -64,14 +64,14 @@ fn commit_needs_a_quorum_of_the_validators() {
 #[test]
 fn fenced_process_records_nothing_after_the_registration_of_its_successor() {
     let mut cluster = form_cluster();
-    let (ledger, member_id) = (cluster.ledger.clone(), cluster.get_member_id(1).unwrap());
+    let (mut ledger, member_id) = (cluster.ledger.clone(), cluster.get_member_id(1).unwrap());
     let registration_count = ledger.members[&member_id].registration_count + 1;
     let registration = Command::Register { member_id, registration_count, incarnation: 1, addresses: None };
     let [first_abort, second_abort] = [0, 1].map(|offset| Command::Abort { attempt: ledger.attempt + offset });
     cluster.written_bytes = Some(Vec::new());
-    for (previous_index, commands) in (ledger.index..).zip([vec![first_abort], vec![registration, second_abort]]) {
-        let entry = Entry { previous_index, index: previous_index + 1, bytes: ledger.encode_entry(&commands).into() };
-        cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
+    for commands in [vec![first_abort], vec![registration, second_abort]] {
+        let batch = cluster.create_batch(&mut ledger, &commands);
+        cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(batch)));
     }
     assert_eq!(cluster.nodes[1].exit_reason, Some(ExitReason::Fenced));
     assert_eq!(cluster.written_bytes.unwrap().iter().filter(|event| event.starts_with(b"Aborted")).count(), 1);

@@ -1,11 +1,10 @@
-//! The voters refuse a coordinator's command whose evidence is false, and say why.
+//! The validators refuse a coordinator's command whose evidence is false, and say why.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use shapeshift_protocol::Message;
-use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::evidence::{Evidence, Submission};
 use shapeshift_protocol::ledger::{Command, Ledger};
@@ -15,33 +14,33 @@ use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::forgery::has_rejection;
 
-/// Adds the first result of `forge` to a proposal. Returns the ledger index of that entry, and whether it had the forgery.
+/// Adds the first result of `forge` to a proposal of the coordinator, and returns the reasons of the validators that have
+/// refused that entry.
 fn propose_forgery(
     cluster: &mut TestCluster,
     forge: impl Fn(&Ledger, &[Submission]) -> Option<Submission> + 'static,
-) -> (u64, bool) {
-    let (forged_command, outcome) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(None)));
-    let (proposed_command, recorded_outcome) = (forged_command.clone(), outcome.clone());
-    let mut is_pending = true;
+) -> Vec<String> {
+    let ledger_index = Rc::new(Cell::new(None));
+    let recorded_index = ledger_index.clone();
     cluster.proposal_filter = Some(Box::new(move |ledger, submissions| {
-        if let Some(forgery) = forge(ledger, submissions).filter(|_| std::mem::take(&mut is_pending)) {
-            proposed_command.set(Some(encode_versioned(&forgery.command)));
+        if let Some(forgery) = forge(ledger, submissions).filter(|_| recorded_index.get().is_none()) {
+            recorded_index.set(Some(ledger.index));
             submissions.insert(0, forgery);
         }
     }));
-    cluster.entry_filter = Box::new(move |ledger, bytes| {
-        if let Some(forged) = forged_command.take() {
-            let is_committed = ledger.decode_entry(&bytes).unwrap().iter().any(|it| encode_versioned(it) == forged);
-            recorded_outcome.set(Some((ledger.index + 1, is_committed)));
-        }
-        bytes
-    });
-    cluster.wait_until(|_| outcome.get().is_some());
-    outcome.get().unwrap()
+    let term = cluster.term;
+    cluster.wait_until(|_| ledger_index.get().is_some());
+    cluster.wait_until(|cluster| cluster.term > term);
+    let prefix = format!(
+        "this validator has refused the coordinator's entry after ledger index {}: ",
+        ledger_index.get().unwrap()
+    );
+    let warnings = cluster.list_validators().into_iter().flat_map(|index| cluster.get_status(index).warnings);
+    warnings.filter_map(|warning| Some(warning.strip_prefix(&prefix)?.to_owned())).collect()
 }
 
 #[test]
-fn voters_refuse_each_false_command_and_say_why() {
+fn validators_refuse_each_false_command_and_say_why() {
     let mut cluster = TestCluster::form(create_config(2, 5));
     for (kind, expected_reason) in [
         (FalseCommand::InventedSave, "is invalid"),
@@ -53,15 +52,9 @@ fn voters_refuse_each_false_command_and_say_why() {
         (FalseCommand::CheckpointReport, "may not cause this command"),
     ] {
         let key = cluster.nodes[cluster.leader.unwrap()].key.clone();
-        let (ledger_index, is_committed) =
+        let reasons =
             propose_forgery(&mut cluster, move |ledger, genuine| kind.forge_submission(ledger, &key, genuine));
-        assert!(!is_committed, "{kind:?}");
-        let prefix = format!("the voters have refused a command of the coordinator in ledger entry {ledger_index}: ");
-        for voter in cluster.list_voters() {
-            let warnings = cluster.get_status(voter).warnings;
-            let is_expected = |warning: &String| warning.starts_with(&prefix) && warning.contains(expected_reason);
-            assert!(warnings.iter().any(is_expected), "{kind:?}: {warnings:?}");
-        }
+        assert_eq!(reasons.iter().filter(|it| it.contains(expected_reason)).count(), 9, "{kind:?}: {reasons:?}");
         cluster.wait_for_steps(2);
     }
     assert!(cluster.nodes.iter().all(|node| node.exit_reason.is_none()));
@@ -100,14 +93,19 @@ fn lead_cannot_invent_a_holder() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an eviction needs no evidence")]
-fn known_issue_coordinator_cannot_evict_reachable_replicas() {
+fn coordinator_cannot_evict_reachable_replicas() {
     let mut cluster = TestCluster::form(create_config(2, 5));
-    propose_forgery(&mut cluster, |ledger, _| {
+    let reasons = propose_forgery(&mut cluster, |ledger, _| {
         let replicas = ledger.saved.as_ref()?.stages[1].holders.iter().copied().take(2).collect();
         let (position, holders, ledger_index) = (ledger.get_saved_position(), Clone::clone(&replicas), ledger.index);
         let command = Command::SetReplicas { stage_index: 1, replicas, position, holders, ledger_index };
         Some(Submission { command, evidence: Evidence::None })
     });
-    assert_eq!(cluster.ledger.replicas[1].len(), 5, "known issue: an eviction needs no evidence");
+    assert_eq!(cluster.ledger.replicas[1].len(), 5);
+    assert_eq!(
+        reasons.iter().filter(|it| it.contains("whose votes this validator receives")).count(),
+        9,
+        "{reasons:?}"
+    );
+    cluster.wait_for_steps(2);
 }

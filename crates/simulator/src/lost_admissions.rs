@@ -1,0 +1,32 @@
+//! The machines whose admission or invitation a recovery has given up.
+
+use crate::machine::MachineIndex;
+use crate::world::World;
+
+impl World {
+    /// Whether only a generation that a recovery has ended names the machine at `index`, or the next generation has
+    /// drawn another stage for it.
+    pub(crate) fn has_superseded_admission(&self, index: MachineIndex) -> bool {
+        let (ledger, machine) = (&self.consensus.ledger, &self.machines[index]);
+        match ledger.find_member_id(&machine.public_key) {
+            Some(id) => ledger.get_generation_number() > 0 && ledger.get_member_stage(id) != machine.stage_index,
+            None => self.get_node_ledger(index).is_some_and(|own| ledger.compare_generation(own.index).is_gt()),
+        }
+    }
+
+    /// Whether the machine at `index` was invited before a recovery that has accepted a loss, and is no member.
+    pub(crate) fn has_void_invitation(&self, index: MachineIndex) -> bool {
+        let (ledger, machine) = (&self.consensus.ledger, &self.machines[index]);
+        let mut lossy_restarts = ledger.admission.list_recoveries().filter(|proposal| proposal.accepts_loss());
+        ledger.find_member_id(&machine.public_key).is_none()
+            && lossy_restarts.any(|restart| {
+                restart.get_recovery_generation() > machine.invitation.as_ref().map(|it| it.get_terms().generation)
+            })
+    }
+
+    pub(crate) fn retire_machine(&mut self, index: MachineIndex) {
+        self.stop_process(index, false);
+        let machine = &mut self.machines[index];
+        (machine.is_retired, machine.stage_index, machine.has_damaged_disk) = (true, None, false);
+    }
+}
