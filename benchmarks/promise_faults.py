@@ -57,7 +57,7 @@ class Node:
                 outage["end_time"] = min(outage["end_time"], time.monotonic())
 
     def list_state_directories(self) -> list[Path]:
-        return [path for name in ("state", "consensus") if (path := self.directory / name).exists()]
+        return [path for path in [self.directory / "state"] if path.exists()]
 
     def is_running(self) -> bool:
         try:
@@ -344,7 +344,7 @@ class FaultInjector:
         self.nodes.append(self.start_joiner(is_vetted=self.random.random() < 0.5))
 
     def join_without_minorities(self) -> None:
-        """With a minority of the voters down, the joiner's certificate can need witnesses from the other stages."""
+        """With the minorities down, the joiner's ratification waits until enough validators have returned."""
         nodes = self.select_minorities(self.nodes)
         self.stop_nodes(nodes)
         self.join_node()

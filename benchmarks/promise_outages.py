@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from promise_faults import FaultInjector, Node
-from running_cluster import query_status, run_command
+from running_cluster import run_command
 
 HOLDER_DELAY_SECONDS = 25
 VETTED_PAUSE_SECONDS = 4
@@ -33,17 +33,20 @@ class OutageInjector(FaultInjector):
         ]
 
     def back_up_disk(self, node: Node) -> Path:
-        """Pause `node` during the copy, because it would detect an inconsistent one as corrupt."""
+        """Pause `node` during the copy, so that it is consistent."""
         node.send_signal(signal.SIGSTOP)
         backup = self.copy_node(node)
         node.send_signal(signal.SIGCONT)
         return backup
 
     def crash_with_old_disks(self, lagging_nodes: list[Node]) -> list[Node]:
-        """Run without `lagging_nodes`, kill all nodes, and return one node a stage whose disk has been rolled back."""
+        """Run without `lagging_nodes`, kill all nodes, and return those whose disks have been rolled back.
+
+        Each stage gets one, except the last that validates: its validators tolerate one fewer than they have stages.
+        """
         self.stop_nodes(lagging_nodes)
         backups = {}
-        for stage_index in range(self.stage_count):
+        for stage_index in sorted(set(range(self.stage_count)) - {min(self.stage_count, 4) - 1}):
             node = self.random.choice([n for n in self.list_vetted_nodes(stage_index) if n not in lagging_nodes])
             backups[node] = self.back_up_disk(node)
         self.expect_progress("P5 with killed minorities", lagging_nodes)
@@ -66,7 +69,7 @@ class OutageInjector(FaultInjector):
         self.start_all_nodes(delayed_nodes=[node for node in self.nodes if node not in stale_nodes])
 
     def restart_in_random_order(self) -> None:
-        """Start the nodes one by one. A voter with a current disk comes last, after the inquiry timeout."""
+        """Start the nodes one by one. A voter with a current disk comes last."""
         lagging_nodes = [node for node in self.select_minorities(self.nodes) if self.random.random() < 0.5]
         stale_nodes = lagging_nodes + self.crash_with_old_disks(lagging_nodes)
         last_voter = self.random.choice([node for node in self.list_stage_nodes(0) if node not in stale_nodes])
@@ -76,36 +79,6 @@ class OutageInjector(FaultInjector):
                 self.sleep_randomly(12 / len(self.nodes))
         time.sleep(self.random.uniform(8, 12))
         self.start_nodes([last_voter])
-
-    def restart_after_unwitnessed_commits(self) -> None:
-        """A bare majority of stage 0 runs alone. One of its disks is rolled back, and the others return last.
-
-        The unconfirmed entries may then fork the ledger, and the founders keep the history that lacks them. That
-        recovery begins generation 1, so this fault is not in `list_faults` and runs once.
-        """
-        lagging_nodes = self.select_minorities(self.nodes)
-        restored_node, *holders = [node for node in self.list_stage_nodes(0) if node not in lagging_nodes]
-        self.stop_nodes([node for node in self.nodes if node.stage_index > 0])
-        time.sleep(1)
-        self.stop_nodes(lagging_nodes)
-        backup = self.back_up_disk(restored_node)
-        time.sleep(8)
-        self.stop_nodes(self.nodes)
-        self.restore_old_disks({restored_node: backup})
-        self.start_all_nodes(delayed_nodes=holders)
-
-        def is_forked() -> bool:
-            return "the ledger has forked" in str(query_status(restored_node.directory).get("wait_reasons"))
-
-        self.expect_condition(
-            "a late voter registers or reports a fork",
-            lambda: is_forked() or all(query_status(node.directory).get("is_registered") for node in holders),
-        )
-        if is_forked():
-            self.recorder.add_record("fork")
-            voters = sorted(self.list_stage_nodes(0), key=lambda node: node is not restored_node)
-            options = [f"--voter={node.identity}" for node in voters]
-            run_command("propose", "recover", "--accept-loss", *options, "--data-dir", self.cluster.directory)
 
     def start_all_nodes(self, delayed_nodes: list[Node]) -> None:
         self.start_nodes([node for node in self.nodes if node not in delayed_nodes])

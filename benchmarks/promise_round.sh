@@ -34,5 +34,4 @@ long 219
 whitened 223
 narrow 227 --eviction-timeout 4s
 defaults 201 --fault restart_holders_last
-defaults 207 --fault restart_after_unwitnessed_commits
 END

@@ -25,9 +25,9 @@ MULTIPLICITY_TOLERANCE = 0.15
 QUOTA_TOKENS = 600
 INITIAL_DEPOSIT = 10**9
 DEPOSITOR = "single-a"
-STATUS_NOTICES = ["too few replicas have confirmed", "this is the last stored state"]
-# How `usage` marks an unconfirmed ledger and a stopped run.
-USAGE_NOTICES = ["is not final", "this is the last stored state"]
+STATUS_NOTICES = ["has not registered since its start", "this is the last stored state"]
+# How `usage` marks an unsynchronized ledger and a stopped run.
+USAGE_NOTICES = ["this state may be outdated", "this is the last stored state"]
 PROBE_PROMISE = "P1: a probe is at least as new as every earlier report"
 CONFIRMED_STATUS_PROMISE = "P1: the cluster's status is at least as new as every confirmed report"
 MONOTONIC_STATUS_PROMISE = "P1: the cluster's status goes back only when old disks are restored"

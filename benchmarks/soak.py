@@ -17,7 +17,7 @@ CHECKPOINT_COUNT = 10
 SAMPLE_COUNT = 10
 # The last third of the checkpoints may exceed the first third by this factor.
 MAX_GROWTH = 1.5
-COLUMNS = ["state kB", "consensus kB", "memory MB", "descriptors", "restart s"]
+COLUMNS = ["state kB", "memory MB", "descriptors", "restart s"]
 
 
 def sum_file_sizes(directory: Path) -> int:
@@ -25,14 +25,14 @@ def sum_file_sizes(directory: Path) -> int:
 
 
 def sample_nodes(cluster: RunningCluster) -> list[float]:
-    """Return the largest state, consensus log, resident memory and descriptor count among the running nodes."""
+    """Return the largest state, resident memory and descriptor count among the running nodes."""
     samples = []
     for node in cluster.read_nodes():
         directory, process = Path(node["data_dir"]), Path(f"/proc/{node['pid']}")
         try:
             memory_bytes = int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
-            disk_kilobytes = [sum_file_sizes(directory / name) / 1e3 for name in ("state", "consensus")]
-            samples.append([*disk_kilobytes, memory_bytes / 1e6, len(list((process / "fd").iterdir()))])
+            disk_kilobytes = sum_file_sizes(directory / "state") / 1e3
+            samples.append([disk_kilobytes, memory_bytes / 1e6, len(list((process / "fd").iterdir()))])
         except OSError:
             continue  # The process has ended, or has deleted a file.
     time.sleep(0.2)

@@ -189,17 +189,17 @@ def test_charge_during_a_ledger_outage_survives_a_crash(tmp_path: Path) -> None:
         assert account.wait_for_settlement() <= token_count
 
 
-def test_balance_is_withheld_until_it_is_confirmed(tmp_path: Path) -> None:
+def test_balance_is_withheld_without_a_quorum_of_the_validators(tmp_path: Path) -> None:
     with run_cluster(tmp_path, 1) as cluster:
-        client, gateway = create_client(create_account(cluster, "unconfirmed", 1000)), read_gateway_node(cluster)
+        client, gateway = create_client(create_account(cluster, "isolated", 1000)), read_gateway_node(cluster)
         others = [node for node in cluster.read_nodes() if node["pid"] != gateway["pid"]]
-        # The gateway and one other voter commit entries, but are no confirmation quorum.
+        # A majority of stage 0 is no quorum of the validators.
         others.remove(next(node for node in others if node["stage_index"] == 0))
 
-        def is_refused_as_unconfirmed() -> bool:
+        def is_refused_as_outdated() -> bool:
             with pytest.raises(openai.InternalServerError) as refusal:
                 client.get("/balance", cast_to=object)
-            return "confirmed" in refusal.value.response.json()["error"]["detail"]
+            return "could not be synchronized" in refusal.value.response.json()["error"]["detail"]
 
         def has_balance() -> bool:
             with suppress(openai.InternalServerError):
@@ -211,11 +211,11 @@ def test_balance_is_withheld_until_it_is_confirmed(tmp_path: Path) -> None:
         for node in others:
             os.kill(node["pid"], signal.SIGSTOP)
         try:
-            cluster.wait_until("the refusal of an unconfirmed balance", is_refused_as_unconfirmed)
+            cluster.wait_until("the refusal of a balance that may be outdated", is_refused_as_outdated)
         finally:
             for node in others:
                 os.kill(node["pid"], signal.SIGCONT)
-        cluster.wait_until("the confirmed balance", has_balance)
+        cluster.wait_until("the current balance", has_balance)
 
 
 def test_idle_connections_leave_descriptors_to_the_node(tmp_path: Path) -> None:

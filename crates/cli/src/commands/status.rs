@@ -38,6 +38,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             raise_to_stored_progress(&mut status, directory)?;
         }
     }
+    if reply.is_some() && status.has_unconfirmed_step() {
+        let step = status.saved_step;
+        status.warnings.push(format!("this node has not registered since its start, so step {step} may be outdated"));
+    }
     if arguments.json {
         let is_running = reply.is_some();
         let mut value = match reply {
