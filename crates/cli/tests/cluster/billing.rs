@@ -95,7 +95,9 @@ fn repeated_deposit_counts_once_after_unknown_outcome_and_twice_after_success() 
     let expiring_deposit = "propose account alice --deposit 4000 --expires-in 20s --data-dir cluster".to_owned();
     let commands = [deposit.clone(), sign_submission(), expiring_deposit, interrupted_deposit];
 
-    followers.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    // Five of the nine validators remain, which is no quorum.
+    let paused_nodes = [&followers[..], &workspace.read_stage_nodes(1)[..2]].concat();
+    paused_nodes.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
     let mut processes = commands.each_ref().map(|command| workspace.spawn_process(command));
     wait_until("a submission of each deposit", || {
         workspace.get_path("cluster/pending-proposals").read_dir().is_ok_and(|entries| entries.count() == 3)
@@ -103,7 +105,7 @@ fn repeated_deposit_counts_once_after_unknown_outcome_and_twice_after_success() 
     });
     send_signal(processes[3].get_id(), Signal::KILL);
     let exit_statuses = processes.each_mut().map(Process::wait_for_exit);
-    followers.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
+    paused_nodes.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
     assert!(exit_statuses.iter().all(|exit_status| !exit_status.success()));
     workspace.run_successfully("propose prices --prompt 2 --completion 2 --data-dir cluster");
     // Whether or not the coordinator's own copy survives, this one commits after the failure was reported.

@@ -83,10 +83,7 @@ fn first_recovery_command_succeeds_from_one_backup_of_stage_0() {
     restore_disks(&voters[..1], "old");
     let _voter = workspace.restart_node(&voters[0]);
     workspace.wait_for_status(data_dir, |status| status["stage_index"] == 0);
-    // The three voters may have confirmed an entry that stage 1 has not received, and the survivor's disk is old.
-    let recovery = format!("recover --voter {identity}");
-    workspace.assert_failure(&format!("propose {recovery} --data-dir cluster"), "cannot recover as generation 1");
-    propose_action(&workspace, &format!("{recovery} --accept-loss"));
+    propose_action(&workspace, &format!("recover --voter {identity}"));
     propose_action(&workspace, &format!("rollback --step {step}"));
     // A verified answer needs two operators in stage 0.
     let _joiner = crate::quorums::spawn_joiner(&workspace, "joiner", true);

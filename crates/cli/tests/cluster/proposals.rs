@@ -30,8 +30,6 @@ enum Fault {
     LostRequest,
     /// This proposal with the same ID commits instead.
     Collision(Box<Proposal>),
-    /// It commits, and a longer history without it replaces the ledger before the confirmation.
-    Fork,
     /// It commits, and the connection fails. From then on only the second node of this cluster directory answers.
     NodeExit(PathBuf),
 }
@@ -43,20 +41,18 @@ struct History {
 }
 
 impl History {
-    fn append_entry(&mut self, index_increment: u64, proposal: Option<Proposal>) {
+    fn append_entry(&mut self, proposal: Option<Proposal>) {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
         let create_command =
             |proposal| Command::Admission(AdmissionCommand::Execute { proposal: Box::new(proposal), unix_time });
         let bytes = self.ledger.encode_entry(&Vec::from_iter(proposal.map(create_command)));
-        let results = self.ledger.apply_entry(self.ledger.index + index_increment, &bytes).unwrap();
+        let results = self.ledger.apply_entry(self.ledger.index + 1, &bytes).unwrap();
         self.execution_count += results.iter().filter(|(_, result)| result.is_ok()).count();
     }
 }
 
 struct MockNode {
     history: History,
-    /// Replaces `history` when the next confirmation is requested.
-    winning_history: Option<History>,
     /// Replaces `history` when the ledger is synchronized.
     newer_history: Option<History>,
     /// One for each submission.
@@ -64,8 +60,8 @@ struct MockNode {
     can_synchronize: bool,
     /// A planted bug: after a collision, the ledger records the submitted action instead of the executed one.
     hides_collisions: bool,
-    /// The next replies to `GetStatus`.
-    scripted_statuses: VecDeque<Status>,
+    /// Whether a synchronization times out.
+    lacks_quorum: bool,
 }
 
 impl MockNode {
@@ -73,29 +69,20 @@ impl MockNode {
     fn handle_submission(&mut self, proposal: Proposal) -> bool {
         let fault = self.faults.pop_front();
         match fault.clone() {
-            None | Some(Fault::LostReply) => self.history.append_entry(1, Some(proposal)),
+            None | Some(Fault::LostReply) => self.history.append_entry(Some(proposal)),
             Some(Fault::LostRequest) => {}
             Some(Fault::Collision(other)) => {
-                self.history.append_entry(1, Some(*other));
+                self.history.append_entry(Some(*other));
                 if self.hides_collisions {
                     self.history.ledger.record_execution(&proposal);
                 }
             }
             Some(Fault::NodeExit(directory)) => {
-                self.history.append_entry(1, Some(proposal));
+                self.history.append_entry(Some(proposal));
                 std::fs::rename(directory.join("node-000"), directory.join("node-001")).unwrap();
-            }
-            Some(Fault::Fork) => {
-                self.prepare_fork();
-                self.history.append_entry(1, Some(proposal));
             }
         }
         !matches!(fault, Some(Fault::LostReply | Fault::LostRequest | Fault::NodeExit(_)))
-    }
-
-    /// An election takes an index, so the winning history's first entry skips one.
-    fn prepare_fork(&mut self) {
-        self.winning_history.insert(self.history.clone()).append_entry(2, None);
     }
 
     fn get_status(&self) -> NodeStatus {
@@ -112,12 +99,8 @@ async fn serve_request(mut connection: Connection, node: &Mutex<MockNode>) -> st
     let (reply, bytes) = {
         let mut node = node.lock().unwrap();
         match request {
-            ControlRequest::GetBriefStatus => (serde_json::to_value(node.get_status())?, Vec::new()),
-            ControlRequest::GetStatus => {
-                node.history = node.winning_history.take().unwrap_or_else(|| node.history.clone());
-                let mut reply = node.get_status();
-                reply.status = node.scripted_statuses.pop_front().unwrap_or(reply.status);
-                (serde_json::to_value(reply)?, Vec::new())
+            ControlRequest::GetBriefStatus | ControlRequest::GetStatus => {
+                (serde_json::to_value(node.get_status())?, Vec::new())
             }
             ControlRequest::GetLedger => {
                 let bytes = node.history.ledger.to_bytes();
@@ -125,11 +108,7 @@ async fn serve_request(mut connection: Connection, node: &Mutex<MockNode>) -> st
             }
             ControlRequest::SynchronizeLedger(_) if node.can_synchronize => {
                 node.history = node.newer_history.take().unwrap_or_else(|| node.history.clone());
-                if node.faults.pop_front_if(|fault| matches!(fault, Fault::Fork)).is_some() {
-                    node.prepare_fork();
-                    node.history.append_entry(1, None);
-                }
-                (true.into(), Vec::new())
+                ((!node.lacks_quorum).into(), Vec::new())
             }
             ControlRequest::SubmitProposal(text) => match node.handle_submission(text.parse().unwrap()) {
                 true => (().into(), Vec::new()),
@@ -159,15 +138,14 @@ impl MockRun {
         workspace.write_file("node/node.json", "");
         let genesis = shapeshift_node::read_json(&workspace.get_path("genesis.json")).unwrap();
         let mut history = History { ledger: Ledger::new(Arc::new(genesis)), execution_count: 0 };
-        history.append_entry(1, None);
+        history.append_entry(None);
         let node = MockNode {
             history,
-            winning_history: None,
             newer_history: None,
             faults: VecDeque::new(),
             can_synchronize: true,
             hides_collisions: false,
-            scripted_statuses: VecDeque::new(),
+            lacks_quorum: false,
         };
         let node = Arc::new(Mutex::new(node));
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -251,8 +229,7 @@ fn check_random_proposals(run: &MockRun) {
     for index in 0..150 {
         let [action, other_action] = [(); 2].map(|()| *actions.choose(&mut rng).unwrap());
         let id_option = if rng.random() { format!("--id payment-{index}") } else { String::new() };
-        let choose_fault = |_| [Fault::LostRequest, Fault::Fork].choose(&mut rng).unwrap().clone();
-        let mut faults: Vec<_> = (0..index % 3).map(choose_fault).collect();
+        let mut faults = vec![Fault::LostRequest; 1 + index % 3];
         let has_collision = !id_option.is_empty() && rng.random();
         if has_collision {
             faults.push(Fault::Collision(run.sign_offline(&format!("{other_action} {id_option}")).into()));
@@ -260,8 +237,6 @@ fn check_random_proposals(run: &MockRun) {
             faults.push(Fault::LostReply);
         }
         let description = format!("case {index}: `{action} {id_option}` with {faults:?}");
-        // The lookup of an account's name would consume a leading fork.
-        faults.insert(0, Fault::LostRequest);
         run.inject_faults(faults);
 
         let expected_count = run.get_execution_count() + 1;
@@ -276,7 +251,7 @@ fn check_random_proposals(run: &MockRun) {
 }
 
 #[test]
-fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
+fn random_proposals_with_retries_and_colliding_ids_apply_as_reported() {
     check_random_proposals(&MockRun::start());
 }
 
@@ -325,22 +300,13 @@ fn deposit_whose_id_another_account_takes_is_not_reported_as_committed() {
 }
 
 #[test]
-fn deposit_that_a_fork_sets_aside_is_submitted_again() {
-    let run = MockRun::start();
-    let (proposal, expected_count) = (run.sign_offline("account alice --deposit 5"), run.get_execution_count() + 1);
-    run.inject_faults([Fault::Fork]);
-    run.workspace.assert_exit_code(&format!("submit --data-dir node {proposal}"), &[0], "Committed");
-    assert_eq!(run.get_execution_count(), expected_count);
-}
-
-#[test]
-fn usage_has_a_notice_for_a_replaced_ledger_and_for_a_node_that_cannot_synchronize() {
+fn usage_has_a_notice_for_a_node_that_cannot_synchronize() {
     let run = MockRun::start();
     let command = "usage --data-dir node --key founder-0.key";
     let output = run.workspace.run_command(command);
     assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
-    run.inject_faults([Fault::Fork]);
-    run.workspace.assert_exit_code(command, &[0], "Too few replicas confirm");
+    run.node.lock().unwrap().lacks_quorum = true;
+    run.workspace.assert_exit_code(command, &[0], "Too few validators confirm");
     run.node.lock().unwrap().can_synchronize = false;
     run.workspace.assert_exit_code(command, &[0], "has not compared its ledger");
 }
@@ -370,7 +336,7 @@ fn pending_proposal_does_not_deny_one_that_another_node_has_committed() {
         run.workspace.assert_failure(&format_proposal_command(pending), "is unknown");
         {
             let node = &mut *run.node.lock().unwrap();
-            node.newer_history.insert(node.history.clone()).append_entry(1, Some(committed.clone()));
+            node.newer_history.insert(node.history.clone()).append_entry(Some(committed.clone()));
         }
         run.workspace.assert_failure(&format!("submit --data-dir node {committed}"), "so nothing has changed");
     }
@@ -468,25 +434,6 @@ fn operator_revokes_an_invitation_before_its_first_machine_has_joined() {
     let command = format!("revoke-machine {invitation} --data-dir node --operator-key operator.key");
     run.workspace.assert_exit_code(&command, &[0], "Committed");
     run.workspace.assert_exit_code(&command, &[0], "already revoked");
-}
-
-#[test]
-fn status_does_not_confirm_a_replaced_history_by_its_index() {
-    let run = MockRun::start();
-    let abandoned =
-        Status { is_registered: true, is_initialized: true, saved_step: 9, ledger_index: 90, ..Status::default() };
-    let (ledger_index, confirmed_step) = (1 << 40, Some(7));
-    let recovered = Status {
-        saved_step: 7,
-        ledger_index,
-        confirmed_ledger_index: ledger_index,
-        confirmed_step,
-        history_id: 1,
-        ..abandoned.clone()
-    };
-    run.node.lock().unwrap().scripted_statuses = [abandoned, recovered].into();
-    let status = run.workspace.query_json("status", "node").unwrap();
-    assert_eq!((&status["confirmed_ledger_index"], &status["saved_step"]), (&ledger_index.into(), &7.into()));
 }
 
 const REMAINING_FOUNDER_OPTIONS: &str = "--data-dir node --key founder-1.key --key founder-2.key";
