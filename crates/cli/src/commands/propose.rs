@@ -19,8 +19,8 @@ use shapeshift_protocol::version::Position;
 use crate::corpus::read_chat_template;
 use crate::founder::{
     CHAT_TEMPLATE_SETTING, DEFAULT_VALIDITY, Execution, FounderOptions, Founders, RecoveryOptions, WeightedDataset,
-    check_retry_age, create_upgrade_action, fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id, print_ledgers,
-    refuse_misspelled_name, submit_action,
+    check_retry_age, create_upgrade_action, fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id,
+    print_ledgers, refuse_misspelled_name, submit_action,
 };
 use crate::import::check_unrecorded_context_limit;
 use crate::inference::ensure_api_key;

@@ -38,7 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             raise_to_stored_progress(&mut status, directory)?;
         }
     }
-    if reply.is_some() && status.has_unconfirmed_step() {
+    if reply.as_ref().is_some_and(|reply| !reply.metrics.is_standby) && status.has_unconfirmed_step() {
         let step = status.saved_step;
         status.warnings.push(format!("this node has not registered since its start, so step {step} may be outdated"));
     }

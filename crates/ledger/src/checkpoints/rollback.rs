@@ -143,7 +143,7 @@ impl Ledger {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
         }
         self.checkpoints.check_rollback_basis(checkpoint)?;
-        if checkpoint.unattributed_skip_count > 0 && newly_skipped_count == 0 && !self.awaits_adoption() {
+        if checkpoint.unattributed_skip_count > 0 && newly_skipped_count == 0 && !self.awaits_upgrade() {
             return Err(CheckpointRefusal::UnattributedSkip { step, skip_count: checkpoint.unattributed_skip_count });
         }
         let (position, skipped_step_count) =
