@@ -19,8 +19,8 @@ use rand::Rng;
 use shapeshift_model::compute::StateId;
 
 use self::address_book::AddressBook;
+use self::departure::Departure;
 pub(crate) use self::departure::REJOIN_WAIT_REASON;
-use self::departure::{Departure, consent_to_eviction};
 use self::departure_barrier::DepartureBarrier;
 use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
@@ -29,7 +29,7 @@ use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
     BrokenLinks, CloneDetector, Coordinator, DelayMonitor, MetricsPoller, ProposalRouter, ReportMonitor, StageGroup,
-    StandbyLinks, StandbyReports, Subscribers,
+    StandbyLinks, StandbyReports, Subscribers, notify_validators,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
@@ -362,8 +362,9 @@ impl Participant {
             (report.health.is_current, report.health.missing_input) = (false, None);
         }
         report.health.is_leaving = self.is_departure_reported();
-        consent_to_eviction(context, report.health);
         let has_contact = self.group.has_coordinator_contact(context.now);
+        let late_term = self.group.announcements.get_overdue_term(context, self.contact_time);
+        notify_validators(context, report.health, late_term);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);
         self.report_monitor.check_own_state(context, report.health, announcement.map(|it| it.member_id));

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::seq::IteratorRandom;
+use shapeshift_protocol::encoding::decode_known_fields;
+use shapeshift_protocol::feed::VOTE_LOG_NAME;
 use shapeshift_protocol::ledger::evidence::Submission;
 use shapeshift_protocol::ledger::{Command, Entry};
-use shapeshift_protocol::message::RecoveryMessage;
+use shapeshift_protocol::message::{EntryBatch, RecoveryMessage};
 use shapeshift_protocol::validator::decode_entry;
-use shapeshift_protocol::{Ledger, Message};
+use shapeshift_protocol::{Ledger, Message, StoredContents};
 
 use crate::checkers::{Promise, StepSchedule};
 use crate::machine::MachineIndex;
@@ -88,6 +90,21 @@ impl World {
         self.check_lost_entries(&first);
         (self.consensus.ledger, self.consensus.leader) = (first, None);
         self.update_voters();
+    }
+
+    /// A validator may have stored its decision, and crashed before it reported that.
+    pub(crate) fn record_stored_commits(&mut self, index: MachineIndex, contents: &StoredContents) {
+        #[derive(serde::Deserialize)]
+        struct VoteRecord {
+            batches: Vec<EntryBatch>,
+        }
+        let records = contents.logs.get(VOTE_LOG_NAME).into_iter().flatten().filter(|_| self.script.is_none());
+        let records = Vec::from_iter(records.filter_map(|record| decode_known_fields::<VoteRecord>(record).ok()));
+        for entry in records.into_iter().flat_map(|record| record.batches).flat_map(|batch| batch.entries) {
+            if entry.previous_index == self.consensus.ledger.index {
+                self.record_commit(index, entry);
+            }
+        }
     }
 
     fn update_voters(&mut self) {

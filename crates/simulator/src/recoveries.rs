@@ -100,7 +100,11 @@ impl World {
         let mut voters: Vec<_> =
             (0..self.machines.len()).filter(|index| self.machines[*index].stage_index == Some(0)).collect();
         voters.shuffle(&mut self.rng);
-        let replicas = self.list_vetted_replicas(0);
+        let mut replicas = self.list_vetted_replicas(0);
+        // An entry in flight may have evicted the survivors.
+        if !replicas.iter().any(|index| self.machines[*index].is_running()) {
+            replicas.extend(voters.iter().find(|index| self.machines[**index].is_running()));
+        }
         voters.retain(|index| match (proposal_index, self.machines[*index].is_running()) {
             (0, is_running) => self.rng.random_bool(if is_running { 0.75 } else { 0.05 }),
             (_, is_running) => is_running && replicas.contains(index),

@@ -232,7 +232,9 @@ impl World {
     pub fn create_process(&mut self, index: MachineIndex, options: NodeOptions) -> Result<&mut Node, Box<dyn Error>> {
         self.delete_vote_log(index);
         let (store, contents) = Store::open(self.machines[index].disk.clone())?;
-        let mut node = Node::new(options, self.mutate_contents(contents.into()), self.get_instant())?;
+        let contents = contents.into();
+        self.record_stored_commits(index, &contents);
+        let mut node = Node::new(options, self.mutate_contents(contents), self.get_instant())?;
         let (key, known_signatures) =
             (Signer::clone(&self.machines[index].secret_key), self.consensus.known_signatures.clone());
         node.set_consensus_signer(Arc::new(VoteSigner { key, known_signatures }));

@@ -1,1 +1,115 @@
-//! Tests of the committee and its ratifications.
+use std::collections::BTreeSet;
+
+use super::Ratifications;
+use crate::admission::AdmissionRefusal;
+use crate::encoding::encode_versioned;
+use crate::identity::SecretKey;
+use crate::{Command, Ledger, MemberId, Refusal};
+
+fn create_key(member_id: MemberId) -> SecretKey {
+    SecretKey::from_bytes([member_id.0 as u8; 32])
+}
+
+fn apply_commands(ledger: &mut Ledger, commands: &[Command]) -> Vec<Result<(), Refusal>> {
+    let results = ledger.apply_entry(ledger.index + 1, &encode_versioned(commands)).unwrap();
+    results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// Returns a formed run whose members and committee await the ratification of its three first voters.
+fn create_ledger(stage_count: usize, replica_count: usize) -> Ledger {
+    let mut config = crate::RunConfig::default();
+    config.model.stage_count = stage_count;
+    let create_contact =
+        |id| crate::genesis::Contact { public_key: create_key(MemberId(id)).get_public_key(), addresses: Vec::new() };
+    let voters = Vec::from_iter((0..3).map(create_contact));
+    let founders = voters.iter().map(|voter| voter.public_key).collect();
+    let contents =
+        crate::GenesisContents { config, founders, voters, dataset_digest: [0; 32], nonce: Default::default() };
+    let mut ledger = Ledger::new(crate::Genesis::new(contents).into());
+    for index in 3..stage_count * replica_count {
+        let stage_index = index / replica_count;
+        let member_id = ledger.add_member(create_key(MemberId(index as u32)).get_public_key(), stage_index, Vec::new());
+        ledger.admission.records.insert(member_id, ledger.admission.records[&MemberId(0)].clone());
+        ledger.replicas[stage_index].insert(member_id);
+    }
+    ledger.next_epoch = 1;
+    apply_commands(&mut ledger, &[]);
+    ledger
+}
+
+fn sign_statement(ledger: &mut Ledger, signer_ids: impl IntoIterator<Item = u32>) -> Vec<Result<(), Refusal>> {
+    let sign = |id| ledger.sign_ratification(&create_key(MemberId(id))).unwrap().into();
+    let commands = Vec::from_iter(signer_ids.into_iter().map(sign));
+    apply_commands(ledger, &commands)
+}
+
+#[test]
+fn majority_of_each_of_four_stages_is_a_quorum() {
+    for (shape, expected) in [
+        ((2, 3), (6, 4, 1)),
+        ((4, 3), (12, 8, 3)),
+        ((4, 20), (80, 44, 7)),
+        ((4, 21), (84, 44, 3)),
+        ((8, 4), (16, 11, 5)),
+    ] {
+        let committee = create_ledger(shape.0, shape.1).get_committee();
+        let sizes = (committee.get_validators().len(), committee.get_quorum(), committee.get_fault_tolerance());
+        assert_eq!(sizes, expected, "{shape:?}");
+    }
+}
+
+#[test]
+fn ratification_needs_more_than_two_thirds_of_the_last_ratified_committee() {
+    let mut ledger = create_ledger(2, 3);
+    let results = sign_statement(&mut ledger, [0, 1, 1, 3]);
+    assert!(results[2..].iter().all(|it| matches!(it, Err(Refusal::Admission(AdmissionRefusal::InvalidVote(_))))));
+    assert!(!ledger.ratifications.covers_member(MemberId(3)));
+    sign_statement(&mut ledger, [2]);
+    assert!(ledger.ratifications.covers_member(MemberId(5)));
+
+    // Four validators evict the other two, but stay four of six.
+    ledger.replicas = vec![BTreeSet::from([0, 1].map(MemberId)), BTreeSet::from([3, 4].map(MemberId))];
+    let joiner = ledger.add_member(create_key(MemberId(6)).get_public_key(), 1, Vec::new());
+    apply_commands(&mut ledger, &[]);
+    sign_statement(&mut ledger, [0, 1, 3, 4]);
+    assert!(!ledger.ratifications.covers_member(joiner));
+    sign_statement(&mut ledger, [5]);
+    assert!(ledger.ratifications.covers_member(joiner));
+    assert_eq!(ledger.ratifications.get_committee(), &ledger.get_committee());
+}
+
+#[test]
+fn signature_does_not_count_on_another_fork() {
+    let mut forks = [(); 2].map(|()| create_ledger(2, 3));
+    for (stage_index, ledger) in forks.iter_mut().enumerate() {
+        sign_statement(ledger, 0..3);
+        ledger.add_member(create_key(MemberId(6)).get_public_key(), stage_index, Vec::new());
+        apply_commands(ledger, &[]);
+    }
+    let command = forks[0].sign_ratification(&create_key(MemberId(0))).unwrap().into();
+    assert_eq!(
+        forks.each_mut().map(|ledger| apply_commands(ledger, std::slice::from_ref(&command))[0].is_ok()),
+        [true, false]
+    );
+}
+
+#[test]
+fn snapshot_cannot_claim_what_was_not_ratified() {
+    let mut ledger = create_ledger(2, 3);
+    let older = ledger.clone();
+    sign_statement(&mut ledger, 0..3);
+    for own in [None, Some(&older), Some(&ledger)] {
+        assert_eq!(ledger.verify_ratifications(own), Some(&ledger.get_committee()));
+        let forgeries: [fn(&mut Ledger); 3] = [
+            |forged| forged.members.get_mut(&MemberId(5)).unwrap().stage_index = 0,
+            |forged| forged.ratifications = Ratifications::new(&forged.genesis.get_voter_keys(), 6),
+            |forged| forged.ratifications = Ratifications::new(&forged.genesis.get_voter_keys()[..1], 3),
+        ];
+        for forge in forgeries {
+            let mut forged = ledger.clone();
+            forge(&mut forged);
+            assert_eq!(forged.verify_ratifications(own), None);
+        }
+    }
+    assert_eq!(older.verify_ratifications(Some(&ledger)), None, "a snapshot has undone a ratification");
+}

@@ -24,7 +24,7 @@ use shapeshift_model::compute::{Job, JobError};
 use self::gate::Gate;
 use self::outbox::Outbox;
 use self::record_writes::RecordWrite;
-pub(crate) use self::vote_monitor::CONSENT_INTERVAL;
+pub(crate) use self::vote_monitor::NOTICE_INTERVAL;
 use self::vote_monitor::VoteMonitor;
 use crate::event::Event;
 use crate::held_copies::HeldDatasets;

@@ -1,4 +1,4 @@
-//! Which validators this node has recently received votes from. It neither proposes nor accepts their eviction.
+//! Which validators this node has recently received votes from, and what they have told it besides.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use crate::identity::PublicKey;
 use crate::ledger::{Ledger, MemberId};
 
-/// A validator that is leaving, or whose disk has failed, repeats its consent at this interval.
-pub(crate) const CONSENT_INTERVAL: Duration = Duration::from_secs(1);
+/// A validator repeats its consent to an eviction, or its complaint about the coordinator, at this interval.
+pub(crate) const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// A vote protects its sender for this long, or for three quarters of a shorter eviction timeout.
 const PROTECTION_DURATION: Duration = Duration::from_secs(10);
 
@@ -15,8 +15,10 @@ const PROTECTION_DURATION: Duration = Duration::from_secs(10);
 pub(crate) struct VoteMonitor {
     vote_times: BTreeMap<PublicKey, Instant>,
     consent_times: BTreeMap<PublicKey, Instant>,
-    /// When this node last sent its own consent.
-    pub own_consent_time: Option<Instant>,
+    /// The term of the coordinator that each voter does not reach, and when it said so.
+    complaints: BTreeMap<PublicKey, (u64, Instant)>,
+    /// When this node last sent its own notices.
+    pub notice_time: Option<Instant>,
 }
 
 impl VoteMonitor {
@@ -29,8 +31,20 @@ impl VoteMonitor {
         self.consent_times.insert(peer, now);
     }
 
+    pub fn record_complaint(&mut self, peer: PublicKey, term: u64, now: Instant) {
+        self.complaints.insert(peer, (term, now));
+    }
+
+    /// Whether a majority of stage 0 does not reach the coordinator of `term`.
+    pub fn has_majority_complaint(&self, ledger: &Ledger, term: u64) -> bool {
+        let has_complained =
+            |id: &MemberId| self.complaints.get(&ledger.members[id].public_key).is_some_and(|it| it.0 == term);
+        ledger.get_voter_ids().filter(has_complained).count() >= ledger.get_quorum_size(0)
+    }
+
     pub fn remove_expired_peers(&mut self, now: Instant) {
         self.vote_times.retain(|_, time| now - *time < PROTECTION_DURATION);
+        self.complaints.retain(|_, (_, time)| now - *time < 3 * NOTICE_INTERVAL);
         self.consent_times.retain(|_, time| now - *time < PROTECTION_DURATION);
     }
 

@@ -15,6 +15,8 @@ use crate::message::{AnnouncementVersion, ControlMessage, CoordinatorAnnouncemen
 const ANNOUNCEMENT_DOMAIN: &str = "shapeshift coordinator hint v1";
 /// Every node verifies one signature per interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+/// Covers the search for a relay.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl CoordinatorAnnouncement {
     /// Signs as the member `signer_id` of the run of `ledger`.
@@ -36,6 +38,7 @@ pub(crate) struct AnnouncementTracker {
     announcement: Option<CoordinatorAnnouncement>,
     /// The term and the leader that consensus has named to this node.
     consensus_leader: Option<(u64, MemberId)>,
+    leader_change_time: Option<Instant>,
     renewal_time: Option<Instant>,
     /// A certified block of the highest term.
     term_proof: Option<Endorsement>,
@@ -90,8 +93,15 @@ impl AnnouncementTracker {
         self.consensus_leader.map(|(_, member_id)| member_id)
     }
 
+    /// Returns the term of a coordinator that has led for a while, although this node has had no contact since `contact_time`.
+    pub fn get_overdue_term(&self, context: &Context, contact_time: Instant) -> Option<u64> {
+        let ((term, _), start_time) = self.consensus_leader.zip(self.leader_change_time)?;
+        (context.now - contact_time.max(start_time) > CONTACT_TIMEOUT + 2 * context.environment.timeout_margin)
+            .then_some(term)
+    }
+
     pub fn set_consensus_leader(&mut self, context: &Context, leader: Option<(u64, MemberId)>) {
-        (self.consensus_leader, self.renewal_time) = (leader, None);
+        (self.consensus_leader, self.leader_change_time, self.renewal_time) = (leader, Some(context.now), None);
         self.renew_announcement(context);
     }
 

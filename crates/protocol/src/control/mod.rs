@@ -27,6 +27,7 @@ mod stage_metrics;
 mod stage_summary;
 mod standby_links;
 mod succession;
+mod validator_notices;
 mod work_limits;
 
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub(crate) use self::removals::{describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
 pub(crate) use self::standby_links::StandbyLinks;
+pub(crate) use self::validator_notices::notify_validators;
 
 /// The period of heartbeats and stage reports. A change that a commit waits for is sent at once.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(240);

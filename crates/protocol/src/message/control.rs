@@ -43,6 +43,8 @@ pub enum ControlMessage {
     LeadObjection,
     /// To the other validators, from one that is leaving or whose disk has failed.
     EvictionConsent,
+    /// To the validators, from a voter that does not reach the coordinator of `term`.
+    CoordinatorComplaint { term: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

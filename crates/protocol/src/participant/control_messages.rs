@@ -59,6 +59,9 @@ impl Participant {
                 self.group.announcements.handle_announcement(context, sender, *announcement)
             }
             ControlMessage::TermProof(block) => self.group.announcements.handle_term_proof(context, &block),
+            ControlMessage::CoordinatorComplaint { term } => {
+                context.environment.vote_monitor.record_complaint(peer, term, context.now)
+            }
             ControlMessage::EvictionConsent => context.environment.vote_monitor.record_consent(peer, context.now),
             ControlMessage::LeadObjection => {
                 self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))

@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::{LEAVE_TIMEOUT, Participant};
-use crate::context::{CONSENT_INTERVAL, Context, Environment};
+use crate::context::{Context, Environment};
 use crate::control::{describe_handover_wait, describe_removal_wait, list_removal_targets};
 use crate::held_copies::{HeldDatasets, describe_sourceless_dataset};
 use crate::io::StoredContents;
 use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
-use crate::message::{ControlMessage, Health, Message};
 
 /// A learner that has caught up waits this long, because an entry in flight may make it a replica.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,20 +39,6 @@ impl Departure {
         if !targets.is_empty() {
             self.submitted_removal = Some((targets, context.now));
         }
-    }
-}
-
-/// Tells the other validators if this one needs its eviction, because they refuse that of a peer that votes.
-pub(super) fn consent_to_eviction(context: &mut Context, health: Health) {
-    let Context { ledger, now, member_id, .. } = *context;
-    let monitor = &mut context.environment.vote_monitor;
-    monitor.remove_expired_peers(now);
-    if (health.is_leaving || health.has_storage_failed)
-        && monitor.own_consent_time.is_none_or(|time| now - time >= CONSENT_INTERVAL)
-        && ledger.is_validator(member_id)
-    {
-        monitor.own_consent_time = Some(now);
-        ledger.list_validators().for_each(|id| context.send(id, Message::Control(ControlMessage::EvictionConsent)));
     }
 }
 

@@ -153,7 +153,7 @@ impl Validator {
             message => {
                 if let (bft::Message::Proposal(_), Some(engine)) = (&message, &mut self.engine) {
                     engine.get_application_mut().observations =
-                        self.stall_timer.list_observations(environment, feed.get_ledger());
+                        self.stall_timer.list_observations(environment, feed.get_ledger(), engine.get_tip());
                 }
                 let result = self.run_engine(environment, feed, |engine, _, now| {
                     engine.handle_message(NodeId(peer.0), message, now)

@@ -24,14 +24,16 @@ pub enum Objection {
     WrongTime { unix_seconds: u64 },
     #[error("it keeps a coordinator that has saved nothing for {} s", .0.as_secs())]
     StalledCoordinator(Duration),
+    #[error("it keeps a coordinator that most replicas of stage 0 do not reach")]
+    UnreachableCoordinator,
 }
 
 /// What this node knows besides the ledger when a proposal arrives.
 #[derive(Default)]
 pub(super) struct Observations {
     pub protected_members: BTreeSet<MemberId>,
-    /// The anchor of the proposers' order, and the timeout, if no save has followed for that long.
-    pub stalled_anchor: Option<(NodeId, Duration)>,
+    /// The anchor of the proposers' order, and why the coordinator must change.
+    pub refused_anchor: Option<(NodeId, Objection)>,
 }
 
 /// Whether `command` may be in a block with `unix_time_ms`, which is 0 in the first block of a generation.
@@ -49,8 +51,10 @@ impl Observations {
     /// `commands` are those of the block with `header`, which follows `ledger`.
     pub fn find_objection(&self, ledger: &Ledger, header: &Header, commands: &[Command]) -> Option<Objection> {
         // Only a failed round moves the anchor, so faulty validators cannot pass the role among themselves.
-        if let Some((_, timeout)) = self.stalled_anchor.filter(|(anchor, _)| *anchor == header.proposers.anchor) {
-            return Some(Objection::StalledCoordinator(timeout));
+        if let Some((_, objection)) =
+            self.refused_anchor.as_ref().filter(|(anchor, _)| *anchor == header.proposers.anchor)
+        {
+            return Some(objection.clone());
         }
         commands.iter().find_map(|command| match command {
             Command::SetReplicas { stage_index, replicas, .. } => {
@@ -100,13 +104,15 @@ impl StallTimer {
         environment.now - self.save_time > self.get_timeout(environment, ledger)
     }
 
-    pub fn list_observations(&self, environment: &Environment, ledger: &Ledger) -> Observations {
+    pub fn list_observations(&self, environment: &Environment, ledger: &Ledger, tip: &ChainTip) -> Observations {
         let (now, timeout) = (environment.now, self.get_timeout(environment, ledger));
         let is_protected = |id: &MemberId| environment.vote_monitor.protects_member(ledger, *id, now);
         let is_stalled = now - self.save_time.max(self.anchor_time) > timeout;
+        let is_unreachable = environment.vote_monitor.has_majority_complaint(ledger, tip.proposers.since_height + 1);
+        let objection = is_unreachable.then_some(Objection::UnreachableCoordinator);
         Observations {
             protected_members: ledger.list_validators().filter(is_protected).collect(),
-            stalled_anchor: self.anchor.filter(|_| is_stalled).map(|anchor| (anchor, timeout)),
+            refused_anchor: self.anchor.zip(objection.or(is_stalled.then_some(Objection::StalledCoordinator(timeout)))),
         }
     }
 }

@@ -96,6 +96,8 @@ pub struct TestCluster {
     pub term: u64,
     pub elapsed: Duration,
     in_flight: Vec<(usize, usize, Message)>,
+    /// The second machine of each identity that runs twice.
+    twins: BTreeMap<PublicKey, usize>,
     /// These nodes reach only each other.
     pub partition: BTreeSet<usize>,
     /// These nodes get no ticks and no entries from consensus. The interceptor must hold their messages.
@@ -144,6 +146,7 @@ impl TestCluster {
             term: 0,
             elapsed: Duration::ZERO,
             in_flight: Vec::new(),
+            twins: BTreeMap::new(),
             partition: BTreeSet::new(),
             paused_nodes: BTreeSet::new(),
             is_consensus_stopped: false,
@@ -196,6 +199,25 @@ impl TestCluster {
         });
         self.restart_node(index);
         index
+    }
+
+    /// Starts a second machine with the key and a copy of the disk of node `index`. Both receive its messages.
+    pub fn duplicate_node(&mut self, index: usize) -> usize {
+        let TestNode { key, identity, invitation, .. } = &self.nodes[index];
+        let identity = *identity;
+        let twin = self.add_node(key.clone(), invitation.clone());
+        self.stop_node(twin);
+        self.in_flight.retain(|(sender, ..)| *sender != twin);
+        self.world.machine_indices.insert(identity, index);
+        self.twins.insert(identity, twin);
+        self.world.machines[twin].disk = self.world.machines[index].disk.duplicate_disk();
+        self.restart_node(twin);
+        twin
+    }
+
+    /// Sets the wall clock of the node's process.
+    pub fn set_unix_time(&mut self, index: usize, unix_time: Duration) {
+        self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_unix_time(unix_time));
     }
 
     pub fn stop_node(&mut self, index: usize) {
@@ -299,6 +321,7 @@ impl TestCluster {
         match output {
             _ if self.get_process(index).is_none() => {}
             Output::Send { peer, message } => {
+                self.in_flight.extend(self.twins.get(&peer).map(|twin| (index, *twin, message.clone())));
                 self.in_flight
                     .extend(self.world.machine_indices.get(&peer).map(|recipient| (index, *recipient, message)));
             }

@@ -16,7 +16,7 @@ use super::forgery::has_rejection;
 
 /// Adds the first result of `forge` to a proposal of the coordinator, and returns the reasons of the validators that have
 /// refused that entry.
-fn propose_forgery(
+pub fn propose_forgery(
     cluster: &mut TestCluster,
     forge: impl Fn(&Ledger, &[Submission]) -> Option<Submission> + 'static,
 ) -> Vec<String> {

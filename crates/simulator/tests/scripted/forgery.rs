@@ -11,8 +11,11 @@ use shapeshift_protocol::ledger::admission::{
     AdmissionStatus, Certificate, CertificateError, FounderAction, InvitationError, InvitationToken, Redemption,
 };
 use shapeshift_protocol::ledger::committee::Ratifications;
-use shapeshift_protocol::message::{AdmissionMessage, Audience, SeedMessage, ServingMessage, TransferMessage};
+use shapeshift_protocol::message::{
+    AdmissionMessage, Audience, FeedMessage, SeedMessage, ServingMessage, Snapshot, TransferMessage,
+};
 use shapeshift_protocol::{Ledger, Message};
+use shapeshift_simulator::endorsements::create_endorsement;
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
 
 fn move_member(ledger: &mut Ledger, member_id: MemberId, stage_index: usize) {
@@ -171,21 +174,22 @@ fn forged_ledger_does_not_give_a_member_or_the_coordinator_another_stage() {
         let mut cluster = TestCluster::form(create_config(7, 4));
         let byzantine_member = *cluster.list_replicas(byzantine_stage).last().unwrap();
         let member_id = cluster.get_member_id(byzantine_member).unwrap();
-        cluster.forge_ledger(|ledger| {
-            move_member(ledger, member_id, 5);
-            ledger.rotation_interval = Duration::from_secs(1);
-        });
+        // Even the certificate of all validators does not replace the ratification of the members' stages.
+        let mut forged = cluster.ledger.clone();
+        move_member(&mut forged, member_id, 5);
+        forged.index += 1000;
+        let (committee, proposer) = (cluster.ledger.get_committee(), cluster.nodes[0].identity);
+        let find_signer = |key| cluster.nodes.iter().find(|node| node.identity == key).map(|node| &*node.key);
+        let endorsement = Some(create_endorsement(&forged, &committee, (forged.index, proposer), find_signer));
+        let snapshot = Box::new(Snapshot { bytes: forged.to_bytes().into(), endorsement });
+        for recipient in cluster.list_replicas(5) {
+            cluster.inject_message(0, recipient, Message::Feed(FeedMessage::Snapshot(snapshot.clone())));
+        }
         request_state(&mut cluster, byzantine_member, 5);
-
-        // Without its certificate the Byzantine member asks the voters to sign the forged assignment.
-        cluster.edit_disk(byzantine_member, |disk| {
-            disk.logs.remove("certificate.log");
-        });
-        cluster.restart_node(byzantine_member);
-        cluster.run_for(Duration::from_secs(4));
-        request_state(&mut cluster, byzantine_member, 5);
-        assert!(has_rejection(&cluster, &format!("certified for stage {byzantine_stage}")));
-        assert!(!cluster.read_disk(byzantine_member).logs.contains_key("certificate.log"));
+        assert!(
+            cluster.list_replicas(5).into_iter().all(|index| cluster.get_status(index).ledger_index < forged.index)
+        );
+        assert!(has_rejection(&cluster, "too few validators that this node can authenticate"));
         assert!(
             (4..7).all(|stage_index| !cluster.nodes[byzantine_member].restricted_counts.contains_key(&stage_index))
         );
