@@ -22,7 +22,7 @@ pub enum CertificateError {
     Unvetted(usize),
     #[error("the founders have not appointed vetter {vetter} for stage {stage_index}")]
     UnappointedVetter { vetter: PublicKey, stage_index: usize },
-    #[error("the certificate names stage {0}, which the ledger has not assigned to this identity")]
+    #[error("the certificate names stage {0}, which the ledger has not assigned to this identity and its operator")]
     WrongStage(usize),
     /// A ledger that lags causes this too, so it does not show a fault.
     #[error("the validators have not ratified this assignment and invitation")]
@@ -35,7 +35,8 @@ impl Ledger {
     pub fn verify_certificate(&self, member_id: MemberId, certificate: &Certificate) -> Result<(), CertificateError> {
         let Certificate { stage_index, ref redemption } = *certificate;
         let member = self.members.get(&member_id).ok_or(CertificateError::Unratified)?;
-        if member.stage_index != stage_index {
+        let operator_stage = self.find_operator_stage(redemption.terms.get_operator(member.public_key));
+        if member.stage_index != stage_index || operator_stage.is_some_and(|index| index != stage_index) {
             return Err(CertificateError::WrongStage(stage_index));
         }
         if !self.ratifications.covers_member(member_id) {

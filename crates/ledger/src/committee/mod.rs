@@ -11,7 +11,7 @@ use shapeshift_bft::{MAX_VALIDATOR_COUNT, NodeId, Stage};
 
 pub use self::ratification::Ratifications;
 use crate::identity::PublicKey;
-use crate::{Ledger, MemberId};
+use crate::{Ledger, MemberId, get_quorum_size};
 
 /// The operators of this many stages validate. Four stages tolerate three faulty validators at any width.
 pub const VALIDATOR_STAGE_COUNT: usize = 4;
@@ -51,16 +51,22 @@ impl Ledger {
 
     /// Returns the committee that this state requires. A save quorum of each of its stages is a quorum of it.
     pub fn get_committee(&self) -> Committee {
-        self.create_committee(&BTreeSet::new()).unwrap_or_else(|| self.ratifications.get_committee().clone())
+        self.create_committee(|stage_index| self.create_stage(stage_index, &BTreeSet::new()))
+            .unwrap_or_else(|| self.ratifications.get_committee().clone())
     }
 
-    /// Returns `None` if no validator remains without `excluded_ids`.
-    fn create_committee(&self, excluded_ids: &BTreeSet<MemberId>) -> Option<Committee> {
-        let create_stage = |stage_index| {
-            let members = self.list_stage_validators(stage_index).filter(|member_id| !excluded_ids.contains(member_id));
-            let validators = Vec::from_iter(members.map(|member_id| NodeId(self.members[&member_id].public_key.0)));
-            Stage { save_quorum: self.get_quorum_size(stage_index).min(validators.len()), validators }
-        };
+    fn list_node_ids(&self, member_ids: impl Iterator<Item = MemberId>) -> Vec<NodeId> {
+        member_ids.map(|member_id| NodeId(self.members[&member_id].public_key.0)).collect()
+    }
+
+    fn create_stage(&self, stage_index: usize, excluded_ids: &BTreeSet<MemberId>) -> Stage {
+        let validators =
+            self.list_node_ids(self.list_stage_validators(stage_index).filter(|id| !excluded_ids.contains(id)));
+        Stage { save_quorum: self.get_quorum_size(stage_index).min(validators.len()), validators }
+    }
+
+    /// Returns `None` if the stages have no validator.
+    fn create_committee(&self, create_stage: impl Fn(usize) -> Stage) -> Option<Committee> {
         let stages = Vec::from_iter((0..self.count_validator_stages()).map(create_stage));
         let committee = match &stages[..] {
             // A first voter that has lost its disk must not form a second run with one that has never started.
@@ -82,7 +88,27 @@ impl Ledger {
         is_counted: impl Fn(MemberId) -> bool,
     ) -> (usize, usize) {
         let vote_count = self.list_validators().filter(|id| !targets.contains(id) && is_counted(*id)).count();
-        (vote_count, self.create_committee(targets).map_or(1, |committee| committee.get_quorum()))
+        let committee = self.create_committee(|stage_index| self.create_stage(stage_index, targets));
+        (vote_count, committee.map_or(1, |committee| committee.get_quorum()))
+    }
+
+    /// Whether the validators that satisfy `is_counted` would be a quorum if `replicas` were the set of `stage_index`.
+    pub fn keeps_validator_quorum(
+        &self,
+        stage_index: usize,
+        replicas: &BTreeSet<MemberId>,
+        is_counted: impl Fn(MemberId) -> bool,
+    ) -> bool {
+        let mut members = self.select_voting_machines(replicas);
+        members.retain(|member_id| self.is_active_quorum_member(*member_id));
+        let validators = self.list_node_ids(members.into_iter());
+        let changed = Stage { save_quorum: get_quorum_size(validators.len()).min(validators.len()), validators };
+        let create_stage =
+            |index| if index == stage_index { changed.clone() } else { self.create_stage(index, &BTreeSet::new()) };
+        self.create_committee(create_stage).is_some_and(|committee| {
+            let member_ids = list_keys(&committee).filter_map(|key| self.find_member_id(&key));
+            member_ids.filter(|member_id| is_counted(*member_id)).count() >= committee.get_quorum()
+        })
     }
 
     /// Whether no later entry is committed, or ever will be once the members that satisfy `has_answered` have stopped.

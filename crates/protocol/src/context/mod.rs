@@ -64,8 +64,8 @@ pub(crate) struct Environment {
     pub consensus_signer: Arc<dyn shapeshift_bft::Signer + Send + Sync>,
     /// See `Node::divert_proposals`.
     pub diverts_proposals: bool,
-    /// The validators' median clock at the last block. `None` outside the committee, and before a generation's first block.
-    pub block_time: Option<Duration>,
+    /// The validators' median clock at the last block, and when this node saw it. `None` outside the committee, and before a generation's first block.
+    pub block_time: Option<(Duration, Instant)>,
     pub public_key: PublicKey,
     pub addresses: Vec<String>,
     pub rng: ChaCha20Rng,
@@ -161,7 +161,7 @@ impl Environment {
 
     /// Returns the time against which proposals and invitations expire. One wrong clock does not move a validator's.
     pub fn get_ledger_time(&self) -> Duration {
-        self.block_time.unwrap_or_else(|| self.get_unix_time())
+        self.block_time.map_or_else(|| self.get_unix_time(), |(unix_time, time)| unix_time + (self.now - time))
     }
 
     pub fn return_credit(&mut self, credit: SendCredit) {

@@ -352,7 +352,17 @@ impl Membership {
             Vec::from_iter(current.iter().copied().filter(|id| !stays(id) && ledger.is_quorum_member(*id)));
         departing.sort_by_key(|id| (ledger.admission.is_removed(*id), !members.iter().any(|it| it.member_id == *id)));
         let reduced = retain_required_replicas(ledger, retain_replicas(&stays), &departing, &successors);
-        let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(replicas).is_ok();
+        // While another stage lacks its majority, the ledger may need the votes of leavers.
+        let may_vote = |id: MemberId| {
+            ledger.is_live(id)
+                || !ledger.is_validator(id)
+                || id == context.member_id
+                || context.environment.vote_monitor.has_recent_vote(&ledger.members[&id].public_key)
+        };
+        let is_admissible = |replicas: &BTreeSet<_>| {
+            ledger.check_replica_admission(replicas).is_ok()
+                && (leavers.is_subset(replicas) || ledger.keeps_validator_quorum(stage_index, replicas, may_vote))
+        };
         let replicas = reduced
             .into_iter()
             .chain(std::iter::once_with(|| retain_replicas(&|id| stays(id) || ledger.is_quorum_member(*id))))

@@ -30,6 +30,8 @@ use crate::stored_records::CHECKED_AT_START;
 
 /// An idle coordinator proposes an empty block at this interval, so that the validators notice its failure.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer time between two calls of the engine is a pause of this process.
+const MAX_POLL_GAP: Duration = Duration::from_millis(500);
 
 /// When a first voter may help to decide the run's first entry.
 #[derive(Clone, Copy)]
@@ -45,7 +47,9 @@ pub(crate) struct Validator {
     log: VoteLog,
     proposer: Proposer,
     stall_timer: StallTimer,
+    /// The origin of the engine's clock, which does not count the pauses of this process.
     start_time: Instant,
+    poll_time: Instant,
     pub formation: Formation,
     /// The last ledger index at which this node was found outside the committee.
     excluded_index: Option<u64>,
@@ -70,6 +74,7 @@ impl Validator {
             proposer: Proposer::default(),
             stall_timer: StallTimer::new(now),
             start_time: now,
+            poll_time: now,
             formation: Formation::NotBefore(now),
             excluded_index: None,
         }
@@ -118,7 +123,7 @@ impl Validator {
         feed: &LedgerFeed,
         call: impl FnOnce(&mut Engine<LedgerApplication>, &mut Proposer, bft::Time) -> T,
     ) -> Option<T> {
-        let now = self.get_time(environment);
+        let now = self.advance_clock(environment);
         let engine = self.engine.as_mut().filter(|it| it.get_application().get_index() >= feed.get_ledger().index)?;
         engine.get_application_mut().set_base(Some(feed.share_ledger()));
         let result = call(engine, &mut self.proposer, now);
@@ -126,7 +131,9 @@ impl Validator {
         Some(result)
     }
 
-    fn get_time(&self, environment: &Environment) -> bft::Time {
+    fn advance_clock(&mut self, environment: &Environment) -> bft::Time {
+        let gap = environment.now - std::mem::replace(&mut self.poll_time, environment.now);
+        self.start_time += gap.saturating_sub(MAX_POLL_GAP);
         let unix_time_ms = environment.get_unix_time().as_millis() as u64;
         bft::Time { monotonic: environment.now - self.start_time, unix_time_ms }
     }
@@ -212,7 +219,10 @@ impl Validator {
         let tip = self.engine.as_ref().map(Engine::get_tip);
         tip.into_iter().for_each(|tip| self.stall_timer.observe_tip(ledger, tip, environment.now));
         let unix_time_ms = tip.map_or(0, bft::ChainTip::get_next_time);
-        environment.block_time = (unix_time_ms > 0).then(|| Duration::from_millis(unix_time_ms));
+        let block_time = (unix_time_ms > 0).then(|| Duration::from_millis(unix_time_ms));
+        if environment.block_time.map(|(known, _)| known) != block_time {
+            environment.block_time = block_time.zip(Some(environment.now));
+        }
         for request in std::mem::take(&mut environment.outbox.consensus_requests) {
             match request {
                 ConsensusRequest::Propose { ledger_index, mut submissions } => {
@@ -287,7 +297,7 @@ impl Validator {
         }
         let (signer, nonce) = (Box::new(environment.consensus_signer.clone()), rand::Rng::random(&mut environment.rng));
         let inputs = Vec::from_iter(state.inputs.iter().filter(|input| input.height == tip.height + 1).cloned());
-        let now = self.get_time(environment);
+        let now = self.advance_clock(environment);
         self.engine =
             Engine::start(create_config(environment.timeout_margin), signer, application, tip, &inputs, nonce, now)
                 .ok();

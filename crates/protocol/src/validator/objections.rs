@@ -10,8 +10,8 @@ use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::version::Position;
 
-/// Added to the time for which a coordinator may go without a save.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// Added to the time for which a coordinator may go without a save. It exceeds the coordinator's own wait for a long job.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(720);
 /// A coordinator's time is that of an earlier block, so only a lie is ahead of the block's by more than this.
 const MAX_TIME_LEAD_SECONDS: u64 = 60;
 
@@ -107,6 +107,8 @@ impl StallTimer {
     pub fn list_observations(&self, environment: &Environment, ledger: &Ledger, tip: &ChainTip) -> Observations {
         let (now, timeout) = (environment.now, self.get_timeout(environment, ledger));
         let is_protected = |id: &MemberId| environment.vote_monitor.protects_member(ledger, *id, now);
+        // The timeout doubles with each coordinator that saves nothing, so that one has time for any step.
+        let timeout = timeout.max(self.anchor_time - self.save_time);
         let is_stalled = now - self.save_time.max(self.anchor_time) > timeout;
         let is_unreachable = environment.vote_monitor.has_majority_complaint(ledger, tip.proposers.since_height + 1);
         let objection = is_unreachable.then_some(Objection::UnreachableCoordinator);

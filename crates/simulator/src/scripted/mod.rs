@@ -94,6 +94,8 @@ pub struct TestCluster {
     pub ledger: Ledger,
     pub leader: Option<usize>,
     pub term: u64,
+    /// The number of terms in which a node has become the coordinator.
+    pub term_count: usize,
     pub elapsed: Duration,
     in_flight: Vec<(usize, usize, Message)>,
     /// The second machine of each identity that runs twice.
@@ -144,6 +146,7 @@ impl TestCluster {
             ledger: Ledger::new(run.genesis.clone()),
             leader: None,
             term: 0,
+            term_count: 0,
             elapsed: Duration::ZERO,
             in_flight: Vec::new(),
             twins: BTreeMap::new(),
@@ -337,6 +340,7 @@ impl TestCluster {
                 self.world.handle_input(index, Input::Proposal { ledger_index, submissions });
             }
             Output::Event(Event::BecameCoordinator { term }) if term >= self.term => {
+                self.term_count += usize::from(term > self.term);
                 (self.leader, self.term) = (Some(index), term)
             }
             Output::Admitted { stage_index, .. } => {

@@ -128,6 +128,14 @@ fn pins_and_files_are_bounded() {
     let has_file_count =
         |cluster: &TestCluster, count| (0..9).all(|index| cluster.read_disk(index).archives.len() == count);
     cluster.wait_until(|cluster| list_steps(cluster).len() == 7 && has_file_count(cluster, 7));
+    eprintln!(
+        "DBG {:?}",
+        Vec::from_iter(cluster.ledger.checkpoints.retained.iter().map(|it| (
+            it.saved.position,
+            it.saved.training_loss,
+            it.kind
+        )))
+    );
     let step = list_steps(&cluster)[0];
     assert!(
         get_refusal(&mut cluster, FounderAction::RollBack { step, skipped_step_count: u64::MAX }).contains("limit")

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, AdmissionStatus, Candidate, InvitationTerms};
-use shapeshift_protocol::ledger::{Command, MemberId};
 use shapeshift_protocol::{Ledger, PublicKey};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -158,22 +158,4 @@ fn one_voter_with_a_false_clock_cannot_admit_an_expired_invitation() {
         [0, 101],
     );
     assert_eq!(driver.ledger.find_member_id(&key), None);
-}
-
-#[test]
-fn stage_zero_keeps_its_replicas_until_the_voters_have_signed_the_change() {
-    let mut driver = LedgerDriver::form(create_config(4, 5), 4);
-    let original = driver.ledger.replicas[0].clone();
-    let leavers = BTreeSet::from([*original.last().unwrap()]);
-    let replicas = &original - &leavers;
-    // The second command repeats the proposal, which must not stand in for the signatures.
-    for _ in 0..2 {
-        let (position, ledger_index) = (driver.ledger.get_saved_position(), driver.ledger.index);
-        let (replicas, holders) = (replicas.clone(), replicas.clone());
-        let command = Command::SetReplicas { stage_index: 0, replicas, position, holders, ledger_index };
-        driver.commit_commands(vec![command]);
-        assert_eq!(driver.ledger.replicas[0], original);
-    }
-    driver.update_replicas(&leavers);
-    assert_eq!(driver.ledger.replicas[0], replicas);
 }

@@ -72,12 +72,10 @@ fn overload_lowers_the_control_traffic_without_a_false_failure() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a delay above the largest timeout margin makes live replicas unavailable")]
-fn known_issue_delay_above_the_largest_margin_causes_no_false_failure() {
+fn delay_above_the_largest_margin_causes_no_false_failure() {
     observe_phases(&[[50, 0, 20_000], [3000, 10_000, 20_000], [20_000, 10_000, 90_000]], |cluster, [delay, ..]| {
         let is_available = cluster.ledger.members.values().all(|member| member.is_available);
-        assert!(is_available || *delay > 10_000, "a false failure at a delay of {delay} ms");
-        assert!(is_available, "known issue: a delay above the largest timeout margin makes live replicas unavailable");
+        assert!(is_available, "a false failure at a delay of {delay} ms");
     });
 }
 

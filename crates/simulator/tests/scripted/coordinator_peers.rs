@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::message::ControlMessage;
+use shapeshift_protocol::message::{ControlMessage, FeedMessage};
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -25,7 +25,10 @@ fn assert_one_peer_per_stage(cluster: &mut TestCluster, action: impl FnOnce(&mut
     let (coordinator, peers) = (cluster.leader.unwrap(), Rc::new(RefCell::new(BTreeSet::new())));
     let recorded_peers = peers.clone();
     cluster.interceptor = Box::new(move |sender, recipient, message| {
-        if [sender, recipient].contains(&coordinator) && matches!(message, Message::Control(_) | Message::Feed(_)) {
+        // Validators exchange their tips along with their votes.
+        let is_counted = matches!(message, Message::Control(_) | Message::Feed(_))
+            && !matches!(message, Message::Feed(FeedMessage::Tip(_)));
+        if [sender, recipient].contains(&coordinator) && is_counted {
             recorded_peers.borrow_mut().extend([sender, recipient]);
         }
         true

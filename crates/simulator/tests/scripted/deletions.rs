@@ -10,7 +10,12 @@ use shapeshift_protocol::{Input, Ledger, RunConfig, read_stored_ledger, restore_
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 fn form_paused_cluster() -> TestCluster {
+    form_sized_cluster(3)
+}
+
+fn form_sized_cluster(voter_count: usize) -> TestCluster {
     let mut config = create_config(2, 3);
+    config.placement.formation_sizes = vec![voter_count, 3];
     config.membership.eviction_timeout = Duration::from_secs(3600);
     config.checkpoints.periodic_count = 1;
     let mut cluster = TestCluster::form(config);
@@ -70,6 +75,14 @@ fn form_cluster_with_checkpoints() -> (TestCluster, FounderAction) {
     });
     cluster.execute_action(0, FounderAction::ReleaseCheckpoint { step: second_step });
     cluster.run_for(Duration::from_secs(2));
+    eprintln!(
+        "DBG {first_step} {second_step} {:?}",
+        Vec::from_iter(cluster.ledger.checkpoints.retained.iter().map(|it| (
+            it.saved.position,
+            it.saved.training_loss,
+            it.kind
+        )))
+    );
     (cluster, FounderAction::ReleaseCheckpoint { step: first_step })
 }
 
@@ -136,7 +149,8 @@ fn training_retains_a_bounded_number_of_segments() {
 
 /// Rolls back to step 0 after full disks have made stage 1 unavailable. Returns the cluster and the replaced step.
 fn begin_rollback_on_full_disks(has_stale_replica: bool) -> (TestCluster, u64) {
-    let mut cluster = form_paused_cluster();
+    // Stage 0 is a quorum by itself, because a validator with a full disk cannot store its votes.
+    let mut cluster = form_sized_cluster(6);
     let replicas = cluster.list_replicas(1);
     if has_stale_replica {
         cluster.stop_node(replicas[2]);
@@ -207,6 +221,7 @@ fn rollback_and_replacement_checkpoints_may_use_the_working_space() {
         assert!(!cluster.ledger.is_rollback_checkpoint(position));
     }
     cluster.wait_for_steps(1);
+    cluster.execute_action(0, FounderAction::Pause);
     let step = cluster.ledger.checkpoints.retained[0].saved.position.step;
     cluster.execute_action(0, FounderAction::RollBack { step, skipped_step_count: 0 });
     let positions = cluster.ledger.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position);

@@ -7,7 +7,7 @@ use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::holders::{add_vetted_node, assert_handover_wait, leave_run};
+use super::holders::{assert_handover_wait, leave_run};
 use super::operators::add_siblings;
 
 fn form_cluster(voter_count: usize, eviction_timeout: Duration) -> TestCluster {
@@ -70,7 +70,7 @@ fn vote_passes_to_new_machine_while_another_voter_is_dead() {
             submit_revocation(&mut cluster, successor, 1);
         }
         assert_exits(&mut cluster, &[1], expected_reason);
-        assert_eq!(cluster.list_voters(), [0, 2, successor]);
+        assert_eq!(cluster.list_voters(), [0, successor]);
     }
 }
 
@@ -94,12 +94,17 @@ fn half_or_more_of_the_voters_leave_at_once() {
 }
 
 #[test]
-fn leaver_waits_until_consensus_has_dropped_it() {
-    let mut cluster = form_cluster(4, LONG_TIMEOUT);
-    cluster.stop_node(2);
+fn leaver_stays_a_validator_while_the_ledger_needs_its_vote() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    let absent = cluster.list_replicas(1).split_off(1);
+    cluster.execute_action(0, FounderAction::Pause);
+    absent.iter().for_each(|index| cluster.stop_node(*index));
+    cluster.run_for(Duration::from_secs(12));
     cluster.handle_input(1, Input::Leave);
-    assert_handover_wait(&mut cluster, 1, "the ledger has 2 of the 3 reachable voters");
-    assert!(!cluster.list_replicas(0).contains(&1));
+    assert_handover_wait(&mut cluster, 1, "the ledger has 3 of the 4 reachable validators");
+    assert!(cluster.pass_read_barrier(0));
+    absent.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.execute_action(0, FounderAction::Resume);
     assert_exits(&mut cluster, &[1], ExitReason::Left);
 }
 
@@ -167,14 +172,20 @@ fn two_leavers_do_not_count_each_other_after_an_outage() {
 }
 
 #[test]
-fn withheld_removal_keeps_its_target_just_after_two_voters_have_crashed() {
-    let mut cluster = form_cluster(5, LONG_TIMEOUT);
-    let voters = cluster.list_voters();
-    voters[3..].iter().for_each(|index| cluster.stop_node(*index));
-    submit_removal(&mut cluster, 0, voters[1]);
+fn removal_of_a_needed_validator_waits_even_just_after_two_crashes_and_says_so() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    let [submitter, absent @ ..] = &cluster.list_replicas(1)[..] else { panic!("stage 1 must have replicas") };
+    absent.iter().for_each(|index| cluster.stop_node(*index));
+    submit_removal(&mut cluster, *submitter, 1);
     cluster.run_for(Duration::from_secs(10));
-    assert_eq!(cluster.list_replicas(0), voters);
-    cluster.wait_for_steps(3);
+    assert!(cluster.pass_read_barrier(1));
+    for index in [0, *submitter] {
+        let reasons = cluster.get_status(index).wait_reasons.concat();
+        assert!(reasons.contains("would keep 3 of the 4 reachable validators"), "{reasons}");
+    }
+    cluster.restart_node(absent[0]);
+    assert_exits(&mut cluster, &[1], ExitReason::Removed);
+    assert!(!cluster.get_status(*submitter).wait_reasons.concat().contains("removal"));
 }
 
 #[test]
@@ -187,24 +198,6 @@ fn half_of_the_voters_are_removed_at_once() {
     let target = cluster.list_voters()[3];
     submit_removal(&mut cluster, submitter, target);
     assert_exits(&mut cluster, &[1, 2, target], ExitReason::Removed);
-}
-
-#[test]
-fn removal_of_needed_voter_waits_for_successor_and_says_so() {
-    let mut cluster = form_cluster(3, LONG_TIMEOUT);
-    let submitter = cluster.list_replicas(1)[0];
-    submit_removal(&mut cluster, submitter, 2);
-    assert_exits(&mut cluster, &[2], ExitReason::Removed);
-    submit_removal(&mut cluster, submitter, 1);
-    cluster.run_for(Duration::from_secs(10));
-    cluster.wait_for_steps(3);
-    for index in [0, submitter] {
-        let reasons = cluster.get_status(index).wait_reasons.concat();
-        assert!(reasons.contains("would keep 1 of the 2 reachable voters"), "{reasons}");
-    }
-    add_vetted_node(&mut cluster, 0);
-    assert_exits(&mut cluster, &[1], ExitReason::Removed);
-    assert!(!cluster.get_status(submitter).wait_reasons.concat().contains("removal"));
 }
 
 #[test]

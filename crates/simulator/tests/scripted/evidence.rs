@@ -35,13 +35,21 @@ pub fn propose_forgery(
         "this validator has refused the coordinator's entry after ledger index {}: ",
         ledger_index.get().unwrap()
     );
-    let warnings = cluster.list_validators().into_iter().flat_map(|index| cluster.get_status(index).warnings);
+    let warnings = cluster
+        .list_validators()
+        .into_iter()
+        .filter_map(|index| cluster.get_process(index))
+        .flat_map(|node| node.get_status().warnings);
     warnings.filter_map(|warning| Some(warning.strip_prefix(&prefix)?.to_owned())).collect()
 }
 
 #[test]
 fn validators_refuse_each_false_command_and_say_why() {
-    let mut cluster = TestCluster::form(create_config(2, 5));
+    let mut config = create_config(2, 5);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    // This replica is the invented holder.
+    cluster.stop_node(cluster.list_replicas(1)[4]);
     for (kind, expected_reason) in [
         (FalseCommand::InventedSave, "is invalid"),
         (FalseCommand::AlteredSave, "differs from what the replicas have signed"),
@@ -54,7 +62,7 @@ fn validators_refuse_each_false_command_and_say_why() {
         let key = cluster.nodes[cluster.leader.unwrap()].key.clone();
         let reasons =
             propose_forgery(&mut cluster, move |ledger, genuine| kind.forge_submission(ledger, &key, genuine));
-        assert_eq!(reasons.iter().filter(|it| it.contains(expected_reason)).count(), 9, "{kind:?}: {reasons:?}");
+        assert_eq!(reasons.iter().filter(|it| it.contains(expected_reason)).count(), 8, "{kind:?}: {reasons:?}");
         cluster.wait_for_steps(2);
     }
     assert!(cluster.nodes.iter().all(|node| node.exit_reason.is_none()));

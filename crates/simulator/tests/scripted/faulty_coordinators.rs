@@ -16,7 +16,7 @@ fn coordinator_that_proposes_only_empty_entries_is_replaced() {
     let (term, is_lying) = (cluster.term, Rc::new(Cell::new(true)));
     let is_filtered = is_lying.clone();
     cluster.proposal_filter = Some(Box::new(move |_, submissions| submissions.retain(|_| !is_filtered.get())));
-    cluster.run_for(Duration::from_secs(100));
+    (0..3500).for_each(|_| cluster.run_round(Duration::from_millis(200)));
     assert_eq!(cluster.term, term);
     cluster.wait_until(|cluster| cluster.term > term);
     is_lying.set(false);

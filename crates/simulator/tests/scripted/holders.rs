@@ -31,6 +31,13 @@ fn form_cluster_with_pin() -> (TestCluster, u64) {
     (cluster, step)
 }
 
+/// A stage of three is less than a third of eleven validators, so admission continues after its loss.
+fn form_sized_cluster(formation_sizes: [usize; 3]) -> TestCluster {
+    let mut config = create_config(3, 3);
+    config.placement.formation_sizes = formation_sizes.into();
+    TestCluster::form(config)
+}
+
 fn pause_run(cluster: &mut TestCluster) {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(3));
@@ -118,7 +125,7 @@ fn vetted_machine_votes_for_operator_whose_key_is_an_open_member() {
 
 #[test]
 fn secondary_machine_keeps_last_copy_until_handover() {
-    let mut cluster = TestCluster::form(create_config(3, 3));
+    let mut cluster = form_sized_cluster([4, 4, 3]);
     let replicas = cluster.list_replicas(2);
     let [secondary] = add_siblings(&mut cluster, replicas[0]);
     pause_run(&mut cluster);
@@ -215,7 +222,7 @@ fn leavers_wait_for_copies_of_pinned_checkpoint() {
 
 /// Returns an upgraded run of the first protocol version, and the open members that alone hold its stage 1.
 fn form_upgraded_cluster() -> (TestCluster, [usize; 3]) {
-    let mut cluster = TestCluster::form(create_config(3, 3));
+    let mut cluster = form_sized_cluster([4, 3, 4]);
     let vetted_members = cluster.list_replicas(1);
     let open_members = [(); 3].map(|()| cluster.invite_node(false));
     cluster.wait_until(|cluster| open_members.iter().all(|index| cluster.is_serving(*index)));
@@ -336,7 +343,8 @@ fn revocations_wait_for_another_holder_of_the_saved_version() {
     cluster.wait_for_steps(3);
     let new_indices = Vec::from_iter(cluster.list_replicas(2).into_iter().filter(|index| !old_indices.contains(index)));
     stop_nodes(&mut cluster, &new_indices);
-    cluster.wait_for_steps(1);
+    // They may have stored every step in flight.
+    cluster.wait_for_steps(cluster.ledger.get_config().training.max_unsaved_steps + 1);
     pause_run(&mut cluster);
     cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Transfer(_)));
     new_indices.into_iter().for_each(|index| cluster.restart_node(index));

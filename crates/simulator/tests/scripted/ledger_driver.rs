@@ -95,14 +95,17 @@ impl LedgerDriver {
         candidates.iter().filter_map(|candidate| self.ledger.find_member_id(&candidate.contact.public_key)).collect()
     }
 
-    /// Runs a draw in which a majority of the validators contributes, with clocks that show `unix_times` in turn.
+    /// Runs a draw in which a majority of the validators contributes. `unix_times` has the clock of the first, and that of
+    /// the others.
     pub fn draw_candidates(&mut self, candidates: Vec<Candidate>, unix_times: [u64; 2]) {
         let (ledger, round) = (&self.ledger, self.ledger.admission.draw.round);
         let secrets = Vec::from_iter((0..ledger.get_draw_majority_size()).map(|_| self.run.rng.random()));
         let keys =
             ledger.list_validators().filter_map(|member_id| self.keys.get(&ledger.members[&member_id].public_key));
         let mut commands = vec![AdmissionCommand::Enqueue(candidates)];
-        for ((key, secret), unix_time) in keys.zip(&secrets).zip(unix_times.into_iter().cycle()) {
+        for ((key, secret), unix_time) in
+            keys.zip(&secrets).zip([unix_times[0]].into_iter().chain(std::iter::repeat(unix_times[1])))
+        {
             let vote = DrawVote::Commit { commitment: compute_commitment(secret), unix_time };
             commands.push(AdmissionCommand::sign_vote(ledger, vote, key));
         }

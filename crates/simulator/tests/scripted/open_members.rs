@@ -48,18 +48,18 @@ fn open_reporters_cannot_evict_a_vetted_replica() {
 }
 
 #[test]
-fn voters_say_why_open_witnesses_do_not_suffice_for_a_certificate() {
+fn open_members_do_not_count_toward_a_ratification() {
     let mut config = create_config(3, 3);
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config);
-    let absent = [vec![2, cluster.list_replicas(1)[0]], cluster.list_replicas(2)].concat();
+    let absent = [2, cluster.list_replicas(1)[0], cluster.list_replicas(2)[0]];
     let open_members: Vec<_> = (0..5).map(|_| cluster.invite_node(false)).collect();
     cluster.wait_until(|cluster| open_members.iter().all(|index| cluster.is_serving(*index)));
     absent.iter().for_each(|index| cluster.stop_node(*index));
     let joiner = cluster.invite_node(false);
     let has_reason = |cluster: &TestCluster| {
-        let reasons = cluster.get_status(0).wait_reasons.concat();
-        reasons.contains("needs 4 vetted replicas of other stages as witnesses, and 2 have answered")
+        let reasons = cluster.get_status(0).warnings.concat();
+        reasons.contains("needs 7 of the last 9 ratified validators")
     };
     cluster.wait_until(has_reason);
 

@@ -6,7 +6,7 @@ use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use shapeshift_protocol::io::{ConsensusEvent, LinkState, TICK_INTERVAL};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, QuarantineCause};
-use shapeshift_protocol::message::FeedMessage;
+use shapeshift_protocol::message::{ControlMessage, FeedMessage};
 use shapeshift_protocol::{Input, Message, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -76,6 +76,13 @@ fn relay_each_lease_update_through_the_only_reachable_voter() {
         cluster.handle_input(gateway, Input::Serving { request_id, request: ServingRequest::Synchronize });
         // A lost update is repeated after one second.
         cluster.run_for(Duration::from_millis(900));
+        eprintln!(
+            "DBG {} {} {} {}",
+            cluster.term,
+            cluster.ledger.index,
+            cluster.get_status(gateway).ledger_index,
+            cluster.get_status(gateway).is_lead
+        );
         assert_eq!(cluster.responses[&request_id], [ServingResponse::Settled], "request_id={request_id}");
     }
 }
@@ -107,23 +114,21 @@ fn leave_a_deposed_coordinator_that_receives_entries_but_no_announcement() {
     let mut reachable_nodes = cluster.list_replicas(2);
     reachable_nodes.push(0);
     cluster.interceptor = Box::new(move |sender, recipient, message| {
-        !matches!(message, Message::Control(_))
-            || ![sender, recipient].contains(&0)
-            || [sender, recipient].iter().all(|index| reachable_nodes.contains(index))
+        let is_reachable = [sender, recipient].iter().all(|index| reachable_nodes.contains(index));
+        ![sender, recipient].contains(&0)
+            || match message {
+                Message::Control(ControlMessage::Announcement(_)) => sender == 0 && is_reachable,
+                Message::Control(_) => is_reachable,
+                message => !matches!(message, Message::Consensus(_)),
+            }
     });
-    // Voter 0 gets ticks from this test, and nothing from consensus.
-    cluster.paused_nodes.insert(0);
-    (cluster.leader, cluster.term) = (Some(2), cluster.term + 1);
     let saved_step = cluster.ledger.get_saved_step();
     for seconds in 3600..3630 {
         let proposal = cluster.run.create_proposal(FounderAction::SetRotationInterval(Duration::from_secs(seconds)), 2);
         cluster.handle_input(2, Input::SubmitProposal(Box::new(proposal)));
         let index = cluster.get_status(0).ledger_index;
         cluster.inject_message(0, 2, Message::Feed(FeedMessage::Request { index }));
-        for _ in 0..1000 / TICK_INTERVAL.as_millis() {
-            cluster.run_round(TICK_INTERVAL);
-            cluster.handle_input(0, Input::Tick);
-        }
+        cluster.run_for(Duration::from_secs(1));
     }
     assert!(cluster.ledger.get_saved_step() > saved_step + 5, "stage 2 still reports to the deposed coordinator");
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::Input;
 use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 fn form_cluster() -> TestCluster {
@@ -42,33 +42,41 @@ fn coordinator_with_a_slow_disk_is_replaced() {
 }
 
 #[test]
-fn keep_the_leader_while_every_voter_stalls() {
+fn keep_the_leader_while_every_validator_stalls() {
     let mut cluster = form_cluster();
     let expected_term = cluster.term;
-    stall_voters(&mut cluster, &[0, 1, 2]);
+    stall_voters(&mut cluster, &[0, 1, 2, 3, 4, 5]);
     assert_eq!(cluster.term, expected_term);
 }
 
 #[test]
-fn transfer_the_leadership_to_each_voter_once_if_every_leader_stalls() {
+fn training_resumes_after_every_voter_has_stalled() {
     let mut cluster = form_cluster();
-    let first_term = cluster.term;
+    stall_voters(&mut cluster, &[0, 1, 2]);
+    cluster.wait_for_steps(3);
+}
+
+#[test]
+fn replace_each_stalling_leader_once() {
+    let mut cluster = form_cluster();
+    let first_count = cluster.term_count;
     for _ in 0..4 {
         let leader = cluster.leader.unwrap();
         stall_voters(&mut cluster, &[leader]);
         cluster.run_for(Duration::from_secs(5));
     }
-    assert_eq!(cluster.term, first_term + 2);
+    assert_eq!(cluster.term_count, first_count + 4);
 }
 
 #[test]
 fn name_a_late_coordinator_instead_of_missing_voters() {
     let mut cluster = form_cluster();
     let leader = cluster.leader.unwrap();
-    cluster.interceptor = Box::new(move |_, recipient, _| recipient != leader);
-    cluster.paused_nodes.insert(leader);
-    cluster.run_for(Duration::from_secs(20));
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        ![sender, recipient].contains(&leader) || !matches!(message, Message::Control(_))
+    });
+    cluster.run_for(Duration::from_secs(4));
     let reasons = cluster.get_status((leader + 1) % 3).wait_reasons.concat();
-    assert!(reasons.contains(&format!("have elected {}", cluster.nodes[leader].identity)), "{reasons}");
+    assert!(reasons.contains(&format!("have chosen {}", cluster.nodes[leader].identity)), "{reasons}");
     assert!(!reasons.contains("propose recover"), "{reasons}");
 }

@@ -102,9 +102,9 @@ fn few_replicas_of_a_stage_report_while_its_connections_are_slow_after_a_restart
 }
 
 #[test]
-fn restart_costs_few_ledger_bytes_and_voters_receive_no_second_copy() {
-    let mut cluster = TestCluster::form(create_config(3, 16));
-    cluster.wait_until(|cluster| cluster.ledger.ratifications.get_committee().get_validators().len() == 48);
+fn restart_costs_few_ledger_bytes_and_validators_receive_no_second_copy() {
+    let mut cluster = TestCluster::form(create_config(6, 8));
+    cluster.wait_until(|cluster| cluster.ledger.ratifications.get_committee().get_validators().len() == 32);
     let recording = record_messages(&mut cluster, |_, _, _| true);
     (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
     cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
@@ -113,7 +113,7 @@ fn restart_costs_few_ledger_bytes_and_voters_receive_no_second_copy() {
     let mut registration_sizes = BTreeMap::new();
     for (_, recipient, message) in recording.take() {
         let Message::Feed(FeedMessage::Entries(batch)) = message else { continue };
-        assert_ne!(cluster.nodes[recipient].stage_index, Some(0));
+        assert!(cluster.nodes[recipient].stage_index >= Some(4));
         let decode = |bytes| cluster.ledger.decode_entry(bytes).unwrap();
         for command in batch.entries.iter().flat_map(|entry| decode(&entry.bytes)) {
             if let Command::Register { member_id, .. } = command {

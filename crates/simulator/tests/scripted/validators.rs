@@ -135,8 +135,10 @@ fn founders_resume_the_admission_after_the_loss_of_a_third() {
 
 #[test]
 fn joiner_is_admitted_after_a_transient_fourth_voter_with_one_of_three_down() {
-    let mut cluster = form_cluster(4);
-    let fourth_voter = add_vetted_node(&mut cluster, 0);
+    let mut config = create_config(4, 3);
+    config.placement.formation_sizes = vec![4, 3, 3, 3];
+    let mut cluster = TestCluster::form(config);
+    let fourth_voter = cluster.list_replicas(0)[3];
     leave_run(&mut cluster, fourth_voter);
     cluster.stop_node(2);
     let joiner = cluster.invite_node(true);
