@@ -46,9 +46,13 @@ pub fn create_endorsement<'a>(
 impl World {
     /// Has all validators of the committed ledger sign `ledger`, at a height that no engine has reached yet.
     pub(crate) fn endorse_ledger(&self, ledger: &Ledger) -> Endorsement {
+        self.endorse_with_committee(ledger, &self.consensus.ledger.get_committee())
+    }
+
+    pub(crate) fn endorse_with_committee(&self, ledger: &Ledger, committee: &Committee) -> Endorsement {
         let height = ledger.index.saturating_add(self.now.as_micros() as u64);
         let proposer = self.machines[self.consensus.leader.unwrap_or(0)].public_key;
         let find_signer = |key| Some(&*self.machines[*self.machine_indices.get(&key)?].secret_key);
-        create_endorsement(ledger, &self.consensus.ledger.get_committee(), (height, proposer), find_signer)
+        create_endorsement(ledger, committee, (height, proposer), find_signer)
     }
 }

@@ -56,29 +56,17 @@ fn tells_a_volunteer_with_a_closed_port_why_it_gets_no_work() {
 }
 
 #[test]
-fn json_status_of_a_node_marks_an_unconfirmed_save() {
+fn json_status_of_a_node_marks_a_ledger_that_may_be_outdated() {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local("--steps 1000000 --rotation-interval 1h --link 100mbit,10ms --stages 2");
     local.wait_for_step(3);
     let node = workspace.read_stage_nodes(1).remove(0);
-    let mut confirmed_step = workspace.wait_for_available_replica(&node.data_dir)["saved_step"].as_u64().unwrap();
-    let others = Vec::from_iter(workspace.read_nodes().into_iter().filter(|other| other.pid != node.pid));
-    let signal_others = |signal| others.iter().for_each(|other| send_signal(other.pid, signal));
-    // A replica also confirms in the background, before it deletes a segment, so its last save may be confirmed.
-    wait_until("an unconfirmed save", || {
-        local.wait_for_step(confirmed_step + 30);
-        signal_others(Signal::STOP);
-        let status = workspace.wait_for_status(&node.data_dir, |_| true);
-        confirmed_step = status["confirmed_step"].as_u64().unwrap();
-        let is_confirmed = status["saved_step"] == confirmed_step;
-        assert_eq!(
-            status["warnings"].to_string().contains("too few replicas have confirmed"),
-            !is_confirmed,
-            "{status}"
-        );
-        signal_others(if is_confirmed { Signal::CONT } else { Signal::KILL });
-        !is_confirmed
-    });
-    let status = workspace.wait_for_status(&node.data_dir, |_| true);
-    assert!(status["warnings"].to_string().contains("too few replicas have confirmed"), "{status}");
+    workspace.wait_for_available_replica(&node.data_dir);
+    let status = workspace.wait_for_status(&node.data_dir, |status| status["saved_step"].as_u64() >= Some(3));
+    assert!(status["saved_step"] == status["confirmed_step"] && !status["warnings"].to_string().contains("outdated"));
+
+    workspace.read_nodes().iter().for_each(|node| node.kill_process());
+    let _restarted = workspace.restart_node(&node);
+    let status = workspace.wait_for_status(&node.data_dir, |status| status["is_running"] == true);
+    assert!(status["confirmed_step"].is_null() && status["warnings"].to_string().contains("may be outdated"), "{status}");
 }

@@ -36,6 +36,21 @@ pub(crate) fn describe_outage(status: &mut Status, ledger: &Ledger, duration: Du
     ));
 }
 
+/// Names the stages that lack a majority because of `silent_validators`, which the ledger cannot record without a quorum.
+pub(crate) fn describe_silent_stages(status: &mut Status, ledger: &Ledger, silent_validators: &[MemberId]) {
+    for stage_index in 0..ledger.get_stage_count() {
+        let (replicas, quorum_size) = (ledger.get_quorum_replicas(stage_index), ledger.get_quorum_size(stage_index));
+        let replica_count = replicas.clone().count();
+        let count = replicas.filter(|member_id| !silent_validators.contains(member_id)).count();
+        if count < quorum_size.min(replica_count) {
+            status.wait_reasons.push(format!(
+                "stage {stage_index} has {count} of {replica_count} replicas that answer this validator; saves and \
+                 rotation need a majority of {quorum_size}"
+            ));
+        }
+    }
+}
+
 /// Adds the reason for an outage in which consensus has a `leader`, so that no validator is missing for a quorum.
 pub(crate) fn describe_late_coordinator(status: &mut Status, leader: PublicKey) {
     let reason = format!(

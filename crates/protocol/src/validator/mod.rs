@@ -23,7 +23,7 @@ use crate::context::Environment;
 use crate::feed::{LedgerFeed, create_chain_tip};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StoredContents};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, MemberId};
 use crate::ledger::evidence::Submission;
 use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry};
 use crate::stored_records::CHECKED_AT_START;
@@ -32,6 +32,10 @@ use crate::stored_records::CHECKED_AT_START;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer time between two calls of the engine is a pause of this process.
 const MAX_POLL_GAP: Duration = Duration::from_millis(500);
+
+const MIN_SILENCE_DURATION: Duration = Duration::from_secs(2);
+/// A stalled validator polls eight others a second, so this covers five expected polls by each peer.
+const SILENCE_PER_VALIDATOR: Duration = Duration::from_millis(625);
 
 /// When a first voter may help to decide the run's first entry.
 #[derive(Clone, Copy)]
@@ -53,6 +57,8 @@ pub(crate) struct Validator {
     pub formation: Formation,
     /// The last ledger index at which this node was found outside the committee.
     excluded_index: Option<u64>,
+    /// When each validator has last sent a consensus message.
+    message_times: BTreeMap<PublicKey, Instant>,
 }
 
 /// Extends the engine's timeouts by `margin`.
@@ -77,6 +83,7 @@ impl Validator {
             poll_time: now,
             formation: Formation::NotBefore(now),
             excluded_index: None,
+            message_times: BTreeMap::new(),
         }
     }
 
@@ -116,6 +123,18 @@ impl Validator {
         self.proposer.set_pending_entry(ledger_index, submissions);
     }
 
+    /// Returns the validators from which this running one has received nothing for several polls.
+    pub fn list_silent_validators(&self, environment: &Environment, ledger: &Ledger) -> Vec<MemberId> {
+        let validator_count = ledger.list_validators().count() as u32;
+        let timeout = MIN_SILENCE_DURATION + validator_count * SILENCE_PER_VALIDATOR + environment.timeout_margin;
+        let is_silent = |member_id: &MemberId| {
+            let key = ledger.members[member_id].public_key;
+            let message_time = self.message_times.get(&key).unwrap_or(&self.start_time);
+            self.is_running() && key != environment.public_key && environment.now - *message_time > timeout
+        };
+        ledger.list_validators().filter(is_silent).collect()
+    }
+
     /// Calls the engine, if it runs.
     fn run_engine<T>(
         &mut self,
@@ -145,6 +164,12 @@ impl Validator {
         peer: PublicKey,
         message: bft::Message,
     ) {
+        if self.engine.as_ref().is_some_and(|it| it.get_tip().committee.find_index(NodeId(peer.0)).is_some()) {
+            if self.message_times.len() >= 2 * bft::MAX_VALIDATOR_COUNT {
+                self.message_times.clear();
+            }
+            self.message_times.insert(peer, environment.now);
+        }
         match message {
             // The feed carries decided entries, and only the coordinator proposes one.
             bft::Message::Segment(_) | bft::Message::Submission(_) => {

@@ -408,8 +408,14 @@ impl TestCluster {
         }
     }
 
+    /// Returns a snapshot of `ledger` that all of its validators have signed.
+    pub fn create_snapshot(&self, ledger: &Ledger) -> Box<shapeshift_protocol::message::Snapshot> {
+        let endorsement = self.world.endorse_with_committee(ledger, &ledger.get_committee());
+        Box::new(shapeshift_protocol::message::Snapshot { bytes: ledger.to_bytes().into(), endorsement: Some(endorsement) })
+    }
+
     pub fn install_ledger(&mut self, index: usize, ledger: &Ledger) {
-        let snapshot = self.world.endorse_snapshot(ledger).expect("the validators sign any ledger");
+        let snapshot = self.create_snapshot(ledger);
         self.handle_input(index, Input::Consensus(ConsensusEvent::Restored(snapshot)));
     }
 
@@ -421,10 +427,11 @@ impl TestCluster {
     ) -> Box<shapeshift_protocol::message::EntryBatch> {
         let (previous_index, bytes) = (ledger.index, ledger.encode_entry(commands).into());
         let entry = shapeshift_protocol::ledger::Entry { previous_index, index: previous_index + 2, bytes };
+        let committee = ledger.get_committee();
         ledger.apply_entry(entry.index, &entry.bytes).unwrap();
         Box::new(shapeshift_protocol::message::EntryBatch {
             entries: vec![entry],
-            endorsement: self.world.endorse_ledger(ledger),
+            endorsement: self.world.endorse_with_committee(ledger, &committee),
         })
     }
 

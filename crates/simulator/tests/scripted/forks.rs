@@ -1,12 +1,12 @@
-//! A fork resolves itself if only one history can have been confirmed.
+//! Two histories halt the run, and a recovery ends every earlier generation.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::ledger::{Command, Entry, Ledger};
-use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, RecoveryMessage, Snapshot};
+use shapeshift_protocol::ledger::{Command, Ledger};
+use shapeshift_protocol::message::{AdmissionMessage, FeedMessage, RecoveryMessage};
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -16,53 +16,55 @@ pub fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_process(index).unwrap().get_ledger().unwrap().conflicts_with(&cluster.ledger)
 }
 
-/// Only voter 2 keeps an entry, behind a partition. The others continue after an election, which takes an index.
+/// Gives voter 2, behind a partition, an entry that more faulty validators than the bound allows have certified.
 pub fn split_history(cluster: &mut TestCluster) {
-    let ledger = cluster.ledger.clone();
-    let bytes = ledger.encode_entry(&[Command::Abort { attempt: ledger.attempt }]).into();
-    let lost_entry = Entry { previous_index: ledger.index, index: ledger.index + 1, bytes };
+    let mut ledger = cluster.get_process(2).unwrap().get_ledger().unwrap().clone();
+    let abort = Command::Abort { attempt: ledger.attempt };
+    let batch = cluster.create_batch(&mut ledger, &[abort]);
     cluster.partition.insert(2);
-    cluster.handle_input(2, Input::Consensus(ConsensusEvent::Committed(lost_entry)));
-    cluster.ledger.apply_entry(ledger.index + 2, &ledger.encode_entry(&[])).unwrap();
+    cluster.handle_input(2, Input::Consensus(ConsensusEvent::Committed(batch)));
 }
 
 #[test]
-fn set_aside_lost_entries_that_a_wiped_voter_has_fetched() {
+fn conflicting_certificates_halt_every_node_across_restarts_until_the_founders_choose() {
     let mut config = create_config(3, 3);
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config);
-
     split_history(&mut cluster);
     cluster.wait_for_steps(10);
-
-    cluster.stop_node(1);
-    cluster.wipe_disk(1);
-    cluster.partition.insert(1);
-    [1, 2].into_iter().for_each(|index| cluster.restart_node(index));
-    cluster.wait_until(|cluster| holds_lost_entry(cluster, 1));
     cluster.partition.clear();
-    cluster.wait_until(|cluster| (0..3).all(|index| !holds_lost_entry(cluster, index) && cluster.is_serving(index)));
-    cluster.wait_for_steps(5);
+    let is_halted = |cluster: &TestCluster| (0..9).all(|index| cluster.get_status(index).activity.contains("forked"));
+    cluster.wait_until(is_halted);
+    let (ledger_index, saved_step) = (cluster.ledger.index, cluster.ledger.get_saved_step());
+    (0..9).for_each(|index| cluster.restart_node(index));
+    cluster.run_for(Duration::from_secs(10));
+    assert!(is_halted(&cluster) && holds_lost_entry(&cluster, 2));
+    assert_eq!(cluster.ledger.index, ledger_index);
+
+    cluster.execute_action(0, FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true));
+    assert_eq!(cluster.ledger.get_saved_step(), saved_step);
+    cluster.wait_until(|cluster| (0..9).all(|index| cluster.is_serving(index)));
+    cluster.wait_for_steps(2);
 }
 
 #[test]
-fn recovery_is_refused_if_only_the_other_history_may_be_confirmed() {
+fn recovery_is_refused_if_a_member_holds_another_history() {
     let mut config = create_config(2, 5);
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config);
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
-    let (voters, witnesses) = (cluster.list_replicas(0), cluster.list_replicas(1));
-    witnesses[3..].iter().for_each(|index| cluster.stop_node(*index));
-    let old_disk = cluster.read_disk(witnesses[2]);
+    let (voters, last_stage) = (cluster.list_replicas(0), cluster.list_replicas(1));
+    last_stage[3..].iter().for_each(|index| cluster.stop_node(*index));
+    let old_disk = cluster.read_disk(last_stage[2]);
     split_history(&mut cluster);
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
     assert!(cluster.pass_read_barrier(0));
 
-    // Three of five witnesses have confirmed the entry, and one of them gets an old disk.
-    voters.iter().filter(|index| **index != 2).chain(&witnesses[2..]).for_each(|index| cluster.stop_node(*index));
-    cluster.edit_disk(witnesses[2], |contents| *contents = old_disk);
-    witnesses[2..].iter().for_each(|index| cluster.restart_node(*index));
+    // Three of the five replicas of stage 1 have the entry, and one of them gets an old disk.
+    voters.iter().filter(|index| **index != 2).chain(&last_stage[2..]).for_each(|index| cluster.stop_node(*index));
+    cluster.edit_disk(last_stage[2], |contents| *contents = old_disk);
+    last_stage[2..].iter().for_each(|index| cluster.restart_node(*index));
     cluster.partition.clear();
     submit_recovery(&mut cluster, &[2]);
     let reason = wait_for_refusal(&mut cluster, 2);
@@ -71,7 +73,7 @@ fn recovery_is_refused_if_only_the_other_history_may_be_confirmed() {
 }
 
 #[test]
-fn recovery_of_the_confirmed_history_needs_no_ledger_of_the_other() {
+fn recovery_that_accepts_a_loss_needs_no_ledger_of_the_other_history() {
     let mut config = create_config(2, 3);
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config);
@@ -310,8 +312,8 @@ fn dropped_voters_follow_a_generation_whose_voters_they_do_not_know() {
 /// Returns a run that voter 0 has recovered, and voter 1 too behind a partition.
 fn create_two_recoveries() -> TestCluster {
     let mut cluster = TestCluster::form(create_config(2, 3));
-    let witness = cluster.list_replicas(1)[2];
-    cluster.partition = [1, 2, witness].into();
+    let replica = cluster.list_replicas(1)[2];
+    cluster.partition = [1, 2, replica].into();
     recover_with_voter(&mut cluster, 0, 1);
     let action = FounderAction::create_recovery(1, vec![cluster.nodes[1].identity], true);
     let proposal = cluster.run.create_proposal(action, 2);
@@ -320,7 +322,7 @@ fn create_two_recoveries() -> TestCluster {
         cluster.run_for(Duration::from_secs(1));
     }
     assert!(holds_lost_entry(&cluster, 1));
-    cluster.stop_node(witness);
+    cluster.stop_node(replica);
     cluster
 }
 
@@ -334,10 +336,7 @@ fn recovered_voter_detects_another_recovery_whose_voters_it_does_not_know() {
 #[test]
 fn restarted_voter_of_a_fork_follows_the_recovery_of_the_other_history() {
     let mut cluster = create_two_recoveries();
-    let snapshot = Box::new(Snapshot {
-        bytes: cluster.ledger.to_bytes().into(),
-        endorsement: Endorsement::new(&cluster.ledger, cluster.get_member_id(0).unwrap(), &cluster.nodes[0].key),
-    });
+    let snapshot = cluster.create_snapshot(&cluster.ledger);
     for message in [FeedMessage::ForkNotice { generation_number: 1 }, FeedMessage::Snapshot(snapshot)] {
         cluster.handle_input(1, Input::Message { peer: cluster.nodes[0].identity, message: Message::Feed(message) });
     }
@@ -358,8 +357,7 @@ fn follower_that_a_fork_has_stopped_polls_for_the_next_generation() {
     let mut other = cluster.ledger.clone();
     other.apply_entry(other.index + 2, &other.encode_entry(&[])).unwrap();
     cluster.wait_for_steps(3);
-    let endorsement = Endorsement::new(&other, cluster.get_member_id(0).unwrap(), &cluster.nodes[0].key);
-    let snapshot = Box::new(Snapshot { bytes: other.to_bytes().into(), endorsement });
+    let snapshot = cluster.create_snapshot(&other);
     cluster.partition = [follower].into();
     for message in [FeedMessage::ForkNotice { generation_number: 0 }, FeedMessage::Snapshot(snapshot)] {
         let input = Input::Message { peer: cluster.nodes[0].identity, message: Message::Feed(message) };

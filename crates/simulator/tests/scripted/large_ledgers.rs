@@ -10,7 +10,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::{SecretKey, compute_digest};
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
 use shapeshift_protocol::ledger::admission::{AdmissionStatus, FounderAction, InvitationError, InvitationTerms};
-use shapeshift_protocol::message::{AdmissionMessage, SnapshotTransfer};
+use shapeshift_protocol::message::{AdmissionMessage, Snapshot, SnapshotTransfer};
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, StoredContents};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
 
@@ -65,7 +65,7 @@ fn create_aged_run(departed_count: u32) -> (Ledger, Node) {
 
 fn install_ledger(node: &mut Node, ledger: &mut Ledger) {
     ledger.index += 1;
-    node.handle(Instant::now(), Input::Consensus(ConsensusEvent::Restored(ledger.to_bytes().into())));
+    node.handle(Instant::now(), Input::Consensus(ConsensusEvent::Restored(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: None }))));
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn joiner_copies_a_large_ledger_despite_lost_and_altered_chunks() {
     });
     let joiner = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(joiner));
-    assert!(cluster.nodes[joiner].rejections.concat().contains("no valid signature"));
+    assert!(cluster.nodes[joiner].rejections.concat().contains("no certificate or seal covers"));
 }
 
 #[test]

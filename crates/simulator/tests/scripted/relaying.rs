@@ -1,15 +1,17 @@
-//! A member that is not a voter cannot forge the ledger, the coordinator or a witness's claim.
+//! Neither one member nor `f` validators can forge the ledger.
 
 use std::time::Duration;
 
 use shapeshift_protocol::encoding::encode_versioned;
-use shapeshift_protocol::ledger::admission::{ChangeAuthority, FounderAction, VerifiedVoterChain, VoterSetChange};
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::committee::Committee;
 use shapeshift_protocol::ledger::{Command, Entry, MemberId};
 use shapeshift_protocol::message::{
-    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Endorsement, EntryBatch,
-    FeedMessage, RecoveryMessage, Snapshot, StageReport,
+    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, EntryBatch,
+    FeedMessage, RecoveryMessage, Snapshot,
 };
 use shapeshift_protocol::{Ledger, Message};
+use shapeshift_simulator::endorsements::create_endorsement;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::forgery::has_rejection;
@@ -21,23 +23,31 @@ fn get_node_ledger(cluster: &TestCluster, index: usize) -> &Ledger {
     cluster.get_process(index).unwrap().get_ledger().unwrap()
 }
 
-/// Continues `ledger` with a false entry, which node `forger` endorses in the name of `signer`.
-fn forge_state(cluster: &TestCluster, mut ledger: Ledger, forger: usize, signer: MemberId) -> (EntryBatch, Snapshot) {
+/// Continues `ledger` with a false entry, which the nodes `forgers` endorse. With `signs_for_all`, the first of them also
+/// signs in the name of every other validator.
+fn forge_state(cluster: &TestCluster, mut ledger: Ledger, forgers: &[usize], signs_for_all: bool) -> (EntryBatch, Snapshot) {
     let bytes = encode_versioned(&[Command::Abort { attempt: ledger.attempt }][..]).into();
     let entry = Entry { previous_index: ledger.index, index: ledger.index + FALSE_COUNTER, bytes };
+    let committee = ledger.get_committee();
     ledger.apply_entry(entry.index, &entry.bytes).unwrap();
-    let endorsement = Endorsement::new(&ledger, signer, &cluster.nodes[forger].key);
-    let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: endorsement.clone() };
+    let first = &cluster.nodes[forgers[0]];
+    let endorsement = create_endorsement(&ledger, &committee, (FALSE_COUNTER, first.identity), |key| {
+        let forger = forgers.iter().map(|index| &cluster.nodes[*index]).find(|node| node.identity == key);
+        forger.or(signs_for_all.then_some(first)).map(|node| &*node.key)
+    });
+    let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: Some(endorsement.clone()) };
     (EntryBatch { entries: vec![entry], endorsement }, snapshot)
 }
 
 /// Sends every node a false continuation of its ledger, a false snapshot that continues `base`, and a false
 /// announcement.
-fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forger: usize, signer: MemberId) {
+fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forgers: &[usize], signs_for_all: bool) {
+    let forger = forgers[0];
+    let signer = if signs_for_all { MemberId(0) } else { cluster.get_member_id(forger).unwrap() };
     let running: Vec<_> = (0..cluster.nodes.len()).filter(|index| cluster.get_process(*index).is_some()).collect();
     for recipient in running.into_iter().filter(|index| *index != forger) {
-        let (batch, _) = forge_state(cluster, get_node_ledger(cluster, recipient).clone(), forger, signer);
-        let (_, snapshot) = forge_state(cluster, base.clone(), forger, signer);
+        let (batch, _) = forge_state(cluster, get_node_ledger(cluster, recipient).clone(), forgers, signs_for_all);
+        let (_, snapshot) = forge_state(cluster, base.clone(), forgers, signs_for_all);
         let version = AnnouncementVersion { term: u64::MAX, sequence: 0 };
         let announcement = CoordinatorAnnouncement::new(base, version, signer, signer, &cluster.nodes[forger].key);
         for message in [
@@ -58,10 +68,9 @@ fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forger: usize, 
 fn assert_unaffected(cluster: &mut TestCluster) {
     cluster.wait_for_steps(2);
     let coordinator = cluster.nodes[cluster.leader.unwrap()].identity;
-    for (index, node) in cluster.nodes.iter().enumerate().filter(|(index, _)| cluster.get_process(*index).is_some()) {
+    for index in (0..cluster.nodes.len()).filter(|index| cluster.get_process(*index).is_some()) {
         let status = cluster.get_status(index);
         assert!(status.ledger_index <= cluster.ledger.index, "node {index} has index {}", status.ledger_index);
-        assert!(node.witnessed.0 <= cluster.ledger.index && node.witnessed.1 <= cluster.term, "{:?}", node.witnessed);
         assert_eq!(status.coordinator, Some(coordinator), "node {index}");
     }
 }
@@ -70,14 +79,13 @@ fn find_lead(cluster: &TestCluster, stage_index: usize) -> usize {
     cluster.list_replicas(stage_index).into_iter().find(|index| cluster.get_status(*index).is_lead).unwrap()
 }
 
-/// Admits a new voter, and stops `departing` until it has left the voter chain.
+/// Admits a new voter, and stops `departing` until it has left the ratified committee.
 fn replace_voter(cluster: &mut TestCluster, departing: usize) {
     cluster.stop_node(departing);
     cluster.run_for(Duration::from_secs(4));
     let successor = cluster.invite_node(true);
     let identity = cluster.nodes[departing].identity;
-    cluster
-        .wait_until(|cluster| cluster.is_serving(successor) && !cluster.ledger.admission.voter_set.contains(&identity));
+    cluster.wait_until(|cluster| cluster.is_serving(successor) && !cluster.ledger.ratifications.awaits_signer(identity));
     assert_eq!(cluster.nodes[successor].stage_index, Some(0));
     cluster.wait_for_steps(2);
 }
@@ -86,31 +94,45 @@ fn replace_voter(cluster: &mut TestCluster, departing: usize) {
 fn stage_lead_cannot_forge_an_entry_a_snapshot_or_an_announcement() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let (lead, base) = (find_lead(&cluster, 1), cluster.ledger.clone());
-    for signer in [cluster.get_member_id(lead).unwrap(), MemberId(0)] {
-        broadcast_forgeries(&mut cluster, &base, lead, signer);
+    for signs_for_all in [false, true] {
+        broadcast_forgeries(&mut cluster, &base, &[lead], signs_for_all);
     }
     assert_unaffected(&mut cluster);
-    for text in ["which is not a voter", "has no valid signature", "has an invalid signature"] {
+    for text in ["does not have 6 votes", "a signature for height"] {
         assert!(has_rejection(&cluster, text), "{text}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: one voter's signature authenticates a ledger")]
-fn known_issue_one_voter_cannot_forge_an_entry() {
-    let mut cluster = TestCluster::form(create_config(3, 3));
-    let (voter, base) = (cluster.list_voters()[2], cluster.ledger.clone());
-    let signer = cluster.get_member_id(voter).unwrap();
-    broadcast_forgeries(&mut cluster, &base, voter, signer);
-    let index = get_node_ledger(&cluster, find_lead(&cluster, 1)).index;
-    assert!(index <= cluster.ledger.index, "known issue: one voter's signature authenticates a ledger");
+fn all_voters_of_stage_0_cannot_forge_an_entry() {
+    let mut cluster = TestCluster::form(create_config(4, 3));
+    let (voters, base) = (cluster.list_voters(), cluster.ledger.clone());
+    assert_eq!(voters.len(), base.get_committee().get_fault_tolerance());
+    broadcast_forgeries(&mut cluster, &base, &voters, false);
+    assert_unaffected(&mut cluster);
+    assert!(has_rejection(&cluster, "does not have 8 votes"));
+}
+
+#[test]
+fn former_validators_neither_replace_nor_halt_a_later_ledger() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let (mut former, base) = (cluster.list_voters(), cluster.ledger.clone());
+    former.iter().for_each(|voter| replace_voter(&mut cluster, *voter));
+    // With one present validator they are a quorum of the earlier committee.
+    former.push(cluster.list_replicas(1)[0]);
+    let (_, snapshot) = forge_state(&cluster, base, &former, false);
+    for recipient in cluster.list_validators() {
+        cluster.inject_message(former[0], recipient, Message::Feed(FeedMessage::Snapshot(Box::new(snapshot.clone()))));
+    }
+    assert_unaffected(&mut cluster);
+    assert!(has_rejection(&cluster, "too few validators"));
 }
 
 #[test]
 fn genuine_endorsement_does_not_cover_altered_entries_or_snapshots() {
-    let mut cluster = TestCluster::form(create_config(3, 4));
-    let lead = find_lead(&cluster, 1);
-    let followers: Vec<_> = cluster.list_replicas(1).into_iter().filter(|index| *index != lead).collect();
+    let mut cluster = TestCluster::form(create_config(5, 4));
+    let lead = find_lead(&cluster, 4);
+    let followers: Vec<_> = cluster.list_replicas(4).into_iter().filter(|index| *index != lead).collect();
     cluster.interceptor = Box::new(move |sender, _, message| {
         match message {
             Message::Feed(FeedMessage::Entries(batch)) if sender == lead => {
@@ -129,7 +151,7 @@ fn genuine_endorsement_does_not_cover_altered_entries_or_snapshots() {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     for follower in followers {
-        assert!(cluster.nodes[follower].rejections.iter().any(|reason| reason.contains("no valid signature")));
+        assert!(cluster.nodes[follower].rejections.iter().any(|reason| reason.contains("no certificate or seal covers")));
         assert_eq!(get_node_ledger(&cluster, follower).to_bytes(), cluster.ledger.to_bytes());
     }
 }
@@ -141,10 +163,10 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
         |message| matches!(message, Message::Control(ControlMessage::Report(_))),
     ];
     for is_withheld in withholding_rules {
-        let mut config = create_config(3, 3);
+        let mut config = create_config(5, 3);
         config.membership.eviction_timeout = Duration::from_secs(600);
         let mut cluster = TestCluster::form(config);
-        let lead = find_lead(&cluster, 1);
+        let lead = find_lead(&cluster, 4);
         cluster.interceptor = Box::new(move |sender, _, message| {
             if let (true, Message::Control(ControlMessage::Heartbeat(heartbeat))) = (sender == lead, &mut *message) {
                 (heartbeat.demotion_count, heartbeat.is_established_lead, heartbeat.ledger_index) = (0, true, 0);
@@ -152,7 +174,7 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
             sender != lead || !is_withheld(message)
         });
         cluster.wait_for_steps(10);
-        assert!(cluster.list_replicas(1).into_iter().any(|index| index != lead && cluster.get_status(index).is_lead));
+        assert!(cluster.list_replicas(4).into_iter().any(|index| index != lead && cluster.get_status(index).is_lead));
     }
 }
 
@@ -183,68 +205,40 @@ fn learner_leaves_a_withholding_lead_that_keeps_raising_its_demotion_count() {
 }
 
 #[test]
-fn voter_witnesses_a_true_index_and_term_but_not_a_claim() {
-    let mut cluster = TestCluster::form(create_config(3, 3));
-    let (voter, byzantine_member) = (2, cluster.list_replicas(2)[1]);
-    let old_disk = cluster.read_disk(voter).logs;
-    cluster.wait_for_steps(3);
-    cluster.execute_action(0, FounderAction::Pause);
-    cluster.run_for(Duration::from_secs(2));
-
-    // Only the other stages can tell the voter with the old disk what it has forgotten.
-    (0..3).for_each(|index| cluster.stop_node(index));
-    cluster.edit_disk(voter, |disk| {
-        disk.logs = old_disk;
-    });
-    cluster.restart_node(voter);
-    let announcement_version = AnnouncementVersion { term: FALSE_COUNTER, sequence: 0 };
-    let report = StageReport { ledger_index: FALSE_COUNTER, announcement_version, ..StageReport::default() };
-    for _ in 0..40 {
-        cluster.inject_message(
-            byzantine_member,
-            voter,
-            Message::Control(ControlMessage::Report(Box::new(report.clone()))),
-        );
-        cluster.run_for(Duration::from_millis(100));
-    }
-    assert_eq!(cluster.nodes[voter].witnessed, (cluster.ledger.index, cluster.term));
-}
-
-#[test]
 fn joiner_refuses_a_forged_ledger_from_its_sources() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let keys: Vec<_> = cluster.nodes.iter().map(|node| node.key.clone()).collect();
     cluster.interceptor = Box::new(move |sender, _, message| {
         if let (3.., Message::Admission(AdmissionMessage::Ledger(snapshot))) = (sender, message) {
-            // The source names itself as the only voter.
+            // The source names itself as the only validator.
             let mut ledger = Ledger::from_bytes(&snapshot.bytes).unwrap();
             let source = keys[sender].get_public_key();
             let source_id = ledger.find_member_id(&source).unwrap();
             (ledger.index, ledger.replicas[0]) = (FALSE_COUNTER, [source_id].into());
-            ledger.admission.voter_set.voters = vec![source];
-            let endorsement = Endorsement::new(&ledger, source_id, &keys[sender]);
+            let committee = Committee::new(vec![shapeshift_bft::NodeId(source.0)], 1).unwrap();
+            let endorsement = Some(create_endorsement(&ledger, &committee, (FALSE_COUNTER, source), |_| Some(&*keys[sender])));
             **snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement };
         }
         true
     });
     let joiner = cluster.invite_node(false);
     cluster.wait_until(|cluster| cluster.is_serving(joiner));
-    assert!(cluster.nodes[joiner].rejections.iter().any(|reason| reason.contains("not a voter")));
+    assert!(cluster.nodes[joiner].rejections.iter().any(|reason| reason.contains("too few validators")));
     assert_unaffected(&mut cluster);
 }
 
 #[test]
 fn former_voter_forges_nothing() {
     let mut cluster = TestCluster::form(create_config(3, 3));
-    let (former, signer, base) = (2, MemberId(2), cluster.ledger.clone());
+    let (former, base) = (2, cluster.ledger.clone());
     replace_voter(&mut cluster, former);
 
-    // In `base` the forger is still in the last set of the voter chain.
+    // In `base` the forger is still a validator.
     for base in [base, cluster.ledger.clone()] {
-        broadcast_forgeries(&mut cluster, &base, former, signer);
+        broadcast_forgeries(&mut cluster, &base, &[former], false);
     }
     assert_unaffected(&mut cluster);
-    assert!(has_rejection(&cluster, "which is not a voter"));
+    assert!(has_rejection(&cluster, "does not have 6 votes"));
 }
 
 #[test]
@@ -260,29 +254,7 @@ fn member_returns_after_every_voter_was_replaced() {
 }
 
 #[test]
-fn joiner_accepts_the_endorsement_of_a_voter_that_the_chain_lacks_during_formation() {
-    let mut config = create_config(3, 3);
-    config.placement.formation_sizes = vec![4, 3, 3];
-    let mut cluster = TestCluster::start(config);
-    let members = [(); 5].map(|()| cluster.invite_node(true));
-    cluster.wait_until(|cluster| members.iter().all(|index| cluster.is_serving(*index)));
-    let coordinator = cluster.list_replicas(0)[3];
-    assert!(!cluster.ledger.admission.voter_set.contains(&cluster.nodes[coordinator].identity));
-    (cluster.leader, cluster.term) = (Some(coordinator), cluster.term + 1);
-    cluster.run_for(Duration::from_secs(2));
-
-    let signer = cluster.get_member_id(coordinator).unwrap();
-    cluster.interceptor = Box::new(move |_, _, message| match message {
-        Message::Admission(AdmissionMessage::Ledger(snapshot)) => snapshot.endorsement.signer == signer,
-        _ => true,
-    });
-    let joiner = cluster.invite_node(false);
-    cluster.wait_until(|cluster| cluster.is_serving(joiner));
-    assert_eq!(cluster.nodes[joiner].rejections, [""; 0]);
-}
-
-#[test]
-fn recovery_ignores_a_byzantine_witness_and_ends_the_authority_of_the_lost_voters() {
+fn recovery_ignores_a_byzantine_member_and_ends_the_authority_of_the_lost_voters() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let (survivor, byzantine_member) = (2, cluster.list_replicas(1)[0]);
     cluster.execute_action(0, FounderAction::Pause);
@@ -290,20 +262,12 @@ fn recovery_ignores_a_byzantine_witness_and_ends_the_authority_of_the_lost_voter
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
     cluster.run_for(Duration::from_secs(1));
     [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
-    // The witnesses have the endorsement of the last entry only from their disks.
+    // The other stages have the endorsement of the last entry only from their disks.
     (3..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
     cluster.partition.clear();
     let base = cluster.ledger.clone();
-    // While it is a voter, a lost node can still name a false coordinator to everyone.
-    let version = AnnouncementVersion { term: u64::MAX, sequence: 0 };
-    let announcement = CoordinatorAnnouncement::new(&base, version, MemberId(1), MemberId(1), &cluster.nodes[1].key);
-    cluster.inject_message(1, byzantine_member, Message::Control(ControlMessage::Announcement(Box::new(announcement))));
-    cluster.run_for(Duration::from_secs(2));
-    assert_eq!(cluster.get_status(survivor).coordinator, Some(cluster.nodes[1].identity));
-    // The next generation's consensus member starts without a witnessed term.
-    cluster.nodes[survivor].witnessed.1 = 0;
     let (_, forgery) =
-        forge_state(&cluster, base.clone(), byzantine_member, cluster.get_member_id(byzantine_member).unwrap());
+        forge_state(&cluster, base.clone(), &[byzantine_member], false);
     cluster.interceptor = Box::new(move |sender, recipient, message| {
         match message {
             Message::Recovery(RecoveryMessage::Report(report)) if sender == byzantine_member => {
@@ -312,15 +276,15 @@ fn recovery_ignores_a_byzantine_witness_and_ends_the_authority_of_the_lost_voter
             Message::Recovery(RecoveryMessage::Ledger(snapshot)) if sender == byzantine_member => {
                 **snapshot = forgery.clone()
             }
-            Message::Feed(_) => return recipient != survivor,
+            Message::Feed(_) | Message::Consensus(_) => return recipient != survivor,
             _ => {}
         }
         true
     });
     let voters = vec![cluster.nodes[survivor].identity];
-    cluster.execute_action(5, FounderAction::Recover { generation: 1, voters: voters.clone() });
+    cluster.execute_action(5, FounderAction::Recover { generation: 1, voters });
     assert_eq!((cluster.ledger.total_steps, cluster.ledger.saved.is_some()), (20_000, true));
-    assert!(cluster.nodes[survivor].rejections.iter().any(|reason| reason.contains("not a voter")));
+    assert!(cluster.nodes[survivor].rejections.iter().any(|reason| reason.contains("does not have 6 votes")));
 
     cluster.interceptor = Box::new(|_, _, _| true);
     let successors = [(); 2].map(|()| cluster.invite_node(true));
@@ -329,19 +293,6 @@ fn recovery_ignores_a_byzantine_witness_and_ends_the_authority_of_the_lost_voter
     cluster.execute_action(5, FounderAction::Resume);
     let mut base = base;
     base.index = cluster.ledger.index;
-    broadcast_forgeries(&mut cluster, &base, 0, MemberId(0));
+    broadcast_forgeries(&mut cluster, &base, &[0, 1], false);
     assert_unaffected(&mut cluster);
-
-    // The survivor cannot return the chain to itself by appending the same recovery again.
-    let mut ledger = cluster.ledger.clone();
-    let changes = &mut ledger.admission.voter_set_changes;
-    let authority = changes
-        .iter()
-        .map(|change| change.authority.clone())
-        .find(|authority| matches!(authority, ChangeAuthority::Founders(_)));
-    let toggled = cluster.ledger.admission.get_voters().iter().copied().filter(|voter| *voter != voters[0]).collect();
-    changes.push(VoterSetChange { toggled, authority: authority.unwrap() });
-    let (last_index, mut chain) = (changes.len(), VerifiedVoterChain::new(&ledger.genesis));
-    assert!(chain.verify_set(&ledger, last_index - 1).is_some_and(|voter_set| voter_set.voters.len() > 1));
-    assert_eq!(chain.verify_set(&ledger, last_index), None);
 }

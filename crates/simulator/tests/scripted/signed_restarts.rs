@@ -49,11 +49,11 @@ fn is_halted(cluster: &TestCluster, index: usize) -> bool {
 #[test]
 fn query_names_the_newest_ledger_and_the_silent_replicas_and_changes_nothing() {
     let mut cluster = create_paused_cluster(2, 3);
-    let silent_witness = cluster.list_replicas(1)[2];
+    let silent_replica = cluster.list_replicas(1)[2];
     cluster.partition = [0].into();
     cluster.execute_action(1, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
     cluster.run_for(Duration::from_secs(2));
-    [1, 2, silent_witness].into_iter().for_each(|index| cluster.stop_node(index));
+    [1, 2, silent_replica].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.run_for(Duration::from_secs(2));
     cluster.partition.clear();
     cluster.interceptor = Box::new(|_, _, message| matches!(message, Message::Recovery(_)));
@@ -63,7 +63,7 @@ fn query_names_the_newest_ledger_and_the_silent_replicas_and_changes_nothing() {
     let [history] = &result.histories[..] else { panic!("{result:?}") };
     assert_eq!(history.newest_ledger, LedgerSummary::from_ledger(&cluster.ledger).id);
     assert!(get_ledger_id(&cluster, 0).index < history.newest_ledger.index);
-    let silent = [(1, 0), (2, 0), (silent_witness, 1)].map(|(index, stage)| (cluster.nodes[index].identity, stage));
+    let silent = [(1, 0), (2, 0), (silent_replica, 1)].map(|(index, stage)| (cluster.nodes[index].identity, stage));
     assert_eq!((history.holders.len(), &result.silent_replicas[..], result.next_generation), (3, &silent[..], 1));
     assert_eq!(history.newest_ledger.to_string().parse(), Ok(history.newest_ledger.clone()));
     assert!((0..6).all(|index| cluster.read_disk(index).logs == disks[index]));
@@ -136,13 +136,13 @@ fn restart_continues_the_signed_history_whichever_its_first_voter_holds() {
     }
 }
 
-/// Stops `RECOVERY_VOTER` with the only ledger of generation 1, which it has begun with one witness behind a partition.
-/// Returns that witness. Generation 0 continues.
+/// Stops `RECOVERY_VOTER` with the only ledger of generation 1, which it has begun with one replica behind a partition.
+/// Returns that replica. Generation 0 continues.
 fn interrupt_restart(cluster: &mut TestCluster) -> usize {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
-    let witness = cluster.list_replicas(1)[2];
-    (cluster.partition, cluster.is_generation_pinned) = ([RECOVERY_VOTER, witness].into(), true);
+    let replica = cluster.list_replicas(1)[2];
+    (cluster.partition, cluster.is_generation_pinned) = ([RECOVERY_VOTER, replica].into(), true);
     let action = create_restart(cluster, (1, &[RECOVERY_VOTER]), None, true);
     submit_action(cluster, RECOVERY_VOTER, action);
     cluster.wait_until(|cluster| get_generation_number(cluster, RECOVERY_VOTER) == 1);
@@ -150,16 +150,16 @@ fn interrupt_restart(cluster: &mut TestCluster) -> usize {
     cluster.partition.clear();
     cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
     assert!(cluster.pass_read_barrier(0));
-    witness
+    replica
 }
 
 #[test]
 fn later_generation_supersedes_a_restart_whose_first_voter_has_crashed() {
-    for restarts_witness in [false, true] {
+    for restarts_replica in [false, true] {
         let mut cluster = create_paused_cluster(2, 3);
-        let witness = interrupt_restart(&mut cluster);
-        if restarts_witness {
-            cluster.restart_node(witness);
+        let replica = interrupt_restart(&mut cluster);
+        if restarts_replica {
+            cluster.restart_node(replica);
         }
         assert_eq!(query_ledgers(&mut cluster, 0).next_generation, 2);
         for (generation, remedy) in [(1, "--generation 2"), (2, "--accept-loss")] {
@@ -184,10 +184,10 @@ fn later_generation_supersedes_a_restart_whose_first_voter_has_crashed() {
 fn two_documents_of_one_generation_halt_every_node_until_the_founders_choose() {
     for chosen_voter in [0, RECOVERY_VOTER] {
         let mut cluster = create_paused_cluster(2, 3);
-        let witness = interrupt_restart(&mut cluster);
-        cluster.partition = [RECOVERY_VOTER, witness].into();
+        let replica = interrupt_restart(&mut cluster);
+        cluster.partition = [RECOVERY_VOTER, replica].into();
         cluster.restart_node(RECOVERY_VOTER);
-        cluster.wait_until(|cluster| get_generation_number(cluster, witness) == 1);
+        cluster.wait_until(|cluster| get_generation_number(cluster, replica) == 1);
         let action = create_restart(&cluster, (1, &[0, 1]), None, false);
         submit_action(&mut cluster, 0, action);
         cluster.wait_until(|cluster| get_generation_number(cluster, 0) == 1);
@@ -219,14 +219,14 @@ enum HolderFault {
 }
 
 /// Lets generation 0 train on after a restart that accepts a loss, while that restart's only holder of stage 1 is down.
-/// Returns the run once every node has followed the restart, and the last step that generation 0 has confirmed.
+/// Returns the run once every node has followed the restart, and the last step that generation 0 has committed.
 fn follow_interrupted_restart(fault: HolderFault) -> (TestCluster, u64) {
     let mut cluster = TestCluster::form(create_config(2, 3));
     let holder = interrupt_restart(&mut cluster);
     cluster.stop_node(holder);
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
-    let confirmed_step = cluster.ledger.get_saved_step();
+    let committed_step = cluster.ledger.get_saved_step();
     assert!(cluster.pass_read_barrier(0));
     match fault {
         HolderFault::None | HolderFault::Crash => {}
@@ -248,9 +248,9 @@ fn follow_interrupted_restart(fault: HolderFault) -> (TestCluster, u64) {
         cluster.restart_node(holder);
     }
     cluster.run_for(Duration::from_secs(30));
-    assert!(cluster.ledger.get_saved_step() < confirmed_step);
+    assert!(cluster.ledger.get_saved_step() < committed_step);
     assert!(followers.iter().all(|index| has_superseded_ledger(&cluster, *index)), "fault={fault:?}");
-    (cluster, confirmed_step)
+    (cluster, committed_step)
 }
 
 #[test]
@@ -293,7 +293,7 @@ fn founders_return_to_the_history_that_a_restart_without_holders_has_replaced() 
         (HolderFault::EmptyDisk, false, 0),
         (HolderFault::CorruptFiles, false, 0),
     ] {
-        let (mut cluster, confirmed_step) = follow_interrupted_restart(fault);
+        let (mut cluster, committed_step) = follow_interrupted_restart(fault);
         assert!(!cluster.ledger.has_saved_in_generation(), "fault={fault:?}");
         let running = Vec::from_iter((0..6).filter(|index| cluster.get_process(*index).is_some()));
         running.iter().filter(|_| restarts_nodes).for_each(|index| cluster.restart_node(*index));
@@ -301,7 +301,7 @@ fn founders_return_to_the_history_that_a_restart_without_holders_has_replaced() 
         let archived = result.histories.iter().find(|history| history.is_archived).unwrap().newest_ledger.clone();
         let voters = [first_voter, 1];
         cluster.execute_action(0, create_restart(&cluster, (result.next_generation, &voters), Some(archived), true));
-        assert!(cluster.ledger.get_saved_step() >= confirmed_step, "restarts_nodes={restarts_nodes}");
+        assert!(cluster.ledger.get_saved_step() >= committed_step, "restarts_nodes={restarts_nodes}");
         assert_eq!(cluster.ledger.total_steps, EXTENDED_STEP_COUNT);
         cluster.wait_for_steps(3);
         assert!(cluster.pass_read_barrier(1));
@@ -314,14 +314,14 @@ fn founders_return_to_the_history_that_a_restart_without_holders_has_replaced() 
 #[test]
 fn sole_voter_of_a_restart_verifies_the_signed_ledger_of_the_previous_generation() {
     let mut cluster = create_paused_cluster(2, 3);
-    let witness = interrupt_restart(&mut cluster);
+    let replica = interrupt_restart(&mut cluster);
     let ledger = get_ledger_id(&cluster, 0);
     cluster.interceptor = Box::new(
         |_, _, message| matches!(message, Message::Recovery(message) if !matches!(message, RecoveryMessage::Handshake(_))),
     );
     cluster.restart_node(RECOVERY_VOTER);
     let action = create_restart(&cluster, (2, &[RECOVERY_VOTER]), Some(ledger), true);
-    submit_action(&mut cluster, witness, action);
+    submit_action(&mut cluster, replica, action);
     cluster.wait_until(|cluster| get_generation_number(cluster, RECOVERY_VOTER) == 2);
     assert_eq!(cluster.get_status(RECOVERY_VOTER).total_steps, EXTENDED_STEP_COUNT);
 }
@@ -414,8 +414,8 @@ fn recover_from_checkpoint_of_lost_replicas() -> TestCluster {
     config.checkpoints.interval_steps = Some(50);
     let mut cluster = TestCluster::form(config);
     cluster.wait_for_steps(60);
-    let witness = interrupt_restart(&mut cluster);
-    cluster.stop_node(witness);
+    let replica = interrupt_restart(&mut cluster);
+    cluster.stop_node(replica);
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
     cluster.execute_action(0, FounderAction::Pause);
@@ -429,7 +429,7 @@ fn recover_from_checkpoint_of_lost_replicas() -> TestCluster {
 }
 
 #[test]
-fn recovery_from_a_checkpoint_of_lost_replicas_is_confirmed() {
+fn recovery_from_a_checkpoint_of_lost_replicas_commits() {
     let mut cluster = recover_from_checkpoint_of_lost_replicas();
     assert!(cluster.pass_read_barrier(RECOVERY_VOTER));
     cluster.execute_action(RECOVERY_VOTER, FounderAction::RollBack { step: 50, skipped_step_count: 0 });

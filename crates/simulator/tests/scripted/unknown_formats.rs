@@ -4,7 +4,7 @@ use serde_json::json;
 use shapeshift_protocol::encoding::{DecodeError, encode_versioned};
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredRecord};
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason, LinkState};
-use shapeshift_protocol::ledger::Entry;
+use shapeshift_protocol::message::Snapshot;
 use shapeshift_protocol::protocol_version::{PROTOCOL_VERSION, UnsupportedProtocolVersion};
 use shapeshift_protocol::{Input, Ledger, StartError, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -18,8 +18,9 @@ fn committed_entry_with_anything_unknown_stops_the_node_and_is_not_applied() {
         (vec![9, 0], "format version 9 is unknown"),
     ] {
         let previous_index = cluster.get_status(1).ledger_index;
-        let entry = Entry { previous_index, index: previous_index + 1, bytes: bytes.into() };
-        cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
+        let mut batch = cluster.create_batch(&mut cluster.get_process(1).unwrap().get_ledger().unwrap().clone(), &[]);
+        batch.entries[0].bytes = bytes.into();
+        cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(batch)));
         let reason = cluster.nodes[1].exit_reason.as_ref().unwrap().to_string();
         assert!(reason.contains(expected_text), "{reason}");
         assert_eq!(read_stored_ledger(&cluster.read_disk(1)).unwrap().unwrap().index, previous_index);
@@ -31,7 +32,7 @@ fn committed_entry_with_anything_unknown_stops_the_node_and_is_not_applied() {
 fn record_of_an_unknown_format_in_any_log_prevents_the_start() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     let stage_log_name = format!("stage-0-0-{}.log", "0".repeat(64));
-    let names = ["ledger.log", "invitation.log", "certificate.log", "assignments.log", &stage_log_name];
+    let names = ["ledger.log", "invitation.log", "certificate.log", "votes.log", "halt.log", &stage_log_name];
     for name in names {
         cluster.edit_disk(4, |disk| {
             disk.logs.entry(name.to_owned()).or_default().push(vec![9, 0].into());
@@ -56,7 +57,7 @@ fn outdated_node_checks_the_ledgers_version_before_it_decodes_other_logs() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     cluster.stop_node(4);
     let snapshot = encode_versioned(&json!({ "index": 1, "protocol_version": PROTOCOL_VERSION + 1 }));
-    let record = encode_versioned(&StoredRecord::Snapshot(snapshot.into(), None));
+    let record = encode_versioned(&StoredRecord::State(Box::new(Snapshot { bytes: snapshot.into(), endorsement: None })));
     cluster.edit_disk(4, |disk| {
         disk.logs.insert(LEDGER_LOG_NAME.to_owned(), vec![record.into()]);
         disk.logs.entry("certificate.log".to_owned()).or_default().push(vec![9, 0].into());
