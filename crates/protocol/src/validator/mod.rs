@@ -9,6 +9,7 @@ mod objections;
 mod proposer;
 mod vote_log;
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use shapeshift_bft::{self as bft, Engine, NodeId, Segment};
