@@ -68,5 +68,8 @@ fn json_status_of_a_node_marks_a_ledger_that_may_be_outdated() {
     workspace.read_nodes().iter().for_each(|node| node.kill_process());
     let _restarted = workspace.restart_node(&node);
     let status = workspace.wait_for_status(&node.data_dir, |status| status["is_running"] == true);
-    assert!(status["confirmed_step"].is_null() && status["warnings"].to_string().contains("may be outdated"), "{status}");
+    assert!(
+        status["confirmed_step"].is_null() && status["warnings"].to_string().contains("may be outdated"),
+        "{status}"
+    );
 }

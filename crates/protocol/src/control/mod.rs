@@ -40,7 +40,8 @@ pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::handover::describe_handover_wait;
 pub(crate) use self::lead_penalties::ReportMonitor;
 pub(crate) use self::outage::{
-    describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine, describe_silent_stages,
+    describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
+    describe_silent_stages,
 };
 pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
 pub(crate) use self::removals::{describe_removal_wait, list_removal_targets};

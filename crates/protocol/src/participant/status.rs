@@ -3,7 +3,8 @@
 use super::Participant;
 use crate::context::Environment;
 use crate::control::{
-    describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine, describe_silent_stages,
+    describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
+    describe_silent_stages,
 };
 use crate::status::Status;
 
@@ -33,7 +34,9 @@ impl Participant {
             let (vote_count, quorum) = ledger.count_validator_votes(|id| !silent_validators.contains(&id));
             describe_silent_stages(&mut status, ledger, &silent_validators);
             match self.group.announcements.get_consensus_leader().and_then(|leader_id| ledger.members.get(&leader_id)) {
-                Some(leader) if vote_count >= quorum && !self.recovery.is_generation_suspended(ledger, environment.now) => {
+                Some(leader)
+                    if vote_count >= quorum && !self.recovery.is_generation_suspended(ledger, environment.now) =>
+                {
                     describe_late_coordinator(&mut status, leader.public_key)
                 }
                 _ => describe_outage(&mut status, ledger, environment.now - self.contact_time),

@@ -24,8 +24,8 @@ use crate::context::Environment;
 use crate::feed::{LedgerFeed, create_chain_tip};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StoredContents};
-use crate::ledger::{Ledger, MemberId};
 use crate::ledger::evidence::Submission;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry};
 use crate::stored_records::CHECKED_AT_START;
 

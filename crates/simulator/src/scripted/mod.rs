@@ -403,7 +403,7 @@ impl TestCluster {
             let is_later =
                 |own: &&Ledger| self.ledger.compare_generation(own.index).is_lt() && !self.is_generation_pinned;
             if let Some(first) = self.world.get_node_ledger(index).filter(is_later) {
-                self.ledger = first.clone();
+                (self.run.generation_number, self.ledger) = (first.get_generation_number(), first.clone());
             }
         }
     }
@@ -411,7 +411,10 @@ impl TestCluster {
     /// Returns a snapshot of `ledger` that all of its validators have signed.
     pub fn create_snapshot(&self, ledger: &Ledger) -> Box<shapeshift_protocol::message::Snapshot> {
         let endorsement = self.world.endorse_with_committee(ledger, &ledger.get_committee());
-        Box::new(shapeshift_protocol::message::Snapshot { bytes: ledger.to_bytes().into(), endorsement: Some(endorsement) })
+        Box::new(shapeshift_protocol::message::Snapshot {
+            bytes: ledger.to_bytes().into(),
+            endorsement: Some(endorsement),
+        })
     }
 
     pub fn install_ledger(&mut self, index: usize, ledger: &Ledger) {

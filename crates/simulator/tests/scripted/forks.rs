@@ -114,6 +114,18 @@ fn recover_with_voter(cluster: &mut TestCluster, index: usize, generation: u64) 
         .execute_action(index, FounderAction::create_recovery(generation, vec![cluster.nodes[index].identity], true));
 }
 
+const NODE_COUNT: usize = 7;
+
+/// Cuts off voter 2 and one replica of stage 1. They are less than a third of the validators, so the rest still admits.
+fn form_partitioned_cluster() -> (TestCluster, BTreeSet<usize>) {
+    let mut config = create_config(2, 3);
+    config.placement.formation_sizes = vec![3, NODE_COUNT - 3];
+    let mut cluster = TestCluster::form(config);
+    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
+    cluster.partition = minority.clone();
+    (cluster, minority)
+}
+
 /// Admits volunteers until each stage has `replica_count` of them, and returns them.
 fn admit_newcomers(cluster: &mut TestCluster, replica_count: usize) -> Vec<usize> {
     let mut newcomers = Vec::new();
@@ -147,9 +159,7 @@ fn second_recovery_still_tells_the_voters_that_the_first_has_dropped() {
 
 #[test]
 fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledger() {
-    let mut cluster = TestCluster::form(create_config(2, 3));
-    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
-    cluster.partition = minority.clone();
+    let (mut cluster, minority) = form_partitioned_cluster();
     let newcomers = admit_newcomers(&mut cluster, 3);
     cluster.partition = (0..cluster.nodes.len()).filter(|index| !minority.contains(index)).collect();
     recover_with_voter(&mut cluster, 2, 1);
@@ -168,7 +178,7 @@ fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledge
     for index in &newcomers {
         assert_eq!(cluster.wait_for_exit(*index), ExitReason::AdmissionLost);
     }
-    cluster.wait_until(|cluster| (0..6).all(|index| cluster.is_serving(index)));
+    cluster.wait_until(|cluster| (0..NODE_COUNT).all(|index| cluster.is_serving(index)));
 
     cluster.partition.extend(&newcomers);
     for index in newcomers {
@@ -180,15 +190,13 @@ fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledge
 
 #[test]
 fn member_that_has_missed_a_recovery_waits_for_it_after_the_document_of_another() {
-    let mut cluster = TestCluster::form(create_config(2, 3));
-    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
-    cluster.partition = minority.clone();
+    let (mut cluster, minority) = form_partitioned_cluster();
     cluster.wait_until(|cluster| !cluster.is_serving(2));
     let newcomer = cluster.invite_node(true);
     cluster.wait_until(|cluster| cluster.is_serving(newcomer));
     cluster.stop_node(newcomer);
     let majority_ledger = cluster.ledger.clone();
-    cluster.partition = (0..6).filter(|index| !minority.contains(index)).collect();
+    cluster.partition = (0..NODE_COUNT).filter(|index| !minority.contains(index)).collect();
     recover_with_voter(&mut cluster, 2, 1);
     assert!(cluster.pass_read_barrier(2));
 
@@ -209,9 +217,7 @@ fn member_that_has_missed_a_recovery_waits_for_it_after_the_document_of_another(
 /// Replaces a founder on one side of a partition, and recovers on the other with the signatures of founders 0 and 1.
 /// Returns whether the first side follows the recovery after the partition has healed.
 fn follow_recovery_after_founder_replacement(founder_index: usize) -> bool {
-    let mut cluster = TestCluster::form(create_config(2, 3));
-    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
-    cluster.partition = minority.clone();
+    let (mut cluster, minority) = form_partitioned_cluster();
     let newcomers = admit_newcomers(&mut cluster, 3);
     cluster.wait_until(|cluster| !cluster.list_replicas(0).contains(&2));
     let old_key = cluster.run.founders[founder_index].get_public_key();
@@ -221,7 +227,7 @@ fn follow_recovery_after_founder_replacement(founder_index: usize) -> bool {
     cluster.partition = (0..cluster.nodes.len()).filter(|index| !minority.contains(index)).collect();
     recover_with_voter(&mut cluster, 2, 1);
     let is_detected = detect_recovery_after_partition(&mut cluster, &newcomers);
-    cluster.wait_until(|cluster| !is_detected || (0..6).all(|index| cluster.is_serving(index)));
+    cluster.wait_until(|cluster| !is_detected || (0..NODE_COUNT).all(|index| cluster.is_serving(index)));
     is_detected
 }
 
@@ -251,9 +257,7 @@ fn evict_voters(cluster: &mut TestCluster, voters: &[usize]) {
 /// Returns a partitioned run and the newcomers of generation 0, which have replaced all first voters. Voter 2 has
 /// recovered on the other side, and is the only running member of stage 0 that both ledgers name.
 fn create_partition_with_one_shared_voter() -> (TestCluster, Vec<usize>) {
-    let mut cluster = TestCluster::form(create_config(2, 3));
-    let minority = BTreeSet::from([2, cluster.list_replicas(1)[2]]);
-    cluster.partition = minority.clone();
+    let (mut cluster, minority) = form_partitioned_cluster();
     let newcomers = admit_newcomers(&mut cluster, 3);
     evict_voters(&mut cluster, &[0, 1]);
     cluster.partition = (0..cluster.nodes.len()).filter(|index| !minority.contains(index)).collect();
@@ -377,35 +381,31 @@ fn follower_that_a_fork_has_stopped_polls_for_the_next_generation() {
 }
 
 #[test]
-fn joiner_exits_if_a_recovery_repeats_its_draw_with_another_stage() {
+fn joiner_exits_and_gets_no_other_stage_if_a_recovery_gives_up_its_draw() {
     let mut config = create_config(3, 3);
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config);
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
-    // One joiner could draw the same stage again.
     let joiners = [(); 9].map(|()| cluster.invite_node(true));
-    cluster.wait_until(|cluster| cluster.ledger.admission.candidates.len() == joiners.len());
-    [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
-    submit_recovery(&mut cluster, &[0]);
+    cluster
+        .wait_until(|it| it.get_process(0).unwrap().get_ledger().unwrap().admission.candidates.len() == joiners.len());
+    let minority = [0, 1, 2].map(|stage_index| cluster.list_replicas(stage_index)[0]);
+    (cluster.partition, cluster.is_generation_pinned) = (minority.into(), true);
+    let proposal =
+        cluster.run.create_proposal(FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true), 2);
+    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
     cluster.wait_until(|cluster| cluster.get_process(0).unwrap().get_ledger().unwrap().get_generation_number() == 1);
     cluster.stop_node(0);
-    [1, 2].into_iter().for_each(|index| cluster.restart_node(index));
     cluster.wait_until(|cluster| joiners.iter().all(|index| cluster.nodes[*index].stage_index.is_some()));
 
-    // A joiner also exits if it learns of the new generation before the second draw.
-    cluster.partition = joiners.into();
+    (cluster.partition, cluster.is_generation_pinned) = (joiners.into(), false);
     cluster.restart_node(0);
-    let get_drawn_stage = |cluster: &TestCluster, index| cluster.ledger.get_member_stage(cluster.get_member_id(index)?);
-    cluster.wait_until(|cluster| {
-        cluster.ledger.get_generation_number() == 1
-            && joiners.iter().all(|index| get_drawn_stage(cluster, *index).is_some())
-    });
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(5);
     cluster.partition.clear();
-    let has_other_stage = |index: &usize| get_drawn_stage(&cluster, *index) != cluster.nodes[*index].stage_index;
-    let reassigned_joiners = Vec::from_iter(joiners.into_iter().filter(has_other_stage));
-    assert!(!reassigned_joiners.is_empty());
-    for index in reassigned_joiners {
-        assert_eq!(cluster.wait_for_exit(index), ExitReason::AdmissionLost);
+    for index in joiners {
+        assert_eq!((cluster.wait_for_exit(index), cluster.get_member_id(index)), (ExitReason::AdmissionLost, None));
     }
 }

@@ -65,7 +65,13 @@ fn create_aged_run(departed_count: u32) -> (Ledger, Node) {
 
 fn install_ledger(node: &mut Node, ledger: &mut Ledger) {
     ledger.index += 1;
-    node.handle(Instant::now(), Input::Consensus(ConsensusEvent::Restored(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: None }))));
+    node.handle(
+        Instant::now(),
+        Input::Consensus(ConsensusEvent::Restored(Box::new(Snapshot {
+            bytes: ledger.to_bytes().into(),
+            endorsement: None,
+        }))),
+    );
 }
 
 #[test]

@@ -52,4 +52,5 @@ mod undos;
 mod unknown_formats;
 mod validators;
 mod verdicts;
+mod vote_logs;
 mod withholding;

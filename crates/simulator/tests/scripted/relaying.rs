@@ -7,8 +7,8 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::committee::Committee;
 use shapeshift_protocol::ledger::{Command, Entry, MemberId};
 use shapeshift_protocol::message::{
-    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, EntryBatch,
-    FeedMessage, RecoveryMessage, Snapshot,
+    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, EntryBatch, FeedMessage,
+    RecoveryMessage, Snapshot,
 };
 use shapeshift_protocol::{Ledger, Message};
 use shapeshift_simulator::endorsements::create_endorsement;
@@ -25,7 +25,12 @@ fn get_node_ledger(cluster: &TestCluster, index: usize) -> &Ledger {
 
 /// Continues `ledger` with a false entry, which the nodes `forgers` endorse. With `signs_for_all`, the first of them also
 /// signs in the name of every other validator.
-fn forge_state(cluster: &TestCluster, mut ledger: Ledger, forgers: &[usize], signs_for_all: bool) -> (EntryBatch, Snapshot) {
+fn forge_state(
+    cluster: &TestCluster,
+    mut ledger: Ledger,
+    forgers: &[usize],
+    signs_for_all: bool,
+) -> (EntryBatch, Snapshot) {
     let bytes = encode_versioned(&[Command::Abort { attempt: ledger.attempt }][..]).into();
     let entry = Entry { previous_index: ledger.index, index: ledger.index + FALSE_COUNTER, bytes };
     let committee = ledger.get_committee();
@@ -85,7 +90,8 @@ fn replace_voter(cluster: &mut TestCluster, departing: usize) {
     cluster.run_for(Duration::from_secs(4));
     let successor = cluster.invite_node(true);
     let identity = cluster.nodes[departing].identity;
-    cluster.wait_until(|cluster| cluster.is_serving(successor) && !cluster.ledger.ratifications.awaits_signer(identity));
+    cluster
+        .wait_until(|cluster| cluster.is_serving(successor) && !cluster.ledger.ratifications.awaits_signer(identity));
     assert_eq!(cluster.nodes[successor].stage_index, Some(0));
     cluster.wait_for_steps(2);
 }
@@ -151,7 +157,9 @@ fn genuine_endorsement_does_not_cover_altered_entries_or_snapshots() {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     for follower in followers {
-        assert!(cluster.nodes[follower].rejections.iter().any(|reason| reason.contains("no certificate or seal covers")));
+        assert!(
+            cluster.nodes[follower].rejections.iter().any(|reason| reason.contains("no certificate or seal covers"))
+        );
         assert_eq!(get_node_ledger(&cluster, follower).to_bytes(), cluster.ledger.to_bytes());
     }
 }
@@ -216,7 +224,8 @@ fn joiner_refuses_a_forged_ledger_from_its_sources() {
             let source_id = ledger.find_member_id(&source).unwrap();
             (ledger.index, ledger.replicas[0]) = (FALSE_COUNTER, [source_id].into());
             let committee = Committee::new(vec![shapeshift_bft::NodeId(source.0)], 1).unwrap();
-            let endorsement = Some(create_endorsement(&ledger, &committee, (FALSE_COUNTER, source), |_| Some(&*keys[sender])));
+            let endorsement =
+                Some(create_endorsement(&ledger, &committee, (FALSE_COUNTER, source), |_| Some(&*keys[sender])));
             **snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement };
         }
         true
@@ -266,8 +275,7 @@ fn recovery_ignores_a_byzantine_member_and_ends_the_authority_of_the_lost_voters
     (3..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
     cluster.partition.clear();
     let base = cluster.ledger.clone();
-    let (_, forgery) =
-        forge_state(&cluster, base.clone(), &[byzantine_member], false);
+    let (_, forgery) = forge_state(&cluster, base.clone(), &[byzantine_member], false);
     cluster.interceptor = Box::new(move |sender, recipient, message| {
         match message {
             Message::Recovery(RecoveryMessage::Report(report)) if sender == byzantine_member => {

@@ -57,7 +57,8 @@ fn outdated_node_checks_the_ledgers_version_before_it_decodes_other_logs() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     cluster.stop_node(4);
     let snapshot = encode_versioned(&json!({ "index": 1, "protocol_version": PROTOCOL_VERSION + 1 }));
-    let record = encode_versioned(&StoredRecord::State(Box::new(Snapshot { bytes: snapshot.into(), endorsement: None })));
+    let record =
+        encode_versioned(&StoredRecord::State(Box::new(Snapshot { bytes: snapshot.into(), endorsement: None })));
     cluster.edit_disk(4, |disk| {
         disk.logs.insert(LEDGER_LOG_NAME.to_owned(), vec![record.into()]);
         disk.logs.entry("certificate.log".to_owned()).or_default().push(vec![9, 0].into());

@@ -1,0 +1,139 @@
+//! A validator's stored votes keep every committed entry, across restarts and recoveries.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shapeshift_bft::{self as bft, VoteKind};
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
+use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::{Input, Message};
+use shapeshift_simulator::scripted::TestCluster;
+
+use super::recovery::create_paused_cluster;
+
+const EXTENDED_STEP_COUNT: u64 = 20_000;
+
+fn is_extended(cluster: &TestCluster, index: usize) -> bool {
+    cluster.get_status(index).total_steps == EXTENDED_STEP_COUNT
+}
+
+/// Commits an extension on `committers` alone, and stops them. The other validators have only precommitted it.
+fn commit_on_stopped_validators(cluster: &mut TestCluster, committers: &[usize]) {
+    let (informed, mut entry_digests) = (committers.to_vec(), BTreeSet::new());
+    cluster.interceptor = Box::new(move |_, recipient, message| match message {
+        Message::Consensus(bft::Message::Proposal(proposal)) if !proposal.block.commands.is_empty() => {
+            entry_digests.insert(proposal.block.header.compute_digest());
+            true
+        }
+        Message::Consensus(bft::Message::Votes(set)) if set.subject.kind == VoteKind::Precommit => {
+            informed.contains(&recipient) || set.subject.block_digest.is_none_or(|it| !entry_digests.contains(&it))
+        }
+        _ => informed.contains(&recipient) || !matches!(message, Message::Feed(_)),
+    });
+    let proposal = cluster.run.create_proposal(FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT }, 2);
+    cluster.handle_input(cluster.leader.unwrap(), Input::SubmitProposal(Box::new(proposal)));
+    cluster.wait_until(|cluster| committers.iter().all(|index| is_extended(cluster, *index)));
+    committers.iter().for_each(|index| cluster.stop_node(*index));
+    cluster.run_round(TICK_INTERVAL);
+    cluster.interceptor = Box::new(|_, _, _| true);
+    assert!((0..6).all(|index| committers.contains(&index) || !is_extended(cluster, index)));
+}
+
+#[test]
+fn restarted_validators_commit_the_entry_that_only_a_stopped_one_has_reported() {
+    for keeps_votes in [true, false] {
+        let mut cluster = create_paused_cluster(2, 3);
+        let coordinator = cluster.leader.unwrap();
+        commit_on_stopped_validators(&mut cluster, &[coordinator]);
+        let others = Vec::from_iter((0..6).filter(|index| *index != coordinator));
+        others.iter().for_each(|index| cluster.stop_node(*index));
+        cluster.is_consensus_stopped = true;
+        cluster.run_round(TICK_INTERVAL);
+        cluster.is_consensus_stopped = false;
+        for index in &others {
+            cluster.edit_disk(*index, |disk| disk.logs.retain(|name, _| keeps_votes || name != VOTE_LOG_NAME));
+            cluster.restart_node(*index);
+        }
+        cluster.wait_until(|cluster| others.iter().all(|index| cluster.get_status(*index).is_registered));
+        assert_eq!(is_extended(&cluster, others[0]), keeps_votes);
+    }
+}
+
+#[test]
+fn recovery_without_a_loss_includes_the_entry_that_only_silent_validators_have_committed() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let committers = [0, 1, cluster.list_replicas(1)[0]];
+    commit_on_stopped_validators(&mut cluster, &committers);
+    cluster.execute_action(2, FounderAction::create_recovery(1, vec![cluster.nodes[2].identity], false));
+    assert!(is_extended(&cluster, 2));
+    committers.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.wait_until(|cluster| (0..6).all(|index| cluster.is_serving(index)));
+    assert!(committers.iter().all(|index| !cluster.read_disk(*index).logs.contains_key("superseded-ledger.log")));
+}
+
+#[test]
+fn validator_applies_no_entry_before_its_own_precommit_is_synced() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let [slow, stopped] = [0, 1].map(|index| cluster.list_replicas(1)[index]);
+    let follower = cluster.list_voters().into_iter().find(|index| Some(*index) != cluster.leader).unwrap();
+    // Every certificate now needs the slow validator.
+    [stopped, follower].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.set_write_duration(slow, Duration::from_millis(400));
+    let precommit_count = Rc::new(Cell::new(0));
+    let counter = precommit_count.clone();
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        let is_precommit =
+            matches!(message, Message::Consensus(bft::Message::Votes(it)) if it.subject.kind == VoteKind::Precommit);
+        counter.set(counter.get() + usize::from(sender == slow && is_precommit));
+        true
+    });
+    for total_steps in EXTENDED_STEP_COUNT..EXTENDED_STEP_COUNT + 10 {
+        let proposal = cluster.run.create_proposal(FounderAction::Extend { total_steps }, 2);
+        while cluster.get_status(slow).total_steps != total_steps {
+            cluster.handle_input(slow, Input::SubmitProposal(Box::new(proposal.clone())));
+            precommit_count.set(0);
+            cluster.run_round(TICK_INTERVAL);
+        }
+        cluster.run_round(TICK_INTERVAL);
+        assert!(precommit_count.get() > 0, "the entry with total_steps={total_steps} preceded the precommit");
+    }
+}
+
+#[test]
+fn validator_whose_ledger_is_older_than_its_votes_waits_for_that_ledger() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let index = cluster.list_replicas(1)[0];
+    let old_records = cluster.read_disk(index).logs[LEDGER_LOG_NAME].clone();
+    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
+    cluster.run_for(Duration::from_secs(2));
+    // A start replaces both logs.
+    cluster.restart_node(index);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    cluster.stop_node(index);
+    cluster.edit_disk(index, |disk| drop(disk.logs.insert(LEDGER_LOG_NAME.to_owned(), old_records)));
+    cluster.run_round(TICK_INTERVAL);
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        assert!(sender != index || !matches!(message, Message::Consensus(_)), "{message:?}");
+        recipient != index || matches!(message, Message::Consensus(_))
+    });
+    cluster.restart_node(index);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_status(index).wait_reasons.concat().contains("waits for a peer to restore that ledger"));
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    [cluster.list_replicas(1)[1], 2].into_iter().for_each(|other| cluster.stop_node(other));
+    assert!(cluster.pass_read_barrier(index) && is_extended(&cluster, index));
+}
+
+#[test]
+fn vote_log_of_an_idle_run_is_bounded() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let byte_counts = Vec::from_iter((0..40).map(|_| {
+        cluster.run_for(Duration::from_secs(15));
+        cluster.read_disk(0).logs[VOTE_LOG_NAME].iter().map(|record| record.len()).sum::<usize>()
+    }));
+    assert!(!byte_counts.is_sorted() && byte_counts.iter().all(|count| *count < 2 << 20), "{byte_counts:?}");
+}
