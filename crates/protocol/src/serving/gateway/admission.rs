@@ -175,7 +175,7 @@ impl Gateway {
             }
             for request_id in own_groups.pop_front().unwrap_or_default() {
                 self.requests.entry(request_id).and_modify(|request| {
-                    (request.phase, request.admission_index) = (Phase::AwaitingPin, context.ledger.index);
+                    request.phase = Phase::AwaitingPin;
                     (request.admission_time, request.progress_time) = (context.now, context.now);
                 });
                 self.find_prefix_hit(context, request_id);
