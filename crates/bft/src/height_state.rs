@@ -155,6 +155,11 @@ impl HeightState {
         self.proposals.values().filter(|proposal| proposal.round == round).count()
     }
 
+    /// Returns whether `subject` is nil or a proposal of its block is known.
+    pub fn has_block(&self, subject: VoteSubject) -> bool {
+        subject.block_digest.is_none_or(|digest| self.find_proposal(digest).is_some())
+    }
+
     fn find_proposal(&self, digest: Digest) -> Option<&Proposal> {
         self.proposals.iter().find(|(key, _)| key.1 == digest).map(|(_, proposal)| &**proposal)
     }

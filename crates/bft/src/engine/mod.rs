@@ -209,7 +209,7 @@ impl<A: Application> Engine<A> {
                 self.early_votes.insert((sender, set.subject.kind), message);
             }
             Message::Proposal(proposal) => self.handle_proposal(proposal)?,
-            Message::Votes(set) => self.handle_votes(set)?,
+            Message::Votes(set) => self.handle_votes(sender, set)?,
             Message::Segment(segment) => self.handle_segment(segment)?,
             Message::Inventory(inventory) => self.handle_inventory(sender, &inventory),
             Message::HeightRequest { query, hop_count, reporters_digest } => {

@@ -2,7 +2,8 @@
 
 use super::Engine;
 use crate::config::ROUND_WINDOW;
-use crate::{Application, DoubleVote, Error, Input, Message, Misbehavior, NodeId, VoteSet, VoteSubject};
+use crate::height_state::HeightState;
+use crate::{Application, DoubleVote, Error, Input, Message, Misbehavior, NodeId, VoteKind, VoteSet, VoteSubject};
 
 impl<A: Application> Engine<A> {
     pub(super) fn cast_vote(&mut self, subject: VoteSubject) {
@@ -22,7 +23,7 @@ impl<A: Application> Engine<A> {
         (is_wide && subject.round == 0 && subject.block_digest.is_some()).then(|| self.tip.get_proposer(0))
     }
 
-    pub(super) fn handle_votes(&mut self, mut set: VoteSet) -> Result<(), Error> {
+    pub(super) fn handle_votes(&mut self, sender: NodeId, mut set: VoteSet) -> Result<(), Error> {
         let Some(state) = &self.state else { return Ok(()) };
         let subject = set.subject;
         let is_quorum = set.votes.len() >= self.tip.committee.get_quorum();
@@ -47,6 +48,11 @@ impl<A: Application> Engine<A> {
         });
         if !set.votes.is_empty() {
             self.record_votes(set);
+        }
+        // The link to the proposer may be down. The sender has the block, because it has precommitted it.
+        let is_block_missing = |state: &HeightState| state.has_quorum(subject) && !state.has_block(subject);
+        if subject.kind == VoteKind::Precommit && self.state.as_ref().is_some_and(is_block_missing) {
+            self.send_inventory([sender]);
         }
         Ok(())
     }

@@ -187,8 +187,14 @@ impl TestCluster {
     }
 
     pub fn add_node(&mut self, key: SecretKey, invitation: Option<InvitationToken>) -> usize {
+        self.world.machine_indices.insert(key.get_public_key(), self.nodes.len());
+        let index = self.add_machine(key, invitation);
+        self.restart_node(index);
+        index
+    }
+
+    fn add_machine(&mut self, key: SecretKey, invitation: Option<InvitationToken>) -> usize {
         let (index, identity) = (self.nodes.len(), key.get_public_key());
-        self.world.machine_indices.insert(identity, index);
         self.world.machines.push(Machine::new(key.clone(), None));
         self.nodes.push(TestNode {
             key,
@@ -200,7 +206,6 @@ impl TestCluster {
             rejections: Vec::new(),
             restricted_counts: BTreeMap::new(),
         });
-        self.restart_node(index);
         index
     }
 
@@ -208,10 +213,7 @@ impl TestCluster {
     pub fn duplicate_node(&mut self, index: usize) -> usize {
         let TestNode { key, identity, invitation, .. } = &self.nodes[index];
         let identity = *identity;
-        let twin = self.add_node(key.clone(), invitation.clone());
-        self.stop_node(twin);
-        self.in_flight.retain(|(sender, ..)| *sender != twin);
-        self.world.machine_indices.insert(identity, index);
+        let twin = self.add_machine(key.clone(), invitation.clone());
         self.twins.insert(identity, twin);
         self.world.machines[twin].disk = self.world.machines[index].disk.duplicate_disk();
         self.restart_node(twin);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shapeshift_model::TrainingPrecision;
 use shapeshift_protocol::Message;
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::checkpoints::CheckpointKind;
 use shapeshift_protocol::message::{CheckpointMessage, StepBody, TensorKind, TransferMessage};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::FileSystem;
@@ -128,15 +129,8 @@ fn pins_and_files_are_bounded() {
     let has_file_count =
         |cluster: &TestCluster, count| (0..9).all(|index| cluster.read_disk(index).archives.len() == count);
     cluster.wait_until(|cluster| list_steps(cluster).len() == 7 && has_file_count(cluster, 7));
-    eprintln!(
-        "DBG {:?}",
-        Vec::from_iter(cluster.ledger.checkpoints.retained.iter().map(|it| (
-            it.saved.position,
-            it.saved.training_loss,
-            it.kind
-        )))
-    );
-    let step = list_steps(&cluster)[0];
+    let mut retained = cluster.ledger.checkpoints.retained.iter();
+    let step = retained.find(|it| it.kind == CheckpointKind::Pinned && it.saved.position.step > 0).unwrap().saved.position.step;
     assert!(
         get_refusal(&mut cluster, FounderAction::RollBack { step, skipped_step_count: u64::MAX }).contains("limit")
     );

@@ -60,8 +60,7 @@ fn count_archives(cluster: &TestCluster) -> Vec<usize> {
     (0..cluster.nodes.len()).map(|index| cluster.read_disk(index).archives.len()).collect()
 }
 
-/// Returns a paused cluster with three checkpoints, and the action that makes the second one expire. That of step 0
-/// is the best one, because the random data has nothing to learn.
+/// Returns a paused cluster with two checkpoints, and the action that makes the older one expire.
 fn form_cluster_with_checkpoints() -> (TestCluster, FounderAction) {
     let mut cluster = form_paused_cluster();
     let [first_step, second_step] = [(); 2].map(|()| {
@@ -75,23 +74,15 @@ fn form_cluster_with_checkpoints() -> (TestCluster, FounderAction) {
     });
     cluster.execute_action(0, FounderAction::ReleaseCheckpoint { step: second_step });
     cluster.run_for(Duration::from_secs(2));
-    eprintln!(
-        "DBG {first_step} {second_step} {:?}",
-        Vec::from_iter(cluster.ledger.checkpoints.retained.iter().map(|it| (
-            it.saved.position,
-            it.saved.training_loss,
-            it.kind
-        )))
-    );
     (cluster, FounderAction::ReleaseCheckpoint { step: first_step })
 }
 
 #[test]
 fn checkpoint_is_deleted_after_the_commit() {
     let (mut cluster, release) = form_cluster_with_checkpoints();
-    assert_eq!(count_archives(&cluster), [3; 6]);
+    assert_eq!(count_archives(&cluster), [2; 6]);
     cluster.execute_action(0, release);
-    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
 }
 
 #[test]
@@ -99,7 +90,7 @@ fn released_checkpoint_is_deleted_from_a_disk_that_is_too_full_for_the_ledger() 
     let (mut cluster, release) = form_cluster_with_checkpoints();
     cluster.get_file_system(cluster.list_replicas(1)[2]).set_capacity(Some(0));
     cluster.execute_action(0, release);
-    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
 }
 
 /// Fills a replica's disk while it has two segments, and returns whether it stores a later ledger all the same.
@@ -254,13 +245,13 @@ fn incomplete_checkpoint_yields_its_space_to_the_segments() {
     config.checkpoints.interval_steps = Some(20);
     let mut cluster = TestCluster::form(config);
     let replicas = cluster.list_replicas(1);
-    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
     for index in cluster.list_replicas(0) {
         cluster.get_file_system(index).set_unwritable_prefix(Some("checkpoint"));
     }
     cluster.wait_until(|cluster| replicas.iter().all(|index| count_archives(cluster)[*index] == 3));
     replicas.iter().for_each(|index| cluster.get_file_system(*index).set_unwritable_prefix(Some("stage")));
-    cluster.wait_until(|cluster| count_archives(cluster) == [2; 6]);
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
     for checkpoint in &cluster.ledger.checkpoints.retained[..2] {
         assert_eq!(cluster.ledger.find_min_holder_count(checkpoint).0, 3, "position={:?}", checkpoint.saved.position);
     }

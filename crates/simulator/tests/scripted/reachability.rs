@@ -76,13 +76,6 @@ fn relay_each_lease_update_through_the_only_reachable_voter() {
         cluster.handle_input(gateway, Input::Serving { request_id, request: ServingRequest::Synchronize });
         // A lost update is repeated after one second.
         cluster.run_for(Duration::from_millis(900));
-        eprintln!(
-            "DBG {} {} {} {}",
-            cluster.term,
-            cluster.ledger.index,
-            cluster.get_status(gateway).ledger_index,
-            cluster.get_status(gateway).is_lead
-        );
         assert_eq!(cluster.responses[&request_id], [ServingResponse::Settled], "request_id={request_id}");
     }
 }

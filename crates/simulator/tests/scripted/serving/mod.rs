@@ -373,14 +373,11 @@ fn restarted_gateway_routes_a_version_that_it_lacks_to_other_replicas() {
         let machine_index = cluster.list_replicas(0)[2];
         cluster.restart_node(2);
         cluster.run_until(|cluster| cluster.is_serving(machine_index));
-        eprintln!(
-            "DBG {:?} {:?} {:?}",
-            cluster.elapsed,
-            cluster.responses,
-            cluster.get_status(0).serving.pinned_versions
-        );
         let request_id = cluster.submit_request(2, ServingRequest::Generate(create_generation(60)));
-        assert_eq!(cluster.verify_answer(request_id).step, 1);
+        eprintln!("DBG {:?} {:?}", cluster.elapsed, cluster.ledger.serving.leases);
+        let step = cluster.verify_answer(request_id).step;
+        eprintln!("DBG {:?} {:?} {:?}", cluster.elapsed, cluster.responses, cluster.ledger.serving.leases);
+        assert_eq!(step, 1);
     }
 }
 
