@@ -55,7 +55,8 @@ impl CommandPool {
     }
 
     /// Returns the commands that are valid together and fit in one block, with their evidence: the oldest, which
-    /// validators may await, then `own_submissions`, and then the others by age.
+    /// validators may await, then `own_submissions`, and then the others by age. The caller has checked
+    /// `own_submissions`, so they are checked again only beside other commands.
     pub fn select_batch(
         &self,
         own_submissions: &[Submission],
@@ -72,7 +73,7 @@ impl CommandPool {
             if commands.len() < MAX_BLOCK_COMMAND_COUNT
                 && byte_counts.0 <= MAX_BLOCK_BYTE_COUNT
                 && byte_counts.1 <= MAX_EVIDENCE_BYTE_COUNT
-                && submission.is_valid(&commands, application)
+                && (self.0.is_empty() || submission.is_valid(&commands, application))
             {
                 (command_byte_count, evidence_byte_count) = byte_counts;
                 commands.push(submission.command.clone());

@@ -96,6 +96,10 @@ pub(crate) struct Faults {
 }
 
 impl World {
+    pub(crate) fn is_fault_phase(&self) -> bool {
+        self.faults.end_time.is_some_and(|end_time| self.now < end_time)
+    }
+
     pub(crate) fn advance_faults(&mut self) {
         let has_started = self.consensus.ledger.saved.is_some() || self.now > self.scenario.fault_phase_duration;
         if has_started && self.faults.end_time.is_none() {

@@ -134,7 +134,10 @@ impl World {
     }
 
     pub(crate) fn endorse_snapshot(&self, ledger: &Ledger) -> Option<Box<Snapshot>> {
-        Some(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: Some(self.endorse_ledger(ledger)) }))
+        let bytes = Bytes::from(ledger.to_bytes());
+        // An inconsistent ledger has no committee.
+        let endorsement = Ledger::from_bytes(&bytes).ok().map(|ledger| self.endorse_ledger(&ledger));
+        Some(Box::new(Snapshot { bytes, endorsement }))
     }
 
     /// Alters a file or a log record behind its checksum.

@@ -2,6 +2,8 @@
 //!
 //! A minority of every stage is absent while the rest trains. Then `f` of the rest get old disks, and the other
 //! holders of the newest saves are absent while the old disks meet the minority.
+//!
+//! In a second sequence, every machine loses power just after one has committed an entry, and that one returns last.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,6 +19,8 @@ use crate::world::{Timer, World};
 
 /// The probability that a sequence starts in one world tick.
 const START_PROBABILITY: f64 = 0.0005;
+/// The probability of a power loss everywhere after the first commit of an entry.
+const POWER_LOSS_PROBABILITY: f64 = 0.002;
 /// Independent draws would seldom meet all the conditions under which a bare majority could roll back.
 const WORST_CASE_PROBABILITY: f64 = 0.7;
 
@@ -51,6 +55,32 @@ impl World {
         {
             self.stop_minorities();
         }
+    }
+
+    /// Called when machine `index` is the first to report an entry as committed.
+    pub(crate) fn draw_power_loss(&mut self, index: MachineIndex) {
+        let is_frequent = self.options.planted_bug == Some(PlantedBug::ForgetLock) || self.options.favors_rare_faults;
+        let probability = POWER_LOSS_PROBABILITY * if is_frequent { 20.0 } else { 1.0 };
+        if self.script.is_none() && self.is_fault_phase() && self.rng.random_bool(probability) {
+            self.schedule(Duration::ZERO, Timer::PowerLoss { committer: index });
+        }
+    }
+
+    /// Only their locks keep the other validators from deciding another block.
+    pub(crate) fn restart_without_committer(&mut self, committer: MachineIndex) {
+        if self.rollback.is_some() {
+            return;
+        }
+        self.trace(committer, format_args!("FAULT power loss everywhere, and this machine returns last"));
+        self.statistics.fault_count += 1;
+        for index in 0..self.machines.len() {
+            self.stop_process(index, true);
+            let delay = draw_milliseconds(&mut self.rng, 10..1000);
+            self.schedule(delay, Timer::Repair(Repair::Machine(index)));
+        }
+        let phase_end_time = self.now + draw_milliseconds(&mut self.rng, 5000..10_000);
+        let absent_machines = BTreeSet::from([committer]);
+        self.rollback = Some(Rollback { absent_machines, is_worst_case: false, phase_end_time, next_phase: None });
     }
 
     fn stop_minorities(&mut self) {

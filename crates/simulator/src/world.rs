@@ -56,6 +56,7 @@ pub(crate) enum ProcessTimer {
 pub(crate) enum Timer {
     World,
     Repair(Repair),
+    PowerLoss { committer: MachineIndex },
     Process { index: MachineIndex, generation: u64, timer: ProcessTimer },
 }
 
@@ -156,6 +157,7 @@ impl World {
                 self.advance_checkers();
                 self.schedule(WORLD_TICK_INTERVAL, Timer::World);
             }
+            Timer::PowerLoss { committer } => self.restart_without_committer(committer),
             Timer::Repair(repair) => self.repair_fault(repair),
             Timer::Process { index, generation, timer } => {
                 if self.machines[index].generation == generation && self.machines[index].process.is_some() {
@@ -442,7 +444,12 @@ impl World {
                     self.schedule_process(index, duration, ProcessTimer::ReadFile(name));
                 }
                 Output::ReadContents => self.schedule_process(index, Duration::ZERO, ProcessTimer::ReadContents),
-                Output::Committed(entry) => self.record_commit(index, entry),
+                Output::Committed(entry) => {
+                    if entry.previous_index == self.consensus.ledger.index {
+                        self.draw_power_loss(index);
+                    }
+                    self.record_commit(index, entry)
+                }
                 Output::Proposal { ledger_index, mut submissions } => {
                     self.alter_proposal(index, &mut submissions);
                     self.handle_input(index, Input::Proposal { ledger_index, submissions });

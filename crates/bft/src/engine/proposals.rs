@@ -17,6 +17,7 @@ use crate::{
 impl<A: Application> Engine<A> {
     /// Sets the commands that this node adds to a block of the next height, if it creates one. They reach no other
     /// proposer, and the next commit discards them. Even without commands, the block is due at once.
+    /// An invalid one makes the round fail.
     pub fn propose_commands(&mut self, submissions: Vec<Submission>, now: Time) {
         self.now = now;
         self.own_submissions = Some(submissions);

@@ -228,8 +228,6 @@ pub enum ServingError {
     LostVersion { cause: Failure },
     #[error("the request asks for {top_count} top log-probabilities, but the account's limit is {limit}")]
     TopCountLimit { top_count: u8, limit: u8 },
-    #[error("the stages have not confirmed this gateway's ledger within serving.progress_timeout={timeout:?}")]
-    UnconfirmedLedger { timeout: Duration },
     #[error(transparent)]
     UnknownModel(#[from] UnknownModel),
     #[error("the founders published another checkpoint under the requested name before the answer began")]

@@ -135,7 +135,7 @@ impl World {
             self.report_violation(Promise::Durability, description);
         }
         let (ledger, checkers) = (&self.consensus.ledger, &mut self.checkers);
-        checkers.abandoned_models = checkers.saved_models.extract_if(.., |saved, _| Some(*saved) > position).collect();
+        checkers.saved_models.retain(|saved, _| Some(*saved) <= position);
         (0..ledger.get_stage_count()).for_each(|stage_index| self.check_saved_copy(stage_index, "the recovery"));
     }
 

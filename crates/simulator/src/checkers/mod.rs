@@ -54,8 +54,6 @@ pub(crate) struct Checkers {
     pub is_liveness_shown: bool,
     /// When each machine's ledger moved to a later generation. A `HistorySetAside` at that time consumes the entry.
     pub generation_change_times: BTreeMap<MachineIndex, Duration>,
-    /// The committed versions that the last recovery has given up.
-    abandoned_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,

@@ -130,7 +130,12 @@ fn pins_and_files_are_bounded() {
         |cluster: &TestCluster, count| (0..9).all(|index| cluster.read_disk(index).archives.len() == count);
     cluster.wait_until(|cluster| list_steps(cluster).len() == 7 && has_file_count(cluster, 7));
     let mut retained = cluster.ledger.checkpoints.retained.iter();
-    let step = retained.find(|it| it.kind == CheckpointKind::Pinned && it.saved.position.step > 0).unwrap().saved.position.step;
+    let step = retained
+        .find(|it| it.kind == CheckpointKind::Pinned && it.saved.position.step > 0)
+        .unwrap()
+        .saved
+        .position
+        .step;
     assert!(
         get_refusal(&mut cluster, FounderAction::RollBack { step, skipped_step_count: u64::MAX }).contains("limit")
     );

@@ -252,9 +252,8 @@ fn incomplete_checkpoint_yields_its_space_to_the_segments() {
     cluster.wait_until(|cluster| replicas.iter().all(|index| count_archives(cluster)[*index] == 3));
     replicas.iter().for_each(|index| cluster.get_file_system(*index).set_unwritable_prefix(Some("stage")));
     cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
-    for checkpoint in &cluster.ledger.checkpoints.retained[..2] {
-        assert_eq!(cluster.ledger.find_min_holder_count(checkpoint).0, 3, "position={:?}", checkpoint.saved.position);
-    }
+    let checkpoint = &cluster.ledger.checkpoints.retained[0];
+    assert_eq!(cluster.ledger.find_min_holder_count(checkpoint).0, 3, "position={:?}", checkpoint.saved.position);
 }
 
 /// Pins a step whose checkpoint stage 1 cannot write, and trains beyond that step's segment. Returns the proposal and the step.

@@ -59,7 +59,6 @@ fn validators_refuse_each_false_command_and_say_why() {
         (FalseCommand::Lease, "is invalid"),
         (FalseCommand::CheckpointReport, "may not cause this command"),
     ] {
-        eprintln!("DBG {kind:?} {} {:?} {:?}", cluster.term, cluster.leader, cluster.elapsed);
         let key = cluster.nodes[cluster.leader.unwrap()].key.clone();
         let reasons =
             propose_forgery(&mut cluster, move |ledger, genuine| kind.forge_submission(ledger, &key, genuine));

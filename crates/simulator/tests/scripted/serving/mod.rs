@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use shapeshift_protocol::MemoryLimits;
 use shapeshift_protocol::inference::*;
-use shapeshift_protocol::ledger::serving::{ServingConfig, get_message_row_count};
+use shapeshift_protocol::ledger::serving::{Purpose, ServingConfig, get_message_row_count};
 use shapeshift_protocol::message::ServingMessage;
 use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
 use shapeshift_protocol::status::ServingStatus;
@@ -365,8 +365,9 @@ fn restarted_gateway_routes_a_version_that_it_lacks_to_other_replicas() {
         for pin_count in 1..=2 {
             cluster.submit_request(0, ServingRequest::Generate(create_generation(60)));
             cluster.run_until(|cluster| {
-                (0..cluster.nodes.len())
-                    .all(|index| cluster.get_status(index).serving.pinned_versions.len() == pin_count)
+                cluster.ledger.serving.list_pins().filter(|pin| pin.0 == Purpose::Generation).count() == pin_count
+                    && (0..cluster.nodes.len())
+                        .all(|index| cluster.get_status(index).serving.pinned_versions.len() == pin_count)
             });
             cluster.save_version();
         }
@@ -374,10 +375,7 @@ fn restarted_gateway_routes_a_version_that_it_lacks_to_other_replicas() {
         cluster.restart_node(2);
         cluster.run_until(|cluster| cluster.is_serving(machine_index));
         let request_id = cluster.submit_request(2, ServingRequest::Generate(create_generation(60)));
-        eprintln!("DBG {:?} {:?}", cluster.elapsed, cluster.ledger.serving.leases);
-        let step = cluster.verify_answer(request_id).step;
-        eprintln!("DBG {:?} {:?} {:?}", cluster.elapsed, cluster.responses, cluster.ledger.serving.leases);
-        assert_eq!(step, 1);
+        assert_eq!(cluster.verify_answer(request_id).step, 1);
     }
 }
 
