@@ -25,9 +25,11 @@ pub fn migrate_contents(mut contents: StoredContents) -> Result<StoredContents, 
     }
     if let Some(stored) = ReleasedLedger::from_contents(&contents)? {
         // The stored endorsement does not cover the converted state.
-        let bytes = migrate_ledger(&stored.snapshot, &stored.entries)?.to_bytes().into();
-        let record = StoredRecord::State(Box::new(Snapshot { bytes, endorsement: None }));
-        contents.logs.insert(LEDGER_LOG_NAME.to_owned(), vec![encode_versioned(&record).into()]);
+        let ledger = migrate_ledger(&stored.snapshot, &stored.entries)?;
+        let record = StoredRecord::State(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: None }));
+        // A run without entries starts from its genesis, and needs no upgrade.
+        let records = Vec::from_iter((ledger.index > 0).then(|| encode_versioned(&record).into()));
+        contents.logs.insert(LEDGER_LOG_NAME.to_owned(), records);
     }
     for record in contents.logs.get_mut("certificate.log").into_iter().flatten() {
         let Ok(mut certificate) = read_value(record) else { continue };

@@ -1,9 +1,8 @@
 //! P5 with links that are cut between some pairs only, and what `status` says about them.
 
-use rustix::process::Signal;
 use shapeshift_network::LinkConditions;
 
-use crate::harness::{NodeEntry, Workspace, send_signal, wait_for, wait_until};
+use crate::harness::{NodeEntry, Workspace, wait_for};
 use crate::outages::{ENDLESS_RUN, set_link_conditions};
 
 fn cut_links(workspace: &Workspace, node: &NodeEntry, peers: &[NodeEntry]) {

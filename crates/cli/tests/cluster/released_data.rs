@@ -8,7 +8,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Workspace, send_signal, wait_for};
+use crate::harness::{Workspace, send_signal, wait_for, wait_until};
 
 /// Also returns a lock for the voters' ports, which the fixture's genesis fixes.
 pub fn extract_fixture(name: &str) -> (File, Workspace) {
@@ -169,6 +169,39 @@ fn crashed_cluster_of_version_37_opens_whole() {
 #[test]
 fn cluster_of_version_37_with_a_skip_boundary_opens_whole() {
     open_fixture("v37/narrow", "extend --steps 40");
+}
+
+#[test]
+fn plain_nodes_of_a_crashed_cluster_continue_after_the_founders_have_signed_the_upgrade() {
+    let (_lock, workspace) = extract_fixture("v37/crashed");
+    let saved_step = workspace.read_json("expected/status.json")["saved_step"].as_u64().unwrap();
+    let directories = Vec::from_iter((0..9).map(|index| format!("cluster/node-{index:03}")));
+    let start_node = |directory: &String| {
+        let process = workspace.spawn_process(&format!("node --data-dir {directory}"));
+        workspace.wait_for_status(directory, |status| status["wait_reasons"].to_string().contains("propose upgrade"));
+        process
+    };
+    let upgrade = format!("propose upgrade --data-dir {} --key cluster/founders/founder-0.key", directories[0]);
+    let _voters = Vec::from_iter(directories[..3].iter().map(start_node));
+    workspace.assert_failure(&upgrade, "needs a running majority of every stage");
+
+    let _others = Vec::from_iter(directories[3..8].iter().map(start_node));
+    let proposal = wait_for("the answers of the nodes", || {
+        let output = workspace.run_command(&upgrade);
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    });
+    let target = format!("--data-dir {}", directories[0]);
+    let signed = workspace.run_successfully(&format!("sign {target} --key cluster/founders/founder-1.key {proposal}"));
+    workspace.run_successfully(&format!("submit {target} {signed}"));
+    workspace.assert_failure(&upgrade, "needs no upgrade");
+
+    let _late_node = workspace.spawn_process(&format!("node --data-dir {}", directories[8]));
+    for directory in &directories {
+        assert_eq!(workspace.wait_for_available_replica(directory)["saved_step"], saved_step);
+        wait_until("the deletion of the Raft log", || !workspace.get_path(directory).join("consensus").exists());
+    }
+    assert_same_accounts(&workspace.query_json("usage", "cluster").unwrap(), &workspace.read_json("expected/usage.json"));
+    workspace.run_successfully("propose resume --data-dir cluster");
 }
 
 #[test]
