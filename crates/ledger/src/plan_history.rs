@@ -60,12 +60,15 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::genesis::Contact;
+    use crate::identity::PublicKey;
     use crate::version::Position;
     use crate::{Genesis, GenesisContents, Plan, SavedVersion, Share};
 
     #[test]
     fn bound_the_history_while_no_step_is_saved() {
-        let (config, founders, voters, dataset_digest, nonce) = Default::default();
+        let (config, founders, dataset_digest, nonce) = Default::default();
+        let voters = vec![Contact { public_key: PublicKey([1; 32]), addresses: Vec::new() }];
         let mut ledger =
             Ledger::new(Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce }).into());
         ledger.saved =

@@ -113,12 +113,8 @@ impl Ledger {
 
     /// Whether no later entry is committed, or ever will be once the members that satisfy `has_answered` have stopped.
     /// The caller includes the entry that they may have precommitted.
-    /// Up to `f` of those that do not satisfy `is_current` may have an old disk.
-    pub fn rules_out_later_entries(
-        &self,
-        has_answered: impl Fn(MemberId) -> bool,
-        is_current: impl Fn(MemberId) -> bool,
-    ) -> bool {
+    /// The silent validators and `f` faulty ones must not be a quorum, which holds exactly if a quorum has answered.
+    pub fn rules_out_later_entries(&self, has_answered: impl Fn(MemberId) -> bool) -> bool {
         // Releases up to 0.4.0 confirmed an entry on a quorum that intersects every such set of answers.
         if self.awaits_upgrade() {
             let has_majority = |stage_index| {
@@ -128,8 +124,7 @@ impl Ledger {
             };
             return (0..self.get_stage_count()).all(has_majority);
         }
-        let (silent_count, quorum) = self.count_validator_votes(|id| !has_answered(id));
-        let (restarted_count, _) = self.count_validator_votes(|id| has_answered(id) && !is_current(id));
-        silent_count + restarted_count.min(self.get_committee().get_fault_tolerance()) < quorum
+        let (answer_count, quorum) = self.count_validator_votes(has_answered);
+        answer_count >= quorum
     }
 }

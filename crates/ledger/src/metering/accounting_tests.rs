@@ -5,6 +5,7 @@ use shapeshift_model::{BlockLayout, ModelConfig};
 
 use super::*;
 use crate::admission::{AdmissionCommand, FounderAction, Proposal, ProposalTerms};
+use crate::genesis::Contact;
 use crate::view::borrow_run_view;
 use crate::{Genesis, GenesisContents, Ledger, RunConfig};
 
@@ -17,7 +18,8 @@ fn create_key(index: u8) -> SecretKey {
 
 fn create_ledger() -> Ledger {
     let founders = (0..3).map(|index| create_key(index).get_public_key()).collect();
-    let (config, voters) = (RunConfig::default(), Vec::new());
+    let (config, voters) =
+        (RunConfig::default(), vec![Contact { public_key: PublicKey([9; 32]), addresses: Vec::new() }]);
     Ledger::new(
         Genesis::new(GenesisContents { config, founders, voters, dataset_digest: [0; 32], nonce: [0; 32] }).into(),
     )

@@ -39,8 +39,6 @@ pub struct LedgerReport {
     pub archived_ledger: Option<LedgerSummary>,
     /// The restarts of the highest generation that the node has promised or seen.
     pub restarts: Vec<Proposal>,
-    /// The process has not ruled out that its disk is old.
-    pub is_restarted: bool,
     /// The entry after `ledger` that may be committed with this node's precommit.
     pub locked_entry: Option<LockedEntry>,
     /// The requested version, once the node has verified it and written a separate copy.

@@ -45,7 +45,7 @@ impl Participant {
                 // An entry that this validator has decided is in neither the ledger nor the lock until its votes are synced.
                 if self.validator.is_settled() {
                     let locked_entry = self.validator.find_locked_entry(context.ledger);
-                    self.recovery.send_report(context, peer, retained_version, locked_entry, !self.is_registered);
+                    self.recovery.send_report(context, peer, retained_version, locked_entry);
                 }
             }
             Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),

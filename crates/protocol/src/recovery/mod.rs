@@ -232,7 +232,6 @@ impl RecoveryRole {
         peer: PublicKey,
         retained_version: Option<Version>,
         locked_entry: Option<LockedEntry>,
-        is_restarted: bool,
     ) {
         let (ledger, suspension) = (context.ledger, &self.suspension);
         let promised = suspension.get_promised_restart();
@@ -241,7 +240,6 @@ impl RecoveryRole {
             ledger: LedgerSummary::from_ledger(ledger),
             archived_ledger: self.superseded.get_archived_ledger().map(|it| LedgerSummary::from_ledger(&it.ledger)),
             restarts: suspension.list_restarts(ledger),
-            is_restarted,
             locked_entry,
             retained_version,
             promised_id: promised.map(|proposal| proposal.terms.id),

@@ -101,9 +101,8 @@ impl LedgerReports {
             let identity = &base.members.get(&id)?.public_key;
             self.get_report(identity).filter(|_| has_answered(identity))
         };
-        let is_current = |id| get_report(id).is_some_and(|report| !report.is_restarted);
-        (!base.rules_out_later_entries(|id| get_report(id).is_some(), is_current)).then(|| {
-            "silent nodes, or restarted ones with an old disk, may have committed later saves, deposits or charges"
+        (!base.rules_out_later_entries(|id| get_report(id).is_some())).then(|| {
+            "no quorum of the validators has answered, so silent nodes may have committed later saves, deposits or charges"
                 .to_owned()
         })
     }

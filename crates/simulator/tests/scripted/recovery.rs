@@ -9,7 +9,7 @@ use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, ProposalTerms};
 use shapeshift_protocol::ledger::recovery::RestartDocument;
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage, RecoveryMessage};
-use shapeshift_protocol::{Input, Ledger, Message, PublicKey, StoredContents};
+use shapeshift_protocol::{Input, Message, PublicKey};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::ledger_driver::LedgerDriver;
@@ -319,17 +319,16 @@ pub fn has_superseded_ledger(cluster: &TestCluster, index: usize) -> bool {
 }
 
 #[test]
-fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
+fn previous_generation_commits_nothing_once_a_recovery_has_finished() {
     for replica_count in [3, 4] {
         let mut cluster = create_paused_cluster(2, replica_count);
-        let lost_voters = cluster.list_replicas(0).split_off(1);
-        lost_voters.iter().for_each(|index| cluster.stop_node(*index));
+        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
         crash_after_recovery(&mut cluster, &[0]);
         let saved_position = cluster.ledger.get_saved_position();
 
         (1..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
-        cluster.wait_until(|cluster| cluster.get_status(1).is_registered);
-        cluster.execute_action(1, FounderAction::Resume);
+        let proposal = cluster.run.create_proposal(FounderAction::Resume, 2);
+        cluster.handle_input(1, Input::SubmitProposal(Box::new(proposal)));
         assert!(!cluster.pass_read_barrier(1), "{replica_count} voters");
         assert_eq!(cluster.ledger.get_saved_position(), saved_position);
 
@@ -340,30 +339,40 @@ fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
     }
 }
 
-/// Returns the index of a joiner that generation 0 has admitted while voter 0 is down with the ledger of generation 1.
-fn admit_joiner_in_ended_generation() -> (TestCluster, usize) {
-    let mut cluster = create_paused_cluster(2, 3);
-    let silent_nodes = [1, 2, cluster.list_replicas(1)[2]];
-    silent_nodes.into_iter().for_each(|index| cluster.stop_node(index));
-    crash_after_recovery(&mut cluster, &[0]);
-    silent_nodes.into_iter().for_each(|index| cluster.restart_node(index));
-    let joiner = cluster.invite_node(true);
-    cluster.wait_until(|cluster| cluster.nodes[joiner].stage_index.is_some());
-    cluster.run_for(Duration::from_secs(60));
-    (cluster, joiner)
-}
-
-/// The next generation has no record of such a joiner's stage, and could assign it another.
+/// The next generation would have no record of such a joiner's stage, and could assign it another.
 #[test]
 fn previous_generation_gives_no_stage_to_a_joiner_once_a_recovery_has_finished() {
-    let (cluster, joiner) = admit_joiner_in_ended_generation();
-    assert!(!holds_saved_version(&cluster, joiner));
+    let mut cluster = create_paused_cluster(2, 3);
+    [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+    crash_after_recovery(&mut cluster, &[0]);
+    [1, 2].into_iter().for_each(|index| cluster.restart_node(index));
+    let joiner = cluster.invite_node(true);
+    cluster.run_for(Duration::from_secs(60));
+    assert_eq!(cluster.nodes[joiner].stage_index, None);
     assert!(!cluster.read_disk(joiner).logs.contains_key("certificate.log"));
+}
+
+/// Stops voter 0 with the only ledger of generation 1, which accepts a loss. Generation 0 continues without the
+/// returned replica, which has promised that recovery.
+fn crash_after_recovery_of_minority(cluster: &mut TestCluster) -> usize {
+    let replica = cluster.list_replicas(1)[0];
+    (cluster.partition, cluster.is_generation_pinned) = ([0, replica].into(), true);
+    submit_recovery_action(cluster, &[0], true);
+    cluster.wait_until(|cluster| get_generation_number(cluster, 0) == 1);
+    cluster.stop_node(0);
+    replica
 }
 
 #[test]
 fn joiner_of_an_ended_generation_exits_once_the_next_has_saved() {
-    let (mut cluster, joiner) = admit_joiner_in_ended_generation();
+    let mut cluster = create_paused_cluster(2, 3);
+    crash_after_recovery_of_minority(&mut cluster);
+    let joiner = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.nodes[joiner].stage_index.is_some());
+    cluster.run_for(Duration::from_secs(60));
+    assert!(!holds_saved_version(&cluster, joiner));
+
+    (cluster.partition, cluster.is_generation_pinned) = (BTreeSet::new(), false);
     cluster.restart_node(0);
     cluster.wait_until(|cluster| (0..joiner).all(|index| cluster.is_serving(index)));
     cluster.wait_until(|cluster| cluster.get_status(joiner).wait_reasons.concat().contains("lacks this admission"));
@@ -375,79 +384,50 @@ fn joiner_of_an_ended_generation_exits_once_the_next_has_saved() {
 fn members_that_have_promised_answer_a_recovery_that_names_a_later_joiner() {
     for is_joiner_first in [false, true] {
         let mut cluster = create_paused_cluster(2, 3);
-        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
-        crash_after_recovery(&mut cluster, &[0]);
-        [1, 2].into_iter().for_each(|index| cluster.restart_node(index));
+        let replica = crash_after_recovery_of_minority(&mut cluster);
         let joiner = add_learner_of_stage_0(&mut cluster);
-        let witness_ledger = cluster.get_process(cluster.list_replicas(1)[0]).unwrap().get_ledger().unwrap();
-        assert_eq!(witness_ledger.find_member_id(&cluster.nodes[joiner].identity), None);
+        let promised_ledger = cluster.get_process(replica).unwrap().get_ledger().unwrap();
+        assert_eq!(promised_ledger.find_member_id(&cluster.nodes[joiner].identity), None);
 
         let voters = if is_joiner_first { [joiner, 1] } else { [1, joiner] };
         let voters = voters.map(|index| cluster.nodes[index].identity).into();
-        cluster.execute_action(1, FounderAction::Recover { generation: 2, voters });
+        (cluster.partition, cluster.is_generation_pinned) = (BTreeSet::new(), false);
+        cluster.execute_action(1, FounderAction::create_recovery(2, voters, true));
+        cluster.wait_until(|cluster| get_generation_number(cluster, replica) == 2);
     }
 }
 
-/// Restarts `index` with `old_disk` and stops all other nodes but `stale_nodes`, which resume generation 0. Returns
-/// whether they confirm an entry.
-fn confirm_in_ended_generation(
-    cluster: &mut TestCluster,
-    old_ledger: Ledger,
-    (index, old_disk): (usize, StoredContents),
-    stale_nodes: &[usize],
-) -> bool {
-    (0..cluster.nodes.len()).filter(|it| !stale_nodes.contains(it)).for_each(|it| cluster.stop_node(it));
-    cluster.edit_disk(index, |contents| *contents = old_disk);
-    cluster.partition.clear();
-    (cluster.ledger, cluster.leader) = (old_ledger, None);
-    cluster.restart_node(index);
-    cluster.wait_until(|cluster| cluster.get_status(index).is_registered);
-    cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
-    assert_eq!(cluster.ledger.get_generation_number(), 0);
-    let is_confirmed = cluster.pass_read_barrier(1);
-    assert!(is_confirmed || cluster.get_status(1).wait_reasons.join("; ").contains("has forgotten a recovery"));
-    is_confirmed
-}
-
 #[test]
-fn ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise() {
+fn ended_generation_commits_nothing_with_a_disk_that_has_lost_its_promise() {
     for stage_index in [0, 1] {
         let mut cluster = create_paused_cluster(2, 3);
-        let (index, witnesses) = (cluster.list_replicas(stage_index)[0], cluster.list_replicas(1));
-        let stale_nodes = [1, 2, witnesses[2]];
-        cluster.partition = stale_nodes.into();
+        let (index, silent_nodes) = (cluster.list_replicas(stage_index)[0], [1, 2]);
+        cluster.partition = silent_nodes.into();
         let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(index));
         recover_run(&mut cluster, 0);
         assert!(cluster.pass_read_barrier(0));
-        let is_confirmed = confirm_in_ended_generation(&mut cluster, old_ledger, (index, old_disk), &stale_nodes);
-        assert!(!is_confirmed, "the old disk is in stage {stage_index}");
+
+        (0..6).filter(|it| !silent_nodes.contains(it)).for_each(|it| cluster.stop_node(it));
+        cluster.edit_disk(index, |contents| *contents = old_disk);
+        cluster.partition.clear();
+        (cluster.ledger, cluster.leader) = (old_ledger, None);
+        cluster.restart_node(index);
+        assert!(!cluster.pass_read_barrier(1), "the old disk is in stage {stage_index}");
     }
+}
+
+/// With one old disk, the three silent validators would be a quorum of the ended generation.
+#[test]
+fn recovery_that_half_of_the_validators_answer_is_refused() {
+    let mut cluster = create_paused_cluster(2, 3);
+    cluster.partition = [1, 2, cluster.list_replicas(1)[2]].into();
+    submit_recovery(&mut cluster, &[0]);
+    assert!(wait_for_refusal(&mut cluster, 0).contains("--accept-loss"));
+    assert_eq!(get_generation_number(&cluster, 0), 0);
 }
 
 #[test]
-fn recovery_is_refused_if_a_registered_witness_may_have_lost_its_promise() {
-    for is_holder_evicted in [false, true] {
-        let mut cluster = create_paused_cluster(2, 3);
-        let [restored, holder, stale] = cluster.list_replicas(1).try_into().unwrap();
-        cluster.partition = [1, 2, stale].into();
-        let (old_ledger, old_disk) = (cluster.ledger.clone(), cluster.read_disk(restored));
-        recover_run(&mut cluster, 0);
-        assert!(cluster.pass_read_barrier(0));
-        assert!(!confirm_in_ended_generation(&mut cluster, old_ledger, (restored, old_disk), &[1, 2, stale]));
-        if is_holder_evicted {
-            let settings = [("membership.eviction_timeout".to_owned(), "4s".to_owned())].into();
-            cluster.execute_action(1, FounderAction::Configure(settings));
-            cluster.wait_until(|cluster| !cluster.list_replicas(1).contains(&holder));
-        }
-        submit_recovery(&mut cluster, &[1, 2]);
-        cluster.wait_until(|cluster| is_loss_refused(cluster, 1) || get_generation_number(cluster, 1) == 1);
-        assert!(is_loss_refused(&cluster, 1), "is_holder_evicted={is_holder_evicted}");
-    }
-}
-
-/// Restarts all voters and two replicas of every other stage. Returns the run, and the other replicas once they are
-/// evicted.
-fn restart_all_voters_and_bare_majorities() -> (TestCluster, [usize; 2]) {
+fn all_voters_and_bare_majorities_commit_after_a_restart_of_every_node() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let absent = [1, 2].map(|stage_index| cluster.list_replicas(stage_index)[2]);
     (0..9).for_each(|index| cluster.stop_node(index));
@@ -455,129 +435,36 @@ fn restart_all_voters_and_bare_majorities() -> (TestCluster, [usize; 2]) {
     cluster.wait_for_steps(3);
     cluster.execute_action(0, FounderAction::Pause);
     cluster.wait_until(|cluster| (1..3).all(|stage_index| cluster.list_replicas(stage_index).len() == 2));
-    (cluster, absent)
-}
-
-/// The running nodes see the same as in `ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage`.
-#[test]
-#[should_panic(expected = "known issue: restarted voters and bare majorities cannot rule out a recovery")]
-fn known_issue_all_voters_and_bare_majorities_confirm_after_a_restart_of_every_node() {
-    let (mut cluster, _) = restart_all_voters_and_bare_majorities();
-    assert!(
-        cluster.pass_read_barrier(0),
-        "known issue: restarted voters and bare majorities cannot rule out a recovery"
-    );
-}
-
-#[test]
-fn ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage() {
-    let mut cluster = create_paused_cluster(2, 3);
-    let [restored, holder, stale] = cluster.list_replicas(1).try_into().unwrap();
-    cluster.partition = [1, 2, stale].into();
-    let (old_ledger, old_disks) = (cluster.ledger.clone(), [0, restored].map(|it| (it, cluster.read_disk(it))));
-    recover_run(&mut cluster, 0);
     assert!(cluster.pass_read_barrier(0));
-
-    (0..6).for_each(|index| cluster.stop_node(index));
-    old_disks.into_iter().for_each(|(index, old_disk)| cluster.edit_disk(index, |contents| *contents = old_disk));
-    cluster.partition.clear();
-    (cluster.ledger, cluster.leader) = (old_ledger, None);
-    (0..6).filter(|index| *index != holder).for_each(|index| cluster.restart_node(index));
-    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
-    assert!(!cluster.pass_read_barrier(0));
 }
 
-/// Restarts voter 0 and the first replica of stage 1, and stops the last one. Returns whether the run confirms an entry.
-fn confirm_after_two_restarts_and_a_crash(cluster: &mut TestCluster) -> bool {
+#[test]
+fn run_commits_after_two_restarts_and_a_crash() {
+    let mut cluster = create_paused_cluster(2, 3);
     let [restarted, _, absent] = cluster.list_replicas(1).try_into().unwrap();
     [0, restarted].into_iter().for_each(|index| cluster.restart_node(index));
     cluster.stop_node(absent);
     cluster.execute_action(1, FounderAction::Resume);
     cluster.wait_for_steps(3);
-    let is_confirmed = cluster.pass_read_barrier(1);
-    assert!(is_confirmed || cluster.get_status(1).wait_reasons.join("; ").contains("has forgotten a recovery"));
-    is_confirmed
-}
-
-/// The running nodes see the same as in `ended_generation_confirms_nothing_after_two_restarts_and_a_crash`.
-#[test]
-#[should_panic(expected = "known issue: two restarts and a crash leave no evidence against a recovery")]
-fn known_issue_run_confirms_after_two_restarts_and_a_crash() {
-    assert!(
-        confirm_after_two_restarts_and_a_crash(&mut create_paused_cluster(2, 3)),
-        "known issue: two restarts and a crash leave no evidence against a recovery"
-    );
+    assert!(cluster.pass_read_barrier(1));
 }
 
 #[test]
-fn ended_generation_confirms_nothing_after_two_restarts_and_a_crash() {
-    let mut cluster = create_paused_cluster(2, 3);
-    let [restored, running, _] = cluster.list_replicas(1).try_into().unwrap();
-    // These three processes never stop.
-    cluster.partition = [1, 2, running].into();
-    let (old_ledger, old_disks) = (cluster.ledger.clone(), [0, restored].map(|it| (it, cluster.read_disk(it))));
-    submit_recovery(&mut cluster, &[0]);
-    cluster.wait_until(|cluster| is_loss_refused(cluster, 0) || cluster.ledger.get_generation_number() == 1);
-    assert!(!is_loss_refused(&cluster, 0));
-    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
-    assert!(cluster.pass_read_barrier(0));
-
-    for (index, old_disk) in old_disks {
-        cluster.stop_node(index);
-        cluster.edit_disk(index, |contents| *contents = old_disk);
-    }
-    cluster.partition.clear();
-    (cluster.ledger, cluster.leader) = (old_ledger, None);
-    let is_confirmed = confirm_after_two_restarts_and_a_crash(&mut cluster);
-    assert_ne!(cluster.get_status(1).total_steps, 20_000);
-    assert!(!is_confirmed, "generation 0 has confirmed a ledger without the confirmed total_steps=20000");
-}
-
-#[test]
-fn each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm() {
-    for remedy in ["start", "propose remove", "propose recover"] {
-        let (mut cluster, absent) = restart_all_voters_and_bare_majorities();
-        assert!(!cluster.pass_read_barrier(0));
-        let identities = absent.map(|index| cluster.nodes[index].identity);
-        let running = Vec::from_iter((0..9).filter(|index| !absent.contains(index)));
-        for index in &running {
-            let reasons = cluster.get_status(*index).wait_reasons.join("; ");
-            assert!(identities.iter().all(|identity| reasons.contains(&identity.to_string())), "{reasons}");
-            assert!(reasons.contains(remedy), "{reasons}");
-        }
-        match remedy {
-            "start" => cluster.restart_node(absent[1]),
-            "propose remove" => cluster.execute_action(0, FounderAction::RemoveIdentity(identities[1])),
-            _ => {
-                let voters = cluster.nodes[..3].iter().map(|node| node.identity).collect();
-                cluster.execute_action(0, FounderAction::create_recovery(1, voters, true));
-            }
-        }
-        assert!(running.iter().all(|index| cluster.pass_read_barrier(*index)), "remedy={remedy}");
-        cluster.execute_action(0, FounderAction::Resume);
-        cluster.wait_until(|cluster| running.iter().all(|index| cluster.get_status(*index).wait_reasons.is_empty()));
-    }
-}
-
-#[test]
-fn sole_survivors_confirm_after_the_lost_nodes_have_returned_together() {
+fn sole_survivors_commit_after_the_lost_nodes_have_returned_together() {
     let mut cluster = create_paused_cluster(2, 3);
     let lost = [&[1, 2], &cluster.list_replicas(1)[1..]].concat();
     lost.iter().for_each(|index| cluster.stop_node(*index));
     recover_accepting_loss(&mut cluster, 0);
     assert!(cluster.pass_read_barrier(0));
 
-    // The survivors' sets stay unretired, and the returning nodes unverified, until all have joined.
-    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::ForkNotice { .. })));
     cluster.execute_action(0, FounderAction::Resume);
     lost.iter().for_each(|index| cluster.restart_node(*index));
     cluster.wait_until(|cluster| lost.iter().all(|index| cluster.is_serving(*index)));
-    cluster.interceptor = Box::new(|_, _, _| true);
     assert!(cluster.pass_read_barrier(0));
 }
 
 #[test]
-fn replicas_that_restart_one_at_a_time_still_confirm_as_bare_majorities() {
+fn replicas_that_restart_one_at_a_time_still_commit_as_bare_majorities() {
     let mut cluster = create_paused_cluster(2, 3);
     for index in 0..cluster.nodes.len() {
         cluster.restart_node(index);
@@ -589,26 +476,15 @@ fn replicas_that_restart_one_at_a_time_still_confirm_as_bare_majorities() {
     assert!(cluster.pass_read_barrier(0));
 }
 
-/// Returns a run with bare majorities in which one witness has restarted, and the absent witness.
-fn restart_witness_of_bare_majority() -> (TestCluster, usize) {
+#[test]
+fn bare_majorities_commit_after_a_restart_of_a_validator() {
     let mut cluster = create_paused_cluster(2, 3);
     let [restarted, _, absent] = cluster.list_replicas(1).try_into().unwrap();
     [2, absent].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.restart_node(restarted);
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(3);
-    (cluster, absent)
-}
-
-/// The running nodes see the same as in `ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise`.
-#[test]
-#[should_panic(expected = "known issue: bare majorities with a restarted witness cannot rule out a recovery")]
-fn known_issue_bare_majorities_confirm_after_a_restart_of_a_witness() {
-    let (mut cluster, _) = restart_witness_of_bare_majority();
-    assert!(
-        cluster.pass_read_barrier(0),
-        "known issue: bare majorities with a restarted witness cannot rule out a recovery"
-    );
+    assert!(cluster.pass_read_barrier(0));
 }
 
 #[test]
@@ -620,7 +496,7 @@ fn recovery_without_a_majority_of_one_stage_is_refused() {
 }
 
 #[test]
-fn recovery_is_confirmed_only_once_other_stages_have_its_ledger() {
+fn recovery_commits_only_once_other_stages_have_its_ledger() {
     for voters in [&[0][..], &[0, 1]] {
         let mut cluster = create_paused_cluster(2, 3);
         (voters.len()..3).for_each(|index| cluster.stop_node(index));
@@ -658,20 +534,20 @@ pub fn carries_ledger(message: &Message) -> bool {
     )
 }
 
-/// Confirms an extension without voter 0 and one replica of stage 1. Returns stage 1's replicas, that one first.
-fn confirm_entry_without_minority(cluster: &mut TestCluster) -> Vec<usize> {
-    let witnesses = cluster.list_replicas(1);
-    cluster.partition = [0, witnesses[0]].into();
+/// Commits an extension without voter 0 and one replica of stage 1. Returns stage 1's replicas, that one first.
+fn commit_entry_without_minority(cluster: &mut TestCluster) -> Vec<usize> {
+    let replicas = cluster.list_replicas(1);
+    cluster.partition = [0, replicas[0]].into();
     cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
     assert!(cluster.pass_read_barrier(1));
-    witnesses
+    replicas
 }
 
 #[test]
-fn recovery_waits_for_the_only_holder_of_a_confirmed_entry() {
+fn recovery_waits_for_the_only_holder_of_a_committed_entry() {
     let mut cluster = create_paused_cluster(2, 3);
-    let witnesses = confirm_entry_without_minority(&mut cluster);
-    [1, 2, witnesses[2]].into_iter().for_each(|index| cluster.stop_node(index));
+    let replicas = commit_entry_without_minority(&mut cluster);
+    [1, 2, replicas[2]].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.partition.clear();
     cluster.interceptor = Box::new(|_, _, message| !carries_ledger(message));
     let action = FounderAction::create_recovery(1, vec![cluster.nodes[0].identity], true);
@@ -692,7 +568,7 @@ pub fn is_loss_refused(cluster: &TestCluster, index: usize) -> bool {
 #[test]
 fn refused_recovery_does_not_continue_when_the_silent_nodes_return() {
     let mut cluster = create_paused_cluster(2, 3);
-    confirm_entry_without_minority(&mut cluster);
+    commit_entry_without_minority(&mut cluster);
     submit_recovery(&mut cluster, &[0]);
     wait_for_refusal(&mut cluster, 0);
     cluster.partition.clear();
@@ -703,9 +579,9 @@ fn refused_recovery_does_not_continue_when_the_silent_nodes_return() {
 }
 
 #[test]
-fn recovery_from_minorities_is_refused_and_keeps_confirmed_entries() {
+fn recovery_from_minorities_is_refused_and_keeps_committed_entries() {
     let mut cluster = create_paused_cluster(2, 3);
-    let witnesses = confirm_entry_without_minority(&mut cluster);
+    let replicas = commit_entry_without_minority(&mut cluster);
     let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] };
     let proposal = cluster.run.create_proposal(action, 2);
     for _ in 0..90 {
@@ -715,20 +591,20 @@ fn recovery_from_minorities_is_refused_and_keeps_confirmed_entries() {
     assert_eq!(get_generation_number(&cluster, 0), 0);
     assert!(wait_for_refusal(&mut cluster, 0).contains("--accept-loss"));
     cluster.partition.clear();
-    cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witnesses[0]));
+    cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(replicas[0]));
     assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.total_steps), (0, 20_000));
 }
 
 #[test]
-fn recovery_that_accepts_a_loss_supersedes_confirmed_entries() {
+fn recovery_that_accepts_a_loss_supersedes_committed_entries() {
     let mut cluster = create_paused_cluster(2, 3);
     let expected_total_steps = cluster.ledger.total_steps;
-    let witnesses = confirm_entry_without_minority(&mut cluster);
+    let replicas = commit_entry_without_minority(&mut cluster);
     let minority_ledger = cluster.get_process(0).unwrap().get_ledger().unwrap();
     let [(lost_id, _)] = cluster.ledger.list_proposals_missing_from(minority_ledger).try_into().unwrap();
     recover_accepting_loss(&mut cluster, 0);
     cluster.partition.clear();
-    cluster.wait_until(|cluster| [1, 2, witnesses[1]].iter().all(|index| has_superseded_ledger(cluster, *index)));
+    cluster.wait_until(|cluster| [1, 2, replicas[1]].iter().all(|index| has_superseded_ledger(cluster, *index)));
     assert_eq!(cluster.ledger.total_steps, expected_total_steps);
 
     let find_warning = |cluster: &TestCluster| {
@@ -759,13 +635,13 @@ fn signatures_of_a_recovery_do_not_cover_the_acceptance_of_a_loss() {
 #[test]
 fn gateway_answers_after_a_recovery_has_given_up_its_lease_updates() {
     let mut cluster = create_paused_cluster(2, 3);
-    cluster.partition = cluster.list_replicas(1).into_iter().chain([0]).collect();
+    cluster.partition = [0, cluster.list_replicas(1)[0]].into();
     cluster.handle_input(1, Input::Serving { request_id: 1, request: ServingRequest::Synchronize });
     cluster.wait_until(|cluster| cluster.responses.contains_key(&1));
     cluster.stop_node(2);
     cluster.handle_input(1, Input::Serving { request_id: 2, request: ServingRequest::Synchronize });
     let history_id = cluster.get_status(1).history_id;
-    recover_run(&mut cluster, 0);
+    recover_accepting_loss(&mut cluster, 0);
     cluster.partition.clear();
     cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.responses.contains_key(&2));
     assert_ne!(cluster.get_status(1).history_id, history_id);

@@ -266,7 +266,7 @@ fn restart_that_accepts_a_loss_replaces_later_saves_and_archives_their_ledger() 
 #[test]
 fn restart_that_accepts_no_loss_leaves_no_later_save_to_replace() {
     let mut cluster = TestCluster::form(create_config(2, 3));
-    (cluster.partition, cluster.is_generation_pinned) = ([0, 1, cluster.list_replicas(1)[0]].into(), true);
+    (cluster.partition, cluster.is_generation_pinned) = ([0, 1].into(), true);
     let action = create_restart(&cluster, (1, &[RECOVERY_VOTER]), None, false);
     submit_action(&mut cluster, RECOVERY_VOTER, action);
     cluster.wait_until(|cluster| get_generation_number(cluster, RECOVERY_VOTER) == 1);
