@@ -200,7 +200,10 @@ fn plain_nodes_of_a_crashed_cluster_continue_after_the_founders_have_signed_the_
         assert_eq!(workspace.wait_for_available_replica(directory)["saved_step"], saved_step);
         wait_until("the deletion of the Raft log", || !workspace.get_path(directory).join("consensus").exists());
     }
-    assert_same_accounts(&workspace.query_json("usage", "cluster").unwrap(), &workspace.read_json("expected/usage.json"));
+    assert_same_accounts(
+        &workspace.query_json("usage", "cluster").unwrap(),
+        &workspace.read_json("expected/usage.json"),
+    );
     workspace.run_successfully("propose resume --data-dir cluster");
 }
 

@@ -334,7 +334,7 @@ fn previous_generation_commits_nothing_once_a_recovery_has_finished() {
 
         cluster.restart_node(0);
         cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
-        assert!(has_superseded_ledger(&cluster, 1) && !has_superseded_ledger(&cluster, 0));
+        assert!(!has_superseded_ledger(&cluster, 1) && !has_superseded_ledger(&cluster, 0));
         assert!(cluster.pass_read_barrier(1));
     }
 }

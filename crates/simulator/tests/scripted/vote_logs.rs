@@ -12,7 +12,7 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::TestCluster;
 
-use super::recovery::create_paused_cluster;
+use super::recovery::{create_paused_cluster, submit_recovery};
 
 const EXTENDED_STEP_COUNT: u64 = 20_000;
 
@@ -65,9 +65,13 @@ fn restarted_validators_commit_the_entry_that_only_a_stopped_one_has_reported() 
 #[test]
 fn recovery_without_a_loss_includes_the_entry_that_only_silent_validators_have_committed() {
     let mut cluster = create_paused_cluster(2, 3);
-    let committers = [0, 1, cluster.list_replicas(1)[0]];
+    let committers = [0, 1];
     commit_on_stopped_validators(&mut cluster, &committers);
-    cluster.execute_action(2, FounderAction::create_recovery(1, vec![cluster.nodes[2].identity], false));
+    // The others are a quorum, and would commit the entry themselves.
+    cluster.is_consensus_stopped = true;
+    submit_recovery(&mut cluster, &[2]);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.is_consensus_stopped = false;
     assert!(is_extended(&cluster, 2));
     committers.iter().for_each(|index| cluster.restart_node(*index));
     cluster.wait_until(|cluster| (0..6).all(|index| cluster.is_serving(index)));
