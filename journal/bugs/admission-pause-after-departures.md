@@ -1,4 +1,4 @@
-# Admission pauses for 10 minutes after many voters have left (open)
+# Admission pauses for 10 minutes after many voters have left
 
 **Found by:** It was a documented limit of 61933e7.
 
@@ -26,3 +26,7 @@ No notice helps after evictions, which only the coordinator attests, or after ha
 
 **Test:** `departures::known_issue_joiner_is_admitted_after_most_voters_have_left` and
 `known_issue_joiner_is_admitted_after_a_voter_and_half_of_the_witnesses_have_left`, which are expected to fail.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+A leaver ratifies the next committee before it exits.
+The test is `departures::joiner_is_admitted_after_most_voters_have_left`.

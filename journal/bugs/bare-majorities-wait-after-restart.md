@@ -1,4 +1,4 @@
-# Bare majorities wait after a restart of every node (open)
+# Bare majorities wait after a restart of every node
 
 **Found by** the project itself ([the restart rule](../../docs/consensus.md#the-restart-rule)).
 
@@ -20,3 +20,7 @@ counterexample `bare_majorities_with_old_disks_do_not_resume_without_a_confirmed
 **Independent check.** Another model compared the argument with `control/witnesses.rs`, ran both tests, and found it sound. Resuming needs a weaker bound, such
 as one stage without an old disk, and the resumed run would still [confirm nothing](ended-generation-confirms-after-disk-loss.md). The expected failure fails
 for the stated reason. Its consensus is scripted, so it asserts only that this wait reason ends, and not that a step is saved.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+A majority of each stage is a quorum, and the bound on old disks is now `f` validators.
+The test is `restarts::bare_majorities_resume_after_a_restart_of_every_node`.

@@ -26,3 +26,7 @@ Dropping the quorum of all voters leaves the second symptom. Distrusting only em
 **Test.** In `simulator/tests/scripted/recovery.rs`, `ended_generation_confirms_nothing_with_a_disk_that_has_lost_its_promise`,
 `recovery_without_a_majority_of_one_stage_warns` and `replicas_that_restart_one_at_a_time_still_confirm_as_bare_majorities`. The cost is
 the expected failure `known_issue_bare_majorities_confirm_after_a_restart_of_a_witness`.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+A recovery that accepts no loss now needs the answers of a quorum, and restarted validators need no verification.
+The test is `recovery::ended_generation_commits_nothing_with_a_disk_that_has_lost_its_promise`.

@@ -14,7 +14,7 @@
 **Not fixed,** and no attempt was made. A higher limit only moves the threshold. It would also let one overloaded or dishonest lead delay its stage's failover for that long,
 because a stage shares its lead's margin.
 
-**Test.** `control_timing::known_issue_delay_above_the_largest_margin_causes_no_false_failure` in the simulator's scripted tests is expected to fail.
+**Test.** `control_timing::delay_above_the_largest_margin_causes_no_false_failure` was an expected failure. With Tendermint it passes, but only because nothing commits at that delay.
 
 The other waits that were reported with this one are a [distant learner's promotion](distant-learner-without-reason.md), the
 [quarantines of the rehearsal](../quarantine.md#long-steps), and two recoveries of 23 and 28 s that [fit the 30 s quarantine](../promise-check.md) and were not traced.

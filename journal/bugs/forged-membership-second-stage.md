@@ -1,4 +1,4 @@
-# A lying coordinator with a partition can give an identity a second stage (open)
+# A lying coordinator with a partition can give an identity a second stage
 
 **Found by** the project itself ([certificates.md](../certificates.md)). It needs a modified voter, and control of the network or a second modified voter.
 
@@ -12,3 +12,7 @@ controls the wait, unlike the restart. Shrinking only once a strict quorum of vo
 and half of the witnesses are lost, since replacing them needs admission.
 
 **Test.** In `equivocation`, `known_issue_forged_membership_and_a_restart_give_no_second_stage` and `known_issue_lasting_forged_membership_gives_no_second_stage`.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+A stage needs a ratification by more than two thirds of the last ratified committee.
+The test is `equivocation::forged_membership_gives_no_stage_even_after_a_restart_or_ten_minutes`.

@@ -16,3 +16,7 @@
 - **Test:** `removal_of_evicted_majorities_lets_the_survivors_confirm` in `simulator/tests/scripted/confirmation.rs`.
   The expected failure `known_issue_survivors_of_an_evicted_majority_confirm_without_the_founders` shows the wait, and
   `restarts::evicted_majority_and_one_old_disk_restart_without_the_entries_of_the_survivors` the restart that requires it.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+The committee follows the evictions.
+The test is `validators::survivors_of_an_evicted_majority_commit_without_the_founders`.

@@ -1,4 +1,4 @@
-# All voters and bare majorities confirm nothing after a restart of every node (open)
+# All voters and bare majorities confirm nothing after a restart of every node
 
 **Found by** independent testing of e41ee72 (recovery).
 
@@ -21,3 +21,7 @@ remedy that needs no recovery. It now names the absent replicas by stage. Starti
 **Test.** In `simulator/tests/scripted/recovery.rs`, `each_remedy_in_the_status_lets_restarted_voters_and_bare_majorities_confirm`, the expected
 failure `known_issue_all_voters_and_bare_majorities_confirm_after_a_restart_of_every_node`, and its counterexample
 `ended_generation_confirms_nothing_with_all_voters_and_one_old_disk_a_stage`.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+A recovery that accepts no loss needs the answers of a quorum, so restarted validators need not rule one out.
+The test is `recovery::all_voters_and_bare_majorities_commit_after_a_restart_of_every_node`.

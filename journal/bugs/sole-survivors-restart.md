@@ -1,4 +1,4 @@
-# A restart of the sole survivors stops a recovered run (open)
+# A restart of the sole survivors stops a recovered run
 
 **Found by:** Independent testing of the recovery fixes.
 
@@ -26,3 +26,7 @@ later entries, joins included, still leave the same disks.
 `known_issue_sole_survivors_resume_after_a_restart_of_every_node`, its counterexample
 `sole_survivors_with_old_disks_do_not_resume_without_a_confirmed_entry`, and
 `restarted_sole_survivors_advise_the_recovery_that_resumes_them`.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+The survivors are the committee, and resume from their vote logs.
+The test is `restarts::sole_survivors_resume_after_a_restart_of_every_node`.

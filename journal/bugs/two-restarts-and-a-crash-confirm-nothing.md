@@ -1,4 +1,4 @@
-# Two restarts and a crash leave a run that confirms nothing (open)
+# Two restarts and a crash leave a run that confirms nothing
 
 **Found by** the cluster test `devices::mixed_cluster_trains_rotates_survives_a_kill_and_serves`, which passes at 0.3.0.
 
@@ -31,3 +31,7 @@ weaker promise.
 **A later timeout.** At a load average of about 500 on 32 cores, the cluster test once exceeded its 240 s limit. All 60
 steps were saved and confirmed after about 135 s on the software GPU driver, and `local` had not yet printed its
 validation. In a rerun, the validation took 17 s after 21 s of training, which fits slowness alone. The test is unchanged.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+A recovery that accepts no loss needs the answers of a quorum, so restarted validators need not rule one out.
+The test is `recovery::run_commits_after_two_restarts_and_a_crash`.

@@ -1,4 +1,4 @@
-# One member of stage 0 can forge the ledger (open)
+# One member of stage 0 can forge the ledger
 
 **Found by** the project itself ([ledger-authentication.md](../ledger-authentication.md)). It needs a modified node.
 
@@ -16,3 +16,7 @@ three voters. A fix needs Byzantine consensus and at least four voters. Refusing
 | Bound an announced term | It announces the bound, again after each election |
 
 **Test.** `relaying::known_issue_one_voter_cannot_forge_an_entry`.
+
+**Fixed** by [the switch to Tendermint](../ratifications.md), which replaced the tests above.
+Every entry and snapshot needs the precommits of a quorum.
+The test is `relaying::all_voters_of_stage_0_cannot_forge_an_entry`.

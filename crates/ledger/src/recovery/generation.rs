@@ -11,7 +11,7 @@ use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, extend_history};
 
 /// A generation's first ledger index and consensus term are its number times this.
 const GENERATION_SPAN: u64 = 1 << 40;
-/// The lost voters may have committed entries that no witness saw. Skipping this many attempts and rounds ensures
+/// The lost voters may have committed entries that no survivor has. Skipping this many attempts and rounds ensures
 /// that no number has two meanings.
 const SKIPPED_NUMBER_COUNT: u64 = 100;
 /// The same for epochs. It is larger, because a partitioned majority may keep rotating.
