@@ -77,6 +77,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [One protocol version](one-protocol-version.md), and [the order of its steps](pending-rule-changes.md)
 - [Election timing](consensus-elections.md)
 - [Tendermint, or signatures on top of Raft](bft-engine.md)
+- [The switch to Tendermint: storage, catch-up, restarts and upgrades](tendermint-switch.md)
 - [One committee instead of five quorum protocols](ratifications.md)
 - [Failover on long links](failover.md)
 - [Training across a lasting partial partition](reachability.md)

@@ -5,7 +5,7 @@ driver with a quorum `q` that a majority of each of four stages meets. The fallb
 Raft for ordering and let nothing take effect without `q` signatures.
 
 **Decision: use the engine.** At 80 validators it takes 3% of a core, and an isolated commit takes about one round trip
-more than Raft's. The node does not use it yet.
+more than Raft's. [tendermint-switch.md](tendermint-switch.md) describes its integration.
 
 ## Measurements
 
@@ -63,7 +63,7 @@ the budget of one round trip for a first token. And the proposer sends each bloc
 | --- | --- | --- |
 | [Evidence](command-evidence.md) | It travels in the proposal, and the header has its digest | Without that digest, a proposer could make one block valid for some validators only |
 | Private commands | Other nodes get a digest. The hash covers whether a command is private | A flag outside the hash would let a relay hide a public command |
-| Snapshots | Each header has the digest of the state before its block | The state after it, for which the proposer would have to copy the ledger |
+| Snapshots | Each header has the digest of the state after its block | The state before it, which was the first design: see [the switch](tendermint-switch.md) |
 | The coordinator's decisions | `propose_commands` adds them to the node's own block only | The pool, through which any validator could abort attempts |
 | Evictions of reachable peers | A validator may object to a new block, but not to one that a quorum has prevoted | Objections to both, because a locked block could then never commit |
 | A read barrier | The signed height reports of catch-up, which now also say whether the validator has precommitted | Heights alone: a block that only one node has committed is missed. Planted, this fails seed 0 |
@@ -88,20 +88,3 @@ plants these through the committee, the log and the validity hook, not in the en
 | The walk missed distant validators, also without its limit of three hops | 7 of 15,000 seeds | Every receiver forwards the query at its next retry |
 | A crash lost the block that announced a committee | Seed 817 | That block is synced |
 | A proposer could censor a node whose oldest command was not its own | Review | The oldest local command is broadcast |
-
-## Integration plan
-
-1. Implement `Application` on the ledger: evidence and duplicates in `check_command`, the four stages in `get_committee`.
-   Derive `chain_id` from the run and its generation, so that a signed restart invalidates older votes.
-2. Own one `Engine` in `protocol`, with the proposer as coordinator. The node and the simulator execute its `Outputs`,
-   and the simulator's model of Raft goes. Snapshots store the `ChainTip`; a halt is stored too.
-3. Send segments to followers through the relay tree, merged where latency allows. Send proposals through it as well.
-4. Use the read barrier for balances and revocations, ratifications in the gate, and private commands for accounts.
-5. Migrate the stopped ledger into a genesis state. Delete `crates/consensus`, witnesses, confirmations, pledges and fork
-   surveys. Then measure training and the first token on real processes.
-
-## The unfinished switch
-
-[tendermint-switch.patch](patches/tendermint-switch.patch) runs the engine inside the protocol, on the `base-commit` that it names.
-Runs save steps on it, and bare majorities train after a restart of everything. Without recoveries, 177 of 180 seeds pass, and 291
-of 393 selected scripted tests. It has no snapshots, migration or signed restart, so it is not merged.

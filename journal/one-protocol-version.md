@@ -17,9 +17,7 @@ rules. Nodes store snapshots at different indices, so one history can give diffe
 
 - The `migration` crate converts a node's logs in memory. The node replaces `ledger.log` atomically, as at every start.
 - A replay that visibly drops a save, a lease command or a proposal is refused, and names the remedy.
-- The first coordinator commits its state in `AdoptState` chunks, before any other command. A chunk is refused if another
-  entry was committed after its state.
-- Consensus starts from the node's migrated ledger, skips the entries that it contains, and compacts after the adoption.
+- The nodes adopt one node's state through a [signed restart](tendermint-switch.md#upgrades). Under Raft, the first coordinator committed it in chunks.
 - The golden file no longer pins messages, because no release receives those of another.
 
 ## What failed
@@ -38,7 +36,6 @@ rules. Nodes store snapshots at different indices, so one history can give diffe
 
 ## Known limits
 
-- The conversion invalidates stored endorsements, so a non-voter cannot relay its ledger before the adoption.
 - Account entries of 0.1.0 that only `raft.log` holds are replayed after the names are sealed, and may be refused.
 - A pause by a divergence and the expiry of checkpoints follow the new criteria during a replay, which usually has at most 256 entries.
 - 0.3.0 recorded only the sum of its skipped batches, so only its last skip can be assigned to a checkpoint.

@@ -23,16 +23,8 @@ it. The options below were reasoned, not measured.
 returns. Its saved version then replaces the later one as soon as every stage can save, unless the founders have signed
 a higher generation first. Two recoveries of one generation always need the founders, even if no user saw one of them.
 
-**What remains of Raft.** The `recovery` modules use it in three places:
-
-| Call | With Tendermint |
-| --- | --- |
-| `Ledger::rules_out_later_entries` | More than `n - q + f` validators have promised |
-| `Ledger::reset_witness_sets` | The committee of the new generation |
-| `is_generation_suspended`, which stops reports and confirmations | Stops votes |
-
-Fork surveys remain only for the unconfirmed entries that Raft loses within one generation. The first voter is trusted
-to include the entries after the signed ledger; with commit certificates, each follower can check that.
+**With Tendermint.** A restart also starts a new chain: see [the switch](tendermint-switch.md). The first voter is trusted to include
+the entries after the signed ledger.
 
 **Tests.** `signed_restarts::*`, `recovery::*` and `forks::*` in the scripted tests; `forks::*` and `lost_deposits::*`
 on real processes; and `simulate --recovery-crashes`, whose founders query, name a ledger and supersede a crashed restart.

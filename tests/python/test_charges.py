@@ -106,6 +106,7 @@ def test_reused_idempotency_key_gives_no_other_free_answer(cluster: LocalCluster
 def test_retry_at_another_gateway_and_step_is_free(cluster: LocalCluster, gateways: list[Node]) -> None:
     account = create_account(cluster, "late", 1000)
     first = complete_prompt(account.create_client(gateways[0]), 2, "key", n=2)
+    account.wait_for_settlement()
     wait_for_later_step(cluster, cluster.fetch_overview()["saved_step"])
     assert complete_prompt(account.create_client(gateways[1]), 2, "key", n=2).step > first.step
     assert account.wait_for_settlement() == first.usage.total_tokens

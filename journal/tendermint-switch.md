@@ -1,0 +1,49 @@
+# The switch to Tendermint: storage, catch-up, restarts and upgrades
+
+## Problem
+
+[The engine](bft-engine.md) orders blocks. A node also needs durable votes, a way to verify a ledger that it has not replayed, a
+restart after the loss of a quorum, and a path from the Raft logs of four releases. [ratifications.md](ratifications.md) covers the
+control plane, and [consensus.md](../docs/consensus.md) the result.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Which state a header names | The state after its block. One certificate then proves a ledger. Validators apply a proposal to a second copy of the ledger, which is cloned again only when another block is decided | The state before it. A snapshot then needs the next block, which a stalled chain does not have, or the previous ledger |
+| When a committee changes | With the block that changes the ledger | One block later, with stored handover blocks: a second chain to store, relay and bound |
+| Block store | None. A validator that is behind uses the followers' feed, and its engine skips to the tip | Stored blocks, which duplicate `ledger.log` |
+| Followers | The relay tree, with batches that end at a change of committee and carry one certificate | An engine on every node: all followers would poll all validators |
+| Trust in a snapshot | Its ratifications, and signatures of more than `max(f, n/3)` validators of the last committee that the node knows | Its own committee alone, which anybody can invent |
+| Votes | `votes.log`, written by its own thread and replaced after 1 MiB. A decision waits until the node's own precommit is synced | Records in `ledger.log`, whose syncs would put votes behind snapshots |
+| Conflicting certificates | The node writes `halt.log` and stays halted across restarts | |
+| Chain ID | The run, the generation and the digest of the restart's seal. Heights continue | Run and generation alone: two rival restarts of one generation would share votes |
+| A restart without a loss | It also applies the block on which a validator is locked, which may have committed on a lost node | Committed entries only |
+
+## Upgrades
+
+An upgrade is a signed restart. Each node converts its stored ledger and waits. The founders sign `propose upgrade`, which `local`
+does itself, and the first voter seals the newest converted ledger. Every node then has the same state, however its replay went, so
+the chunked adoption was deleted. It needs a running majority of every stage, which holds every confirmed entry. Entries that only
+`raft.log` holds were never confirmed and are not read.
+
+Rejected: an upgrade without the founders. The new committee would have to form from ledgers without certificates, by a second protocol.
+
+## Measurements
+
+NUMBERS
+
+## Known limits
+
+- A validator that crashes stays in the committee until its eviction. A script replaced members of a 4x3 run every 6 s and killed
+  a third of them. After 15 replacements, 11 of 17 validators ran and the quorum was 12, so the ledger stopped. Raft needed only stage 0.
+- The first voter is trusted with a restart's first ledger. Before an upgrade, ledgers have no certificate, so it trusts those of
+  the former voters and of the vetted member that the founders name.
+- More than a third of a former committee can mislead a node that knows only that committee.
+- A retry at another gateway gets a 429 until the first attempt's charge has committed and arrived there, which now takes longer.
+
+## Remaining work
+
+- Send proposals through the relay tree. The proposer sends each block to every validator.
+- Run `upgrades::*` against a binary of 0.4.0. Its stored clusters are tested, but not its running processes.
+- Measure committees above 16 validators on real processes.
