@@ -45,5 +45,4 @@ NUMBERS
 ## Remaining work
 
 - Send proposals through the relay tree. The proposer sends each block to every validator.
-- Run `upgrades::*` against a binary of 0.4.0. Its stored clusters are tested, but not its running processes.
 - Measure committees above 16 validators on real processes.
