@@ -51,8 +51,8 @@ pub(super) struct Schedule {
     missing_input_time: Option<Instant>,
     /// The next rotation is due one interval after this.
     rotation_origin: Instant,
-    /// Whether `rotation_origin` accounts for the start of the epoch in the ledger.
-    has_epoch_start: bool,
+    /// Whether the epoch has started under this coordinator, so that `rotation_origin` accounts for it.
+    has_seen_epoch_start: bool,
     rotation_interval: Duration,
 }
 
@@ -70,7 +70,7 @@ impl Schedule {
             is_recovering: false,
             missing_input_time: None,
             rotation_origin: last_rotation_time,
-            has_epoch_start: false,
+            has_seen_epoch_start: false,
             rotation_interval: ledger.rotation_interval,
         }
     }
@@ -116,10 +116,11 @@ impl Schedule {
         let (Context { ledger, now, .. }, unix_time) = (context, context.environment.get_ledger_time());
         let Some(start_time) = ledger.get_epoch_start() else {
             let is_recordable = ledger.saved.is_some() && context.environment.block_time.is_some();
-            self.has_epoch_start = true;
+            self.has_seen_epoch_start = true;
             return is_recordable.then_some(Command::SetEpochStart { unix_seconds: unix_time.as_secs() });
         };
-        if !std::mem::replace(&mut self.has_epoch_start, true) {
+        // Repeated, because the time of the first blocks after a restart is still that of the stop.
+        if !self.has_seen_epoch_start {
             let origin = now.checked_sub(unix_time.saturating_sub(start_time));
             self.rotation_origin = self.rotation_origin.min(origin.unwrap_or(*now));
         }
