@@ -12,7 +12,7 @@ use crate::{ChainPoint, Command, Committee, Digest, Error, NodeId, Signer, VoteK
 pub struct Header {
     pub height: u64,
     pub parent_digest: Digest,
-    /// The median clock of a quorum that precommitted the parent, and at least the parent's time.
+    /// The median clock of a quorum that precommitted the parent.
     pub unix_time_ms: u64,
     /// The application's state after this block, so the block's certificate also authenticates a snapshot.
     pub state_digest: Digest,
@@ -208,10 +208,11 @@ impl ChainTip {
         self.compute_next_time(self.last_commit.as_ref().map(|(_, certificate)| certificate))
     }
 
-    /// Returns the time of the next block, given a `certificate` for this tip.
+    /// Returns the time of the next block, given a `certificate` for this tip. It is not monotonic: a time from clocks
+    /// that were ahead would otherwise outlast their correction, and make every proposal appear expired.
     pub(crate) fn compute_next_time(&self, certificate: Option<&VoteSet>) -> u64 {
         let mut times: Vec<_> = certificate.iter().flat_map(|set| &set.votes).map(|vote| vote.unix_time_ms).collect();
         times.sort_unstable();
-        times.get(times.len() / 2).map_or(self.unix_time_ms, |median| self.unix_time_ms.max(*median))
+        times.get(times.len() / 2).map_or(self.unix_time_ms, |median| *median)
     }
 }

@@ -51,8 +51,9 @@ impl<A: Application> Engine<A> {
             let signers =
                 segment.certificate.votes.iter().map(|it| committee.get_validators()[usize::from(it.validator_index)]);
             let present_count = signers.filter(|signer| self.tip.committee.find_index(*signer).is_some()).count();
-            if contested.is_some_and(|block| self.tip.unix_time_ms - block.unix_time_ms > DEPARTED_VALIDATOR_TRUST_MS)
-                && present_count <= self.tip.committee.get_fault_tolerance()
+            if contested.is_some_and(|block| {
+                self.tip.unix_time_ms.saturating_sub(block.unix_time_ms) > DEPARTED_VALIDATOR_TRUST_MS
+            }) && present_count <= self.tip.committee.get_fault_tolerance()
             {
                 return Ok(());
             }
