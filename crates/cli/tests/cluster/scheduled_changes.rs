@@ -149,7 +149,7 @@ fn chat_template_changes_by_itself_and_with_a_dataset() {
     let record =
         serde_json::json!({"messages": [{"role": "user", "content": "a"}, {"role": "assistant", "content": "gh"}]});
     workspace.write_file("chat.jsonl", &format!("{record}\n").repeat(2000));
-    for (name, separator) in [("first", "c"), ("second", "f"), ("invalid", "{{ raise_exception('refused') }}")] {
+    for (name, separator) in [("first", "bc"), ("second", "bcdef"), ("invalid", "{{ raise_exception('refused') }}")] {
         let template = format!("{{% for message in messages %}}{{{{ message.content }}}}{separator}{{% endfor %}}");
         workspace.write_file(&format!("{name}.jinja"), &template);
     }
