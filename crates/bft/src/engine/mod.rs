@@ -228,7 +228,9 @@ impl<A: Application> Engine<A> {
     fn advance_state(&mut self) {
         loop {
             self.update_catch_up();
-            if let Some(segment) = self.state.as_ref().and_then(HeightState::get_decided_segment) {
+            // A quorum on another history may decide this height. Catch-up then reveals the fork.
+            let segment = self.state.as_ref().and_then(HeightState::get_decided_segment);
+            if let Some(segment) = segment.filter(|it| it.blocks[0].header.parent_digest == self.tip.digest) {
                 self.commit_segment(segment);
             } else if !self.is_voting() {
                 return;

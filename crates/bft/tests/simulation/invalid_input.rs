@@ -8,7 +8,7 @@ use shapeshift_bft::{
     Submission, VoteKind, VoteSubject,
 };
 
-use crate::harness::adversary::{Mutation, mutate_proposal};
+use crate::harness::adversary::{Mutation, mutate_proposal, sign_votes};
 use crate::harness::application::{TestApplication, TestCommand};
 use crate::harness::cluster::{Cluster, create_committee};
 use crate::harness::signers::Scheme;
@@ -86,6 +86,25 @@ fn proposal_and_vote_with_another_key_are_rejected() {
     );
     for message in [Message::Proposal(proposal), Message::Votes(vote)] {
         assert_eq!(deliver_message(&mut cluster, 0, message), Err(Error::InvalidSignature { height: 1, round: 0 }));
+    }
+}
+
+#[test]
+fn certified_block_of_another_history_is_not_committed() {
+    for is_forked in [false, true] {
+        let mut cluster = create_cluster();
+        let Input::Proposal { mut proposal, .. } = cluster.nodes[0].disk.records[0].input.clone() else {
+            panic!("record 0 is not a proposal")
+        };
+        let (genesis, edited) = (&cluster.genesis, Arc::make_mut(&mut proposal));
+        Arc::make_mut(&mut edited.block).header.parent_digest.0[0] ^= u8::from(is_forked);
+        let proposer = &cluster.nodes[cluster.find_node(genesis.get_proposer(0))];
+        edited.signature = proposer.signer.sign_digest(edited.compute_digest(genesis.chain_id));
+        let votes = cluster.nodes[..3].iter().flat_map(|node| sign_votes(&proposal, false, genesis, &*node.signer));
+        for message in Vec::from_iter(votes).into_iter().chain([Message::Proposal(proposal)]) {
+            assert_eq!(deliver_message(&mut cluster, 0, message), Ok(()));
+        }
+        assert_eq!(cluster.get_engine(4).get_tip().height, u64::from(!is_forked));
     }
 }
 
