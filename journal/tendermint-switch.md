@@ -31,7 +31,20 @@ Rejected: an upgrade without the founders. The new committee would have to form 
 
 ## Measurements
 
-NUMBERS
+Throughput and the time to the first token have not been compared with Raft's on real processes.
+
+| Check, on real processes | Result |
+| --- | --- |
+| Cluster tests without the four for GPUs | 236 of 239 passed. Two failures are the first two bugs below, and one test depended on its random seed |
+| Upgrades of a killed and of a terminated cluster of 0.4.0, and of the stored clusters of every release | Pass |
+
+## Bugs that real processes found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A restart prolonged the epoch | The first blocks after a stop have the time of the stop, and the coordinator read it once | It repeats the comparison until the next epoch |
+| After clocks were set back by 30 days, no proposal committed | The block time was monotonic | It is the plain median |
+| After restores of all disks, three validators exited and the others kept committing | The engine committed a certified block whose parent was on the other history | It checks the parent, and catch-up reveals the fork |
 
 ## Known limits
 
