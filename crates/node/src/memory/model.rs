@@ -350,6 +350,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_gpu_with_spare_memory_gets_two_more_weight_tapes() {
+        for (overlap_steps, step_count) in [(false, 1), (true, 2)] {
+            let mut config = RunConfig::default();
+            (config.training.overlap_steps, config.training.max_steps_in_flight) = (overlap_steps, 2);
+            let model = MemoryModel::new(&config, 0, Processor { thread_count: 4, has_gpu: true, has_bf16: false });
+            let required_bytes = model.estimate_gpu_bytes(ElementType::Bf16) as usize;
+            let counts = [0, 2, 5].map(|factor| step_count * model.count_spare_weight_tapes(factor * required_bytes));
+            assert_eq!(counts, [0, 0, 2]);
+        }
+    }
+
+    #[test]
     fn selected_limits_fit_the_budget_and_grow_with_it() {
         let mut config = RunConfig::default();
         (config.model.stage_count, config.model.width, config.model.vocabulary_size) = (4, 512, 49_152);

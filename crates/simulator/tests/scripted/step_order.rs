@@ -40,3 +40,34 @@ fn finish_the_oldest_step_first_with_memory_for_one_weight_tape_a_step() {
         .count();
     assert!(later_activation_count < 15, "later_activation_count = {later_activation_count}");
 }
+
+/// Returns whether the last stage has sent a gradient of a step of which one activation never arrives.
+fn sends_gradients_before_the_last_activation(stale_microbatch_fraction: Option<f32>) -> bool {
+    let mut config = create_config(2, 3);
+    config.training.batch_tokens = 30 * config.model.sequence_length;
+    let training = &mut config.training;
+    (training.overlap_steps, training.max_steps_in_flight, training.stale_stage_fraction) = (true, 2, 0.5);
+    (training.stale_microbatch_fraction, training.microbatch_sequences) = (stale_microbatch_fraction, 1);
+    let mut cluster = TestCluster::form(config);
+    let (last_index, step) = (cluster.list_replicas(1)[0], cluster.ledger.get_saved_step() + 4);
+    cluster.handle_input(last_index, Input::Links { peers: Default::default(), uplink_bytes_per_second: Some(100) });
+    let counts = Rc::new(RefCell::new([0; 2]));
+    let (shared_counts, mut dropped_index) = (counts.clone(), None);
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        let Message::Step(message) = message else { return true };
+        let StepBody::Tensor { kind, microbatch_index, .. } = message.body else { return true };
+        let is_input = message.tag.position.step == step && recipient == last_index && kind == TensorKind::Activation;
+        let is_dropped = is_input && *dropped_index.get_or_insert(microbatch_index) == microbatch_index;
+        shared_counts.borrow_mut()[0] += usize::from(is_dropped);
+        shared_counts.borrow_mut()[1] += usize::from(message.tag.position.step == step && sender == last_index);
+        !is_dropped
+    });
+    // The second drop is that of a retransmission, which a replica requests after its other passes.
+    cluster.wait_until(|_| counts.borrow()[0] > 1);
+    counts.borrow()[1] > 0
+}
+
+#[test]
+fn hold_no_gradients_at_the_last_stage_of_a_partly_stale_run() {
+    assert_eq!([None, Some(0.9)].map(sends_gradients_before_the_last_activation), [false, true]);
+}
