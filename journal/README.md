@@ -88,6 +88,7 @@ the code of its time; [docs/](../docs) describes the present.
 ## Network
 
 - [Why symmetric links idle](full-links.md)
+- [The slowest replica, and the limit of whole sequences](step-skew.md)
 - [Congestion control and priorities](congestion-control.md)
 - [Why single transfers took seconds](path-windows.md)
 - [Retransmissions on lossy links](double-parity.md)
