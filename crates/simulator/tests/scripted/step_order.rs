@@ -48,6 +48,7 @@ fn sends_gradients_before_the_last_activation(stale_microbatch_fraction: Option<
     let training = &mut config.training;
     (training.overlap_steps, training.max_steps_in_flight, training.stale_stage_fraction) = (true, 2, 0.5);
     (training.stale_microbatch_fraction, training.microbatch_sequences) = (stale_microbatch_fraction, 1);
+    training.max_unsaved_steps = 4;
     let mut cluster = TestCluster::form(config);
     let (last_index, step) = (cluster.list_replicas(1)[0], cluster.ledger.get_saved_step() + 4);
     cluster.handle_input(last_index, Input::Links { peers: Default::default(), uplink_bytes_per_second: Some(100) });

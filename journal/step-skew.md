@@ -1,0 +1,56 @@
+# The slowest replica, and the limit of whole sequences
+
+## Problem
+
+Four stages of the 8B model on 72 three-core machines took 50 s a step, against 35 s of bytes. The scaled rehearsal of 32 stages reached
+70% of its link limit, and 90% is required. I expected the order of sending to matter most. It did not.
+
+## Where the time went
+
+From the events of those machines, and a [trace](patches/step-trace.patch) of every tensor and pass. The passes were emulated.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| A stage waits for its slowest replica | It was 6 to 16 s behind the median in every step | All of the following |
+| That replica uploads its sums too, while the other uplinks are idle | 8 to 13 s from its contribution to the last sum | It signs its sums, and replicas that have sent their contributions broadcast them |
+| Sums wait behind all contributions, and behind the update's jobs | Read in the code: the update overlapped only half of the reduction | Messages go in the order of their stripes, and sums have a job lane |
+| Proofs take a busy replica's GPU | A proof repeats all passes of a step, and each producer owes one in 22 steps. Its jobs started whenever one worker was free | They start only after a gap as long as the last job, run at nice 19, and skip the other matrices' weight gradients |
+| Two weight tapes and three workers limit a slow CPU | A quarter of one stage was 3 to 6 s behind its gradients, with under 1.2 cores busy | Four workers, and four tapes on a card of 16 GB |
+| The last stage holds its gradients until the last activation | A rule for synchronous steps. Stale activations that arrive at the link's rate trigger it | Not in a partly stale run |
+| Estimates of a 100 Mbit/s uplink reach 235 | A token bucket of 20 ms gives 1.98 times the rate in a unit test | After a long delivery has been queued, only long ones raise the estimate |
+| **The host's CPU** | Encoding the gradient took 3.5 s, and 10 s on machines with stolen cores. Their updates ended 7 to 14 s after the last sum, step after step. The row codec added 65 to 200 ms to a pass of 68 | None but packing the directions once a stripe |
+
+The profile of the host's work is flat: 27% products, and no other function above 6%. Only moving the codecs and the rounding to the GPU would cut it much.
+
+MEASURED
+
+## The limit of whole sequences
+
+A microbatch takes 0.6 s a stage there and back: 0.26 s on links, 0.2 s on the GPU, 0.12 s in the codec, less what tapes save, and 0.08 s of
+propagation. That makes 19 s. With the reduction and the update, stage 0 waits 29 s for its next version, and its fresh third must follow that.
+A step of 38 s, which is 90%, therefore allows no queueing on links and GPUs that are both fully used while microbatches flow.
+
+A temporary model had the real size's times, priorities at the uplink, a window of one round trip, first-in first-out downlinks and
+15% of jitter in the passes. It had no faults, proofs or slow machines. Seeds differ by up to 2 points.
+
+| Design, in the model | One replica a stage | Four |
+| --- | --- | --- |
+| As shipped, with an update of 2 s (four replicas: 1 s) | 76% | 70% |
+| Stale share from 78% at stage 0 to none at stage 26, or a convex curve, with the same mean | 79% | 76% |
+| That, and the best of 320 orders of messages and jobs by step, position, direction and stage | 80% | 77% |
+| The convex curve, and unlimited windows and buffers; downlinks four times as fast | 79% | 78%; 80% |
+| The convex curve, and half the window for stale activations | | 71% |
+| No row codec; an update of 0.3 s; recomputation off the critical path; all three | 81%; 80%; 79%; 84% | |
+| **Two slices a sequence; four** | **87%; 86%** | |
+
+- Gradients first, the order of positions, no preemption and pacing at stage 0 each lost up to 7 points or tied. Pairing senders with receivers
+  can gain at most what faster downlinks do, which is 4.
+- Routes that mix two or four replicas lost 4 and 7 points against aligned ones.
+- Slices need attention over a prefix of keys in both passes and on every device, and checks of a slice with its predecessors. The row codec's
+  factor would also have to be shared, or it costs 0.3 bits a value for each further slice. They were not built.
+
+## Rejected without a run
+
+- **Proofs spread over more steps.** A dispute needs the step's record on a majority, and a large stage keeps one closed step.
+- **Sketches during the step.** A producer that knows the seed can hide an error from it.
+- **Dropping the last microbatches of a late replica** would make the batch depend on timing.
