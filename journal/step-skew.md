@@ -22,7 +22,33 @@ From the events of those machines, and a [trace](patches/step-trace.patch) of ev
 
 The profile of the host's work is flat: 27% products, and no other function above 6%. Only moving the codecs and the rounding to the GPU would cut it much.
 
-MEASURED
+## Measured
+
+No change has a gain beyond the spread of three runs on an idle machine. Two benchmarks ran too many clusters side by side: a cluster of
+32 stages needs about five cores and 17 GB. Figures are shares of the link limit.
+
+`rehearsal-deep` cut to 16 stages and half of its batch, on four cores of a loaded machine, with development builds. Stale shares alternated.
+
+| Build | Stale from 66% to none at stage 15 | From 76% to none at stage 13 |
+| --- | --- | --- |
+| With the changes to the reduction and the proofs | 67%, 66%, 71% | 59%, 59%, 60% |
+| Also without held gradients, and with four tapes | 70%, 69%, 69% | 72%, 68%, 71% |
+
+Two rounds side by side on a saturated 32-core machine. They only compare variants, and each differs from its row's first in one way.
+
+| Cluster | All changes | Variants |
+| --- | --- | --- |
+| 32 stages of 3 | 51%, 54% | Stale from 78% to none at stage 26: 53%, 53%. [Interleaved shares](interleaved-shares.md): 47%, 48% |
+| 16 stages of 3 | 54%, 53% | Proofs in any gap: 52%, 43%. No verification: 55%, 58%. Two tapes and three workers: 52%, 47%. One worker: 45%, 53%. Half the sequence length: 52%, 59% |
+| 6 stages of 8 | 64%, 71% | No delegation: 65%, 65%. Nor the order of stripes, the gap or the tapes: 63%, 66%. Interleaved shares: 54%, 54% |
+| 8 stages of 6 on `rehearsal-commons` | 61%, 65% | Interleaved shares: 59%, 61% |
+
+At the real size, the first three changes left four stages at 50 s a step, on machines with more stolen CPU time than before. The last
+contributor did delegate 85% of its sums. But it was late because of its CPU, so its encoding took as long as the upload that it saved.
+
+**Uneven links.** The limit is now that of the drawn stages, where it used to be that of the mean uplink. A card of 30 TFLOP/s fills only
+about 100 Mbit/s, so it cannot use an uplink of 200. In the run above, the slowest stage's links allow a step of 9.5 s, and its links and GPUs together
+13.1 s, which is 73%. The required 75% is beyond that draw. A run on less loaded cores took 16.5 s, or 79% of the joint limit.
 
 ## The limit of whole sequences
 
