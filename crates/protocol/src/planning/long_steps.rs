@@ -15,7 +15,8 @@ use crate::message::PassLag;
 
 /// In shorter steps, round trips and handshakes cost more than uneven shares do.
 const MIN_SHARE_UPLOAD_SECONDS: f64 = 5.0;
-const MAX_ROUND_COUNT: usize = 8;
+/// More rounds shorten the repair of a crash, but senders then collide on downlinks in every step.
+const MAX_ROUND_COUNT: usize = 3;
 const SHARD_WEIGHT_PER_REPLICA: usize = 16;
 /// The part of a share's duration by which a replica may lag more than its stage's median.
 const TOLERATED_LAG_FRACTION: f64 = 0.08;
