@@ -75,6 +75,7 @@ impl Ledger {
             Command::SetReplicas { stage_index, replicas, position, holders, ledger_index } => {
                 self.set_replicas(*stage_index, replicas, *position, holders, *ledger_index)
             }
+            Command::ShrinkStage(shrink) => self.shrink_stage(shrink),
             Command::SetPlan(plan) => self.set_plan(plan),
             Command::SetDepth(depth) => self.set_depth(*depth),
             Command::SetEpochStart { unix_seconds } => {
@@ -179,7 +180,7 @@ impl Ledger {
 
     /// Checks that those of `holders` that have not restarted since `ledger_index` have a majority of the votes of
     /// `replicas`, and at least `min_count`.
-    fn check_holders(
+    pub(crate) fn check_holders(
         &self,
         stage_index: usize,
         replicas: &BTreeSet<MemberId>,
@@ -197,7 +198,12 @@ impl Ledger {
         Ok(holders)
     }
 
-    fn set_replicas(
+    pub(crate) fn check_stage_members(&self, stage_index: usize, ids: &BTreeSet<MemberId>) -> Result<(), Refusal> {
+        let unknown_id = ids.iter().find(|id| self.get_member_stage(**id) != Some(stage_index));
+        unknown_id.map_or(Ok(()), |member_id| Err(Refusal::UnknownMember(*member_id)))
+    }
+
+    pub(crate) fn set_replicas(
         &mut self,
         stage_index: usize,
         replicas: &BTreeSet<MemberId>,
@@ -205,9 +211,7 @@ impl Ledger {
         holders: &BTreeSet<MemberId>,
         ledger_index: u64,
     ) -> Result<(), Refusal> {
-        if let Some(unknown_id) = replicas.iter().find(|id| self.get_member_stage(**id) != Some(stage_index)) {
-            return Err(Refusal::UnknownMember(*unknown_id));
-        }
+        self.check_stage_members(stage_index, replicas)?;
         self.check_replica_admission(replicas)?;
         if position != self.get_saved_position() {
             return Err(Refusal::WrongPosition { expected: self.get_saved_position(), received: position });

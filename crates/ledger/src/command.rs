@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, MemberId, Plan};
+use super::{Ledger, MemberId, Plan, StageShrink};
 use crate::admission::{AdmissionCommand, AdmissionRefusal};
 use crate::amendments::AmendmentRefusal;
 use crate::checkpoints::{CheckpointCommand, CheckpointRefusal};
@@ -82,6 +82,8 @@ pub enum Command {
         partial_digests: BTreeSet<Digest>,
     },
     SettleFinalCharges(FinalCharges),
+    /// Replaces the replica set of a stage without an available quorum, and aborts the attempt.
+    ShrinkStage(StageShrink),
 }
 
 impl Command {
@@ -109,7 +111,9 @@ impl Command {
     pub fn changes_voters(&self, ledger: &Ledger) -> bool {
         let stage_index = match self {
             Self::Register { member_id, .. } => ledger.get_member_stage(*member_id),
-            Self::SetReplicas { stage_index, .. } => Some(*stage_index),
+            Self::SetReplicas { stage_index, .. } | Self::ShrinkStage(StageShrink { stage_index, .. }) => {
+                Some(*stage_index)
+            }
             _ => None,
         };
         stage_index.is_some_and(|stage_index| stage_index < VALIDATOR_STAGE_COUNT)
@@ -222,6 +226,8 @@ pub enum Refusal {
     WrongParent { stage_index: usize, expected: Option<Digest>, received: Option<Digest> },
     #[error("stage {stage_index} has {holder_count} holders, but needs {required_count}")]
     TooFewHolders { stage_index: usize, holder_count: usize, required_count: usize },
+    #[error("stage {stage_index} cannot shrink: it has an available quorum or does not exist")]
+    UnexpectedShrink { stage_index: usize },
     #[error("a rotation to epoch {epoch} after step {after_step} does not fit the schedule")]
     InvalidRotation { epoch: u64, after_step: u64 },
     #[error("boundary {boundary_index} does not await a commitment for epoch {epoch}")]

@@ -29,6 +29,7 @@ mod quorum;
 pub mod recovery;
 mod segments;
 pub mod serving;
+mod shrinking;
 pub mod size_limits;
 #[cfg(test)]
 mod tests;
@@ -54,6 +55,7 @@ pub use self::overlap::StaleSource;
 pub use self::plan::{Interleaving, Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
+pub use self::shrinking::StageShrink;
 pub use self::verdicts::{Offense, Verdict};
 use crate::admission::AdmissionState;
 use crate::amendments::Amendments;

@@ -128,6 +128,9 @@ pub(crate) fn log_event(event: &Event) {
             )
         }
         Event::BecameCoordinator { term } => tracing::info!(term, "became coordinator"),
+        Event::StageShrunk { stage_index, replica_count } => {
+            tracing::warn!(stage_index, replica_count, "a stage has lost its majority, and continues with the others")
+        }
         Event::CorruptionDetected { reason } => tracing::warn!(reason, "a local file is corrupt"),
         Event::Quarantined { member, cause } => tracing::warn!(replica = %member, ?cause, "replica quarantined"),
         _ => {}

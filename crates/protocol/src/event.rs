@@ -96,6 +96,11 @@ pub enum Event {
     Aborted {
         attempt: u64,
     },
+    /// A stage that had lost its majority continues with `replica_count` replicas, in a new attempt.
+    StageShrunk {
+        stage_index: usize,
+        replica_count: usize,
+    },
     /// A replica of this node's stage has become available or unavailable.
     AvailabilityChanged {
         member: PublicKey,
@@ -206,6 +211,9 @@ impl Event {
                 Some(Self::VerdictRecorded { member, offense: verdict.offense, saved_step })
             }
             &Command::Abort { attempt } => Some(Self::Aborted { attempt }),
+            Command::ShrinkStage(shrink) => {
+                Some(Self::StageShrunk { stage_index: shrink.stage_index, replica_count: shrink.replicas.len() })
+            }
             Command::SetAvailability { member_id, is_available, .. }
                 if ledger.get_member_stage(*member_id) == Some(stage_index) =>
             {

@@ -38,6 +38,9 @@ struct Arguments {
     /// Makes every coordinator propose commands with false evidence.
     #[arg(long)]
     lying_coordinator: bool,
+    /// Ends every seed with two vetted replicas in some stages.
+    #[arg(long)]
+    lost_stage_majorities: bool,
     /// Plants a defect, such as `SkipSync`, to measure on how many seeds a checker detects it.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
@@ -56,6 +59,7 @@ fn main() -> ExitCode {
         rare_faults,
         recovery_crashes,
         lying_coordinator,
+        lost_stage_majorities,
         planted_bug,
     } = Arguments::parse();
     let (seeds, options) = (
@@ -68,6 +72,7 @@ fn main() -> ExitCode {
             favors_rare_faults: rare_faults,
             crashes_recovery_voters: recovery_crashes,
             forges_commands: lying_coordinator,
+            loses_stage_majorities: lost_stage_majorities,
             adds_operator_machines: operator_machines,
         },
     );

@@ -316,7 +316,7 @@ impl World {
         }
         if self.faults.recovery.is_some() {
             self.advance_recovery()
-        } else {
+        } else if !self.options.loses_stage_majorities {
             self.revive_excess_machines()
         }
         self.apply_lasting_cuts();
@@ -331,6 +331,8 @@ impl World {
             Some(BTreeSet::new())
         } else if self.scenario.loses_majorities || self.options.crashes_recovery_voters {
             self.select_lost_majorities()
+        } else if self.options.loses_stage_majorities {
+            self.select_lost_stage_majorities()
         } else {
             Some(self.select_minorities())
         };
@@ -339,7 +341,7 @@ impl World {
             dead_machines.extend(self.list_open_machines());
         }
         self.trace(0, format_args!("machines {dead_machines:?} stay dead"));
-        if !self.cut_minority_links(&dead_machines) {
+        if self.options.loses_stage_majorities || !self.cut_minority_links(&dead_machines) {
             dead_machines.iter().for_each(|index| self.stop_process(*index, true));
         }
         self.faults.dead_machines = Some(dead_machines);

@@ -23,6 +23,7 @@ mod faulty_device;
 mod invalid_input;
 mod lost_admissions;
 mod lost_majorities;
+mod lost_stage_majorities;
 mod lying_coordinator;
 mod machine;
 mod mutation;
@@ -77,6 +78,8 @@ pub struct Options {
     pub crashes_recovery_voters: bool,
     /// Makes every coordinator propose commands with false evidence.
     pub forges_commands: bool,
+    /// Ends every run with two vetted replicas in some stages, and without the founders.
+    pub loses_stage_majorities: bool,
 }
 
 impl Options {
@@ -94,6 +97,7 @@ pub struct Statistics {
     pub interleaved_plan_count: u64,
     pub rotation_count: u64,
     pub abort_count: u64,
+    pub shrink_count: u64,
     pub fault_count: u64,
     pub catch_up_count: u64,
     pub false_offer_count: u64,
@@ -132,6 +136,7 @@ impl Statistics {
         self.interleaved_plan_count += other.interleaved_plan_count;
         self.rotation_count += other.rotation_count;
         self.abort_count += other.abort_count;
+        self.shrink_count += other.shrink_count;
         self.fault_count += other.fault_count;
         self.catch_up_count += other.catch_up_count;
         self.false_offer_count += other.false_offer_count;

@@ -87,7 +87,10 @@ pub(crate) struct World {
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut rng, options.overlaps_steps);
+        let mut scenario = Scenario::draw(&mut rng, options.overlaps_steps);
+        if options.loses_stage_majorities {
+            scenario.prevent_evictions();
+        }
         let mut world = Self::from_scenario(scenario, rng, options);
         world.trace(0, format_args!("{:?}", world.scenario.genesis.config));
         for secret_key in world.scenario.initial_keys.clone() {

@@ -77,6 +77,13 @@ fn keep_every_promise_with_several_machines_an_operator() {
 }
 
 #[test]
+fn keep_every_promise_when_stages_lose_their_majorities() {
+    let (totals, failures) = simulate_seeds(0..40, Options { loses_stage_majorities: true, ..Options::default() });
+    assert_eq!(failures, [], "replay with the example `simulate --lost-stage-majorities --trace --first-seed N`");
+    assert!(totals.shrink_count > 12, "too few stages shrank: {totals:?}");
+}
+
+#[test]
 fn replay_a_seed_exactly() {
     for seed in 0..5 {
         assert_eq!(simulate_seed(seed, Options::default()), simulate_seed(seed, Options::default()));

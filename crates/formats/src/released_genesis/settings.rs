@@ -19,7 +19,7 @@ fn get_later_settings() -> Value {
             },
             "rotation": {},
             "membership": {},
-            "placement": { "max_open_members_per_stage": 32 },
+            "placement": { "max_open_members_per_stage": 32, "balance_regions": false },
             "checkpoints": {
                 "interval_steps": null, "periodic_count": 3, "divergence_loss_ratio": 1.5, "divergence_step_count": 5,
             },

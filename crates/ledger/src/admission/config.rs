@@ -25,6 +25,8 @@ pub struct PlacementConfig {
     pub formation_sizes: Vec<usize>,
     /// Largest fraction of the stages that newcomers receive in one epoch. At least one stage is always allowed.
     pub newcomer_stage_fraction: f64,
+    /// Keeps the draw from giving one claimed region half of a stage.
+    pub balance_regions: bool,
     /// Turns off guarded stages, the restrictions on open members, pacing and the random draw, so that a joiner
     /// receives the smallest stage.
     ///
@@ -58,6 +60,7 @@ impl Default for PlacementConfig {
             formation_size: 3,
             formation_sizes: Vec::new(),
             newcomer_stage_fraction: 0.25,
+            balance_regions: true,
             disable_defenses: false,
             allow_stage_requests: false,
         }

@@ -16,6 +16,7 @@ mod member_records;
 mod operators;
 mod placement;
 mod proposal;
+mod region_counts;
 mod signatures;
 mod spares;
 mod stage_assignment;

@@ -100,8 +100,19 @@ impl DrawInputs {
         let Some(capacities) = self.capacities.as_ref().filter(|_| !placement.disable_defenses) else {
             return draw_stage(placement, &sizes, is_forming, eligibility, is_possible, random_value);
         };
-        let weights = compute_weights(placement, &sizes, is_forming, eligibility, is_possible);
-        let drawable_stages: Vec<_> = weights.into_iter().map(|(stage_index, _)| stage_index).collect();
+        let list_drawable_stages = |is_included: &dyn Fn(usize) -> bool| {
+            let is_drawable = |index| is_possible(index) && is_included(index);
+            let weights = compute_weights(placement, &sizes, is_forming, eligibility, is_drawable);
+            Vec::from_iter(weights.into_iter().map(|(stage_index, _)| stage_index))
+        };
+        let is_saturated = |index| capacities.is_saturated(index, placement.get_formation_size(index), &joiner.claim);
+        let mut drawable_stages = list_drawable_stages(&|_| true);
+        if is_forming && drawable_stages.iter().any(|index| is_saturated(*index)) {
+            let alternatives = list_drawable_stages(&|index| {
+                sizes[index] < placement.get_formation_size(index) && !is_saturated(index)
+            });
+            drawable_stages = if alternatives.is_empty() { drawable_stages } else { alternatives };
+        }
         capacities.choose_stage(placement, &sizes, is_forming, &drawable_stages, &joiner.claim, random_value)
     }
 }

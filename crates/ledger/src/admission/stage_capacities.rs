@@ -10,6 +10,8 @@ use shapeshift_model::sampler::mix_bits;
 
 use super::claim::MachineClaim;
 use super::config::PlacementConfig;
+use super::region_counts::RegionCounts;
+use crate::committee::VALIDATOR_STAGE_COUNT;
 
 /// No claim or timing makes a stage more than this many times as likely as in a uniform draw.
 const SAMPLE_COUNT: usize = 2;
@@ -36,6 +38,9 @@ pub(super) struct StageCapacities {
     /// Over the members and candidates. A machine without a claim counts as the median.
     median_capacity: u64,
     mean_capacity: u64,
+    /// Present under `placement.balance_regions`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub regions: Option<RegionCounts>,
 }
 
 /// A joiner whose stage may still be exchanged for that of another joiner of the same draw.
@@ -63,7 +68,8 @@ impl StageCapacities {
         let mut rates: Vec<_> = claims.clone().filter_map(|claim| claim.tokens_per_second).collect();
         rates.sort_unstable();
         let median_capacity = rates.get(rates.len() / 2).map_or(1, |rate| u64::from(*rate).max(1));
-        let mut capacities = Self { stages: vec![Default::default(); stage_count], median_capacity, mean_capacity: 0 };
+        let stages = vec![Default::default(); stage_count];
+        let mut capacities = Self { stages, median_capacity, mean_capacity: 0, regions: None };
         let total_capacity: u64 = claims.map(|claim| capacities.get_capacity(claim)).sum();
         capacities.mean_capacity = total_capacity / (members.len() + candidates.len()).max(1) as u64;
         members.iter().for_each(|(stage_index, claim)| capacities.add_machine(*stage_index, claim));
@@ -76,6 +82,22 @@ impl StageCapacities {
 
     pub fn add_machine(&mut self, stage_index: usize, claim: &MachineClaim) {
         self.change_stage(stage_index, claim, u64::saturating_add);
+        self.regions.iter_mut().for_each(|regions| regions.add_machine(stage_index, claim));
+    }
+
+    fn remove_machine(&mut self, stage_index: usize, claim: &MachineClaim) {
+        self.change_stage(stage_index, claim, u64::saturating_sub);
+        self.regions.iter_mut().for_each(|regions| regions.remove_machine(stage_index, claim));
+    }
+
+    /// See [`RegionCounts::count_excess`].
+    fn count_excess(&self, stage_index: usize, stage_size: usize, claim: &MachineClaim, added_count: usize) -> usize {
+        self.regions.as_ref().map_or(0, |regions| regions.count_excess(stage_index, stage_size, claim, added_count))
+    }
+
+    /// Whether a further machine of the region of `claim` would exceed the region's limit in a stage of `stage_size`.
+    pub fn is_saturated(&self, stage_index: usize, stage_size: usize, claim: &MachineClaim) -> bool {
+        self.count_excess(stage_index, stage_size, claim, 1) > 0
     }
 
     fn change_stage(&mut self, stage_index: usize, claim: &MachineClaim, operation: fn(u64, u64) -> u64) {
@@ -115,7 +137,15 @@ impl StageCapacities {
         };
         let sample_count = if is_forming { FORMATION_SAMPLE_COUNT } else { SAMPLE_COUNT };
         let samples = sample_indices(random_value, drawable_stages.len()).take(sample_count);
-        samples.map(|index| drawable_stages[index]).min_by(|left, right| get_cost(*left).total_cmp(&get_cost(*right)))
+        let get_excess = |index: usize| {
+            let stage_size = if is_forming { config.get_formation_size(index) } else { stage_sizes[index] + 1 };
+            // A stage that lacks members needs the capacity more, because the validators can shrink it.
+            let is_limited = is_forming || index < VALIDATOR_STAGE_COUNT || stage_size > config.get_target_size(index);
+            if is_limited { self.count_excess(index, stage_size, claim, 1) } else { 0 }
+        };
+        samples.map(|index| drawable_stages[index]).min_by(|left, right| {
+            get_excess(*left).cmp(&get_excess(*right)).then(get_cost(*left).total_cmp(&get_cost(*right)))
+        })
     }
 
     /// Balances the stages that consist only of `joiners`, by exchanges between stages of equal size.
@@ -132,14 +162,28 @@ impl StageCapacities {
             {
                 std::mem::swap(first.stage_index, second.stage_index);
                 for (joiner, other) in [(&first, &second), (&second, &first)] {
-                    self.change_stage(*other.stage_index, &joiner.claim, u64::saturating_sub);
+                    self.remove_machine(*other.stage_index, &joiner.claim);
                     self.add_machine(*joiner.stage_index, &joiner.claim);
                 }
             }
         }
     }
 
-    /// Whether an exchange is allowed and lowers the sum of the squared capacities of stages and their regions.
+    /// Returns a positive value if an exchange raises the squared excesses of the regions over their limits.
+    fn get_excess_change(&self, first: &Joiner, second: &Joiner) -> isize {
+        let stage_size = self.stages[*first.stage_index].machine_count as usize;
+        let get_change = |joiner: &Joiner, destination: usize| {
+            self.count_excess(destination, stage_size, &joiner.claim, 1) as isize
+                - self.count_excess(*joiner.stage_index, stage_size, &joiner.claim, 0) as isize
+        };
+        if first.claim.region_id == second.claim.region_id || first.stage_index == second.stage_index {
+            return 0;
+        }
+        get_change(first, *second.stage_index) + get_change(second, *first.stage_index)
+    }
+
+    /// Whether an exchange is allowed, and lowers the regions' excess or else the sum of the squared capacities of stages
+    /// and their regions.
     fn is_exchange_useful(&self, first: &Joiner, second: &Joiner) -> bool {
         let (source, target) = (&self.stages[*first.stage_index], &self.stages[*second.stage_index]);
         let [outgoing, incoming] = [&first.claim, &second.claim].map(|claim| self.get_capacity(claim) as f64);
@@ -154,7 +198,7 @@ impl StageCapacities {
             get_region_cost(&first.claim, outgoing) + get_region_cost(&second.claim, -incoming)
         };
         let total_cost = get_transfer_cost(outgoing - incoming, source.total as f64, target.total as f64);
-        total_cost + REGION_WEIGHT * region_cost < 0.0
+        (self.get_excess_change(first, second), total_cost + REGION_WEIGHT * region_cost) < (0, 0.0)
             && source.machine_count == target.machine_count
             && first.holdable_stages.contains(second.stage_index)
             && second.holdable_stages.contains(first.stage_index)

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::draw::DrawInputs;
 use super::invitation::InvitationError;
 use super::operators::MAX_FURTHER_MACHINE_COUNT;
+use super::region_counts::RegionCounts;
 use super::stage_capacities::StageCapacities;
 use super::state::MemberRecord;
 use crate::{Ledger, MemberId};
@@ -139,12 +140,20 @@ impl Ledger {
 
     /// Open identities cost nothing, so their claims do not count.
     fn get_stage_capacities(&self) -> StageCapacities {
-        let members = self.list_present_members().filter(|(member_id, _)| self.is_working_vetted_member(**member_id));
-        let members: Vec<_> =
-            members.map(|(id, member)| (member.stage_index, self.admission.records[id].claim)).collect();
+        let list_claims = |is_counted: fn(&Self, MemberId) -> bool| {
+            let members = self.list_present_members().filter(|(member_id, _)| is_counted(self, **member_id));
+            Vec::from_iter(members.map(|(id, member)| (member.stage_index, self.admission.records[id].claim)))
+        };
         let candidates = self.admission.candidates.iter().filter(|candidate| candidate.terms.is_vetted);
         let candidates: Vec<_> = candidates.map(|candidate| candidate.claim).collect();
-        StageCapacities::new(self.get_stage_count(), &members, &candidates)
+        let stage_count = self.get_stage_count();
+        let mut capacities =
+            StageCapacities::new(stage_count, &list_claims(Self::is_working_vetted_member), &candidates);
+        // An absent replica has no capacity, but counts toward its stage's majority.
+        capacities.regions = self.get_config().placement.balance_regions.then(|| {
+            RegionCounts::new(stage_count, self.saved.is_none(), &list_claims(Self::fills_vetted_slot), &candidates)
+        });
+        capacities
     }
 
     /// Whether the run is forming and needs more vetted identities than it has members and candidates.

@@ -49,6 +49,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
         // `Ledger::check_evidence` requires other evidence for these.
         Command::Save(_)
         | Command::SetReplicas { .. }
+        | Command::ShrinkStage(_)
         | Command::Register { .. }
         | Command::SettleFinalCharges(_)
         | Command::Admission(AdmissionCommand::Enqueue(_)) => None,

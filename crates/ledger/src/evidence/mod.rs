@@ -17,7 +17,7 @@ pub use self::proposed_entry::ProposedEntry;
 use crate::admission::{AdmissionCommand, Candidate, InvitationError, Redemption};
 use crate::identity::{PublicKey, Signature};
 use crate::version::Position;
-use crate::{Command, Ledger, MemberId, Registration};
+use crate::{Command, Ledger, MemberId, Registration, StageShrink};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Evidence {
@@ -79,12 +79,16 @@ impl Ledger {
     /// The rules that need no signature, and the signatures that a command contains for every node, are checked when the
     /// entry is applied.
     pub fn check_evidence(&self, command: &Command, evidence: &Evidence) -> Result<(), EvidenceError> {
+        let certificates = if let Evidence::Holders(certificates) = evidence { &certificates[..] } else { &[] };
         match (command, evidence) {
             (Command::Save(save), Evidence::Holders(certificates)) => self.check_save(save, certificates),
             (Command::Save(_), _) => Err(EvidenceError::Missing("the signatures of a quorum of every stage")),
             (Command::SetReplicas { stage_index, replicas, position, holders, ledger_index }, _) => {
-                let certificates = if let Evidence::Holders(certificates) = evidence { &certificates[..] } else { &[] };
                 self.check_replica_holders(*stage_index, *position, &(replicas & holders), *ledger_index, certificates)
+            }
+            (Command::ShrinkStage(StageShrink { stage_index, replicas, position, holders, ledger_index }), _) => {
+                let holders = replicas & holders;
+                self.check_replica_holders(*stage_index, Some(*position), &holders, *ledger_index, certificates)
             }
             (
                 &Command::Register { member_id, registration_count, incarnation, ref addresses },

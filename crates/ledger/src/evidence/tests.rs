@@ -166,6 +166,42 @@ fn new_holder_signs_the_saved_version_in_the_present_attempt() {
 }
 
 #[test]
+fn shrink_needs_a_lost_quorum_and_two_proven_vetted_holders() {
+    let mut ledger = create_ledger();
+    for member_id in list_members(3..8) {
+        ledger.admission.records.insert(member_id, ledger.admission.records[&MemberId(0)].clone());
+    }
+    let save = create_save_submission(&ledger, create_certificates(&ledger, |_, _| {}));
+    apply_command(&mut ledger, save.command).unwrap();
+    let (position, ledger_index) = (ledger.get_saved_position().unwrap(), ledger.index);
+    let create_shrink = |stage_index, replicas, holders| {
+        let [replicas, holders] = [replicas, holders].map(|ids: std::ops::Range<u32>| list_members(ids));
+        Command::ShrinkStage(StageShrink { stage_index, replicas, position, holders, ledger_index })
+    };
+    let expected = Err(EvidenceError::UnprovenHolder(MemberId(6)));
+    assert_eq!(ledger.check_evidence(&create_shrink(1, 5..7, 5..7), &Evidence::None), expected);
+    let record = VersionRecord::from_saved_version(ledger.get_saved_version(1).unwrap(), ledger.attempt);
+    let evidence = Evidence::Holders(vec![sign_record(&ledger, record, &list_members([6]))]);
+    assert_eq!(ledger.check_evidence(&create_shrink(1, 5..7, 5..7), &evidence), Ok(()));
+
+    (0..8).for_each(|id| ledger.set_availability(MemberId(id), true));
+    let expected = Err(Refusal::UnexpectedShrink { stage_index: 1 });
+    assert_eq!(apply_command(&mut ledger, create_shrink(1, 5..7, 5..7)), expected);
+    (0..8).for_each(|id| ledger.set_availability(MemberId(id), [5, 6].contains(&id)));
+    let expected = Err(Refusal::UnexpectedShrink { stage_index: 2 });
+    assert_eq!(apply_command(&mut ledger, create_shrink(2, 5..7, 5..7)), expected);
+    assert_eq!(apply_command(&mut ledger, create_shrink(1, 2..7, 2..7)), Err(Refusal::UnknownMember(MemberId(2))));
+    for (replicas, holders) in [(5..6, 5..6), (5..7, 5..6), (4..8, 5..7)] {
+        let result = apply_command(&mut ledger, create_shrink(1, replicas, holders));
+        assert!(matches!(result, Err(Refusal::TooFewHolders { .. })), "{result:?}");
+    }
+    let earlier_save = create_save_submission(&ledger, create_certificates(&ledger, |_, _| {}));
+    assert_eq!(apply_command(&mut ledger, create_shrink(1, 5..7, 5..7)), Ok(()));
+    assert_eq!((&ledger.replicas[1], ledger.get_saved_position()), (&list_members(5..7), Some(position)));
+    assert!(matches!(apply_command(&mut ledger, earlier_save.command), Err(Refusal::WrongAttempt { .. })));
+}
+
+#[test]
 fn registration_is_signed_by_its_member_and_applies_once() {
     let (mut ledger, member_id) = (create_ledger(), MemberId(3));
     let registration = create_registration(&ledger, member_id);

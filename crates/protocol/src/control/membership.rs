@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::evidence::{Evidence, Submission, VersionCertificate};
-use crate::ledger::{Command, Ledger, MemberId};
+use crate::ledger::{Command, Ledger, MemberId, StageShrink};
 use crate::message::{MemberSummary, Performance, StageReport};
 
 /// A report outranks those of smaller groups in its stage for this long.
@@ -23,6 +23,10 @@ const REPORT_PRECEDENCE: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Replaces a longer eviction timeout while spare volunteers wait for a slot in a forming run.
 const FORMATION_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stage drops an absent majority after this part of the eviction timeout, because the whole run waits for it.
+const SHRINK_TIMEOUT_DIVISOR: u32 = 4;
+/// Outlasts the restart of a process, and the change of a lead.
+const MIN_SHRINK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct ReceivedReport {
     pub lead_id: MemberId,
@@ -219,6 +223,23 @@ impl Membership {
         now - self.start_time > self.get_eviction_timeout(ledger) && !self.contact_times.contains_key(&member_id)
     }
 
+    /// Returns the absent replicas of `stage_index`, if the others are no quorum.
+    fn list_lost_majority(&self, ledger: &Ledger, now: Instant, stage_index: usize) -> Option<BTreeSet<MemberId>> {
+        if ledger.saved.is_none() || ledger.has_available_quorum(stage_index) {
+            return None;
+        }
+        let eviction_timeout = ledger.get_config().membership.eviction_timeout;
+        let timeout = (eviction_timeout / SHRINK_TIMEOUT_DIVISOR).max(MIN_SHRINK_TIMEOUT).min(eviction_timeout);
+        let is_absent = |member_id: &MemberId| {
+            let contact_time =
+                self.contact_times.get(member_id).map_or(self.start_time, |time| self.start_time.max(*time));
+            now - contact_time > self.timeout_margin.saturating_add(timeout)
+        };
+        let present_count = ledger.get_quorum_replicas(stage_index).filter(|id| !is_absent(id)).count();
+        (present_count < ledger.get_quorum_size(stage_index))
+            .then(|| ledger.replicas[stage_index].iter().copied().filter(is_absent).collect())
+    }
+
     /// Ends the access of learners that have been silent for the eviction timeout, so that the draw replaces them.
     fn expire_learners(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Submission>) {
         if now - self.learner_check_time < REPORT_PRECEDENCE {
@@ -254,29 +275,35 @@ impl Membership {
             ledger.members.get(&member_id).is_some_and(|member| member.incarnation_index <= report.ledger_index)
         };
         let members: Vec<_> = report.members.iter().filter(|member| is_described(member.member_id)).collect();
-        let mut replicas = &ledger.replicas[stage_index];
         let mut certificates = report.holder_certificates.clone();
         certificates.retain(|certificate| ledger.is_saved_record(stage_index, &certificate.record));
-        let choose_replicas = |certificates: &[VersionCertificate]| {
+        let lost_replicas = self.list_lost_majority(ledger, now, stage_index);
+        let choose_change = |certificates: &[VersionCertificate]| {
             let holders = list_holders(ledger, stage_index, &members, certificates);
-            Some((self.choose_replicas(context, stage_index, &members, &holders)?, holders))
+            let choose_replicas = |lost_replicas: &BTreeSet<MemberId>| {
+                let is_absent = |id| lost_replicas.contains(&id) || self.has_contact_expired(ledger, now, id);
+                self.choose_replicas(context, stage_index, &members, &holders, is_absent)
+            };
+            let (position, ledger_index) = (ledger.get_saved_position(), ledger.index);
+            if let Some((lost_replicas, position)) = lost_replicas.as_ref().zip(position)
+                && let Some(replicas) = choose_replicas(lost_replicas).filter(|it| !lost_replicas.is_subset(it))
+            {
+                let shrink = StageShrink { stage_index, replicas, position, holders: holders.clone(), ledger_index };
+                if ledger.check_shrink(&shrink).is_ok() {
+                    return Some((shrink.replicas.clone(), Command::ShrinkStage(shrink)));
+                }
+            }
+            let replicas = choose_replicas(&BTreeSet::new())?;
+            Some((replicas.clone(), Command::SetReplicas { stage_index, replicas, position, holders, ledger_index }))
         };
         // Few reports lead to a change, so only their signatures are verified.
-        let changed_replicas = choose_replicas(&certificates).and_then(|_| {
+        let change = choose_change(&certificates).and_then(|_| {
             certificates.iter_mut().for_each(|certificate| ledger.retain_valid_signatures(stage_index, certificate));
-            choose_replicas(&certificates)
+            choose_change(&certificates)
         });
-        if let Some((new_replicas, holders)) = &changed_replicas {
-            replicas = new_replicas;
-            let command = Command::SetReplicas {
-                stage_index,
-                replicas: replicas.clone(),
-                position: ledger.get_saved_position(),
-                holders: holders.clone(),
-                ledger_index: ledger.index,
-            };
-            commands.push(Submission { command, evidence: Evidence::Holders(certificates) });
-        }
+        let (new_replicas, command) = change.unzip();
+        let replicas = new_replicas.as_ref().unwrap_or(&ledger.replicas[stage_index]);
+        commands.extend(command.map(|command| Submission { command, evidence: Evidence::Holders(certificates) }));
         let healthy_members = members.iter().filter(|MemberSummary { member_id, health, .. }| {
             !health.is_leaving && !health.has_storage_failed && replicas.contains(member_id)
         });
@@ -308,6 +335,7 @@ impl Membership {
         stage_index: usize,
         members: &[&MemberSummary],
         holders: &BTreeSet<MemberId>,
+        is_absent: impl Fn(MemberId) -> bool,
     ) -> Option<BTreeSet<MemberId>> {
         let Context { ledger, now, .. } = *context;
         let current = &ledger.replicas[stage_index];
@@ -336,8 +364,7 @@ impl Membership {
         let stays = |id: &MemberId| {
             (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id))
                 && ledger.admission.is_active(*id)
-                && (!self.has_contact_expired(ledger, now, *id)
-                    || context.environment.vote_monitor.protects_member(ledger, *id, now))
+                && (!is_absent(*id) || context.environment.vote_monitor.protects_member(ledger, *id, now))
         };
         let retain_replicas = |is_retained: &dyn Fn(&MemberId) -> bool| {
             add_trailing(extended.iter().copied().filter(is_retained).collect())

@@ -153,7 +153,8 @@ impl PendingRemovals {
         self.check_copies(context, membership);
         let members = membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
         let leavers = BTreeSet::from_iter(members.filter(|it| it.health.is_leaving).map(|it| it.member_id));
-        let changes_replicas = entry.iter().any(|it| matches!(it.command, Command::SetReplicas { .. }));
+        let changes_replicas =
+            entry.iter().any(|it| matches!(it.command, Command::SetReplicas { .. } | Command::ShrinkStage(_)));
         let timeout = RATIFICATION_TIMEOUT + context.environment.timeout_margin;
         let index = self.removals.iter_mut().position(
             |Removal { targets, submission_time, quorum_time, awaits_copies, .. }| {

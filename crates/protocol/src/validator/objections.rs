@@ -7,7 +7,7 @@ use shapeshift_bft::{ChainTip, Header, NodeId};
 
 use crate::context::Environment;
 use crate::ledger::admission::AdmissionCommand;
-use crate::ledger::{Command, Ledger, MemberId};
+use crate::ledger::{Command, Ledger, MemberId, StageShrink};
 use crate::version::Position;
 
 /// Added to the time for which a coordinator may go without a save. It exceeds the coordinator's own wait for a long job.
@@ -57,7 +57,8 @@ impl Observations {
             return Some(objection.clone());
         }
         commands.iter().find_map(|command| match command {
-            Command::SetReplicas { stage_index, replicas, .. } => {
+            Command::SetReplicas { stage_index, replicas, .. }
+            | Command::ShrinkStage(StageShrink { stage_index, replicas, .. }) => {
                 let mut evicted = ledger.replicas.get(*stage_index)?.difference(replicas);
                 evicted.find(|id| self.protected_members.contains(id)).copied().map(Objection::Eviction)
             }

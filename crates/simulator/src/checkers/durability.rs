@@ -6,7 +6,7 @@ use std::sync::Arc;
 use shapeshift_model::StageState;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::ledger::admission::Proposal;
-use shapeshift_protocol::ledger::{Entry, Save};
+use shapeshift_protocol::ledger::{Entry, Save, StageShrink};
 use shapeshift_protocol::version::{Digest, Position, Version};
 use shapeshift_protocol::{Ledger, StoredContents, restore_stored_version};
 use shapeshift_storage::{FileSystem, read_contents};
@@ -68,6 +68,23 @@ impl World {
             stages.push(Arc::new(state));
         }
         Some(stages)
+    }
+
+    /// A majority of the new set, and at least two, hold the saved version. A disk that a fault has destroyed counts.
+    pub(super) fn check_shrunk_stage(&mut self, shrink: &StageShrink) {
+        let StageShrink { stage_index, position, .. } = *shrink;
+        let version = self.consensus.ledger.get_saved_version(stage_index);
+        let Some(version) = version.filter(|version| version.position == position) else { return };
+        let mut replicas = self.list_vetted_replicas(stage_index);
+        let required_count = (replicas.len() / 2 + 1).max(2);
+        replicas.retain(|index| {
+            self.machines[*index].has_damaged_disk || self.restore_after_power_loss(*index, version).is_some()
+        });
+        if replicas.len() < required_count {
+            let copy_count = replicas.len();
+            let description = format!("shrunk stage {stage_index} has {copy_count} of {required_count} copies");
+            self.report_violation(Promise::Durability, description);
+        }
     }
 
     /// After every deletion, a surviving machine of that stage still holds the saved version.

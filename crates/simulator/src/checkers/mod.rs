@@ -109,6 +109,10 @@ impl World {
                 Command::SetPlan(plan) if result.is_ok() => {
                     self.statistics.interleaved_plan_count += u64::from(plan.stages[0].interleaving.is_some());
                 }
+                Command::ShrinkStage(shrink) if result.is_ok() => {
+                    self.statistics.shrink_count += 1;
+                    self.check_shrunk_stage(shrink);
+                }
                 Command::Verdict(verdict) if result.is_ok() => {
                     self.report_violation(Promise::Consistency, format!("an honest member has {verdict:?}"))
                 }

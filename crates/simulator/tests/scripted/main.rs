@@ -41,6 +41,7 @@ mod restarts;
 mod scheduled_changes;
 mod served_versions;
 mod serving;
+mod shrinking;
 mod signed_restarts;
 mod slow_steps;
 mod stalled_voters;

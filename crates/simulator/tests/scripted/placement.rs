@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::MachineClaim;
 use shapeshift_simulator::scripted::create_config;
@@ -38,24 +39,34 @@ impl Volunteers {
     }
 }
 
+/// Forms a run of `volunteers` in draws of `draw_size`, and replaces `replacement_count` random replicas.
+fn form_and_replace(
+    config: RunConfig,
+    seed: u64,
+    (draw_size, replacement_count): (usize, usize),
+    get_claim: impl Fn(usize) -> MachineClaim + Copy,
+) -> LedgerDriver {
+    let mut driver = LedgerDriver::form_with_claims(config, seed, draw_size, get_claim);
+    let mut indices = driver.run.count_formation_volunteers()..;
+    for _ in 0..replacement_count / 8 {
+        let replicas = driver.ledger.replicas.iter().flatten().copied().filter(|id| *id >= FIRST_VOLUNTEER_ID);
+        let leavers = replicas.choose_multiple(&mut driver.run.rng, 8);
+        driver.update_replicas(&leavers.into_iter().collect());
+        driver.admit_machines(&indices.by_ref().take(8).map(|index| (true, get_claim(index))).collect::<Vec<_>>());
+        driver.update_replicas(&BTreeSet::new());
+        driver.commit_rotation();
+    }
+    driver
+}
+
 /// Returns the means of `measure_balance` over some seeds, without and with claims.
 fn compare_balance(replica_count: usize, draw_size: usize, replacement_count: usize) -> [[f64; 2]; 2] {
     const SEED_COUNT: u32 = 8;
     let run_seed = |seed: u32, has_claims: bool| {
         let volunteers = Volunteers::new(seed.into());
         let get_claim = |index: usize| if has_claims { volunteers.0[index] } else { MachineClaim::default() };
-        let mut driver =
-            LedgerDriver::form_with_claims(create_config(32, replica_count), seed.into(), draw_size, get_claim);
-        let mut indices = driver.run.count_formation_volunteers()..;
-        for _ in 0..replacement_count / 8 {
-            let replicas = driver.ledger.replicas.iter().flatten().copied().filter(|id| *id >= FIRST_VOLUNTEER_ID);
-            let leavers = replicas.choose_multiple(&mut driver.run.rng, 8);
-            driver.update_replicas(&leavers.into_iter().collect());
-            driver.admit_machines(&indices.by_ref().take(8).map(|index| (true, get_claim(index))).collect::<Vec<_>>());
-            driver.update_replicas(&BTreeSet::new());
-            driver.commit_rotation();
-        }
-        volunteers.measure_balance(&driver)
+        let config = create_config(32, replica_count);
+        volunteers.measure_balance(&form_and_replace(config, seed.into(), (draw_size, replacement_count), get_claim))
     };
     let means = [false, true].map(|has_claims| {
         let results: Vec<_> = (0..SEED_COUNT).map(|seed| run_seed(seed, has_claims)).collect();
@@ -77,6 +88,41 @@ fn claims_strengthen_the_weakest_stage_of_single_arrivals_and_of_churn() {
         let [[head_count_capacity, _], [capacity, _]] = compare_balance(replica_count, draw_size, replacement_count);
         assert!(capacity > 1.1 * head_count_capacity);
     }
+}
+
+/// Returns how often the validators would lose their quorum, and how often a stage its majority, with a region that has 40% of
+/// 32 x 20 machines and all first voters.
+fn count_dependent_stages(balance_regions: bool, arrivals: (usize, usize), seed_count: u64) -> [usize; 2] {
+    let mut counts = [0; 2];
+    for seed in 0..seed_count {
+        let mut volunteers = Volunteers::new(seed);
+        for claims in volunteers.0.chunks_mut(160) {
+            let regions = [0, 0, 0, 0, 1, 1, 1, 2, 2, 3].into_iter().cycle();
+            claims.iter_mut().zip(regions).for_each(|(claim, region_id)| claim.region_id = Some(region_id));
+            claims.shuffle(&mut ChaCha20Rng::seed_from_u64(seed));
+        }
+        let mut config = create_config(32, 20);
+        config.placement.balance_regions = balance_regions;
+        let driver = form_and_replace(config, seed, arrivals, |index| volunteers.0[index]);
+        let survives = |id: &&MemberId| {
+            id.0.checked_sub(FIRST_VOLUNTEER_ID.0)
+                .is_some_and(|index| volunteers.0[index as usize].region_id != Some(0))
+        };
+        let (vote_count, quorum_size) = driver.ledger.count_validator_votes(|id| survives(&&id));
+        counts[0] += usize::from(vote_count < quorum_size);
+        let stages = driver.ledger.replicas.iter();
+        counts[1] += stages.filter(|replicas| 2 * replicas.iter().filter(survives).count() <= replicas.len()).count();
+    }
+    println!("balance_regions = {balance_regions}, {arrivals:?}, {seed_count} seeds: {counts:?}");
+    counts
+}
+
+#[test]
+fn largest_region_holds_no_majority_of_a_formed_stage() {
+    for arrivals in [(usize::MAX, 0), (8, 0)] {
+        assert_eq!(count_dependent_stages(true, arrivals, 4), [0, 0], "{arrivals:?}");
+    }
+    assert_ne!(count_dependent_stages(false, (8, 0), 4), [0, 0]);
 }
 
 /// Repeats the draw of one vetted joiner on copies of the ledger, and returns the frequency of each stage.
