@@ -125,11 +125,17 @@ def test_volunteer_panel(page: Page, overview: Any) -> None:
     expect(detail).to_contain_text("Position 1 in the join queue")
 
 
-def test_remaining_time_follows_the_present_batch(page: Page, overview: Any) -> None:
+def test_remaining_time_follows_the_remaining_tokens(page: Page, overview: Any) -> None:
     assert overview["batch_tokens"] == overview["saved_tokens"] / overview["saved_step"]
-    overview.update(saved_step=100, saved_tokens=1000, total_steps=160, batch_tokens=3000, time_limit_seconds=None)
+    assert overview["remaining_tokens"] == (overview["total_steps"] - overview["saved_step"]) * overview["batch_tokens"]
+    overview.update(saved_step=100, total_steps=160, remaining_tokens=180_000, time_limit_seconds=None)
     overview["history"]["tokens_per_second"] = 100
     expect(page.locator("#throughput-detail")).to_contain_text("about 30 min")
+
+
+def test_rollback_is_announced(page: Page, overview: Any) -> None:
+    overview["history"]["recent_rollback"] = {"from_step": 1200, "to_step": 1000}
+    expect(page.locator("#warnings")).to_contain_text("from step 1,200 to the checkpoint of step 1,000")
 
 
 def test_offline_machine_shows_its_operator(page: Page, overview: Any) -> None:

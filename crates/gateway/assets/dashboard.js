@@ -52,7 +52,7 @@ function describeRemainingTime(overview) {
   const rate = overview.history.tokens_per_second;
   if (step >= totalSteps && step > 0) return "training has ended";
   if (rate <= 0 || overview.wait_reasons.length > 0) return "no estimate";
-  const remainingSeconds = ((totalSteps - step) * overview.batch_tokens) / rate;
+  const remainingSeconds = overview.remaining_tokens / rate;
   return limitSeconds !== null && limitSeconds < remainingSeconds
     ? `about ${formatDuration(limitSeconds)} to the time limit`
     : `about ${formatDuration(remainingSeconds)} to the last step`;
@@ -125,10 +125,16 @@ function renderCharts({ history }) {
   drawChart(getElement("throughput-chart"), { training: throughput }, { includesZero: true });
 }
 
+function describeRollback({ recent_rollback: rollback }) {
+  if (!rollback) return [];
+  const [fromStep, toStep] = [rollback.from_step, rollback.to_step].map(formatInteger);
+  return [`The founders have rolled the run back from step ${fromStep} to the checkpoint of step ${toStep}.`];
+}
+
 function renderOverview(overview) {
   renderState(describeState(overview), overview.wait_reasons);
   getElement("activity").textContent = overview.activity && `This node: ${overview.activity}`;
-  renderNotices("warnings", overview.warnings);
+  renderNotices("warnings", [...describeRollback(overview.history), ...overview.warnings]);
   renderTiles(overview);
   renderCharts(overview);
   renderStages(overview);

@@ -66,6 +66,9 @@ pub(crate) struct Curves {
     /// That of the points. Files of earlier releases have none.
     #[serde(default)]
     timeline: Option<Timeline>,
+    /// The curves before the last rollback, which an undo restores.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    abandoned: Option<Box<Curves>>,
 }
 
 impl Curves {
@@ -84,7 +87,7 @@ impl Curves {
 
     /// Records a gap, and returns true, if steps are missing between the last point and `saved_step`.
     pub(crate) fn mark_gap_before(&mut self, saved_step: u64) -> bool {
-        let next_step = self.training_loss.points.last().map(|(step, _)| step.saturating_add(1));
+        let next_step = self.get_last_step().map(|step| step.saturating_add(1));
         let Some(gap_step) = next_step.filter(|step| *step < saved_step) else { return false };
         self.gap_steps.retain(|step| *step < gap_step);
         self.gap_steps.push(gap_step);
@@ -95,16 +98,31 @@ impl Curves {
     /// Adopts `timeline`, and returns true if a rollback has begun it. Only the points up to the last checkpoint that
     /// both timelines share remain, and a gap covers the steps from there to `saved_step`.
     pub(crate) fn follow_timeline(&mut self, timeline: &Timeline, saved_step: u64) -> bool {
-        let previous = self.timeline.replace(timeline.clone());
-        let Some(previous) = previous.filter(|previous| previous.first_epoch != timeline.first_epoch) else {
+        let Some(previous) = self.timeline.clone().filter(|previous| previous.first_epoch != timeline.first_epoch)
+        else {
+            self.timeline = Some(timeline.clone());
             return false;
         };
-        let shared_step = previous.find_shared_step(timeline).unwrap_or(saved_step);
+        let mut shared_step = previous.find_shared_step(timeline).unwrap_or(saved_step);
+        let (abandoned, replaced) = (self.abandoned.take(), Box::new(self.clone()));
+        // An undo returns to a version from before the previous rollback.
+        if let Some(abandoned) = abandoned
+            && let Some(abandoned_timeline) = &abandoned.timeline
+            && let Some(&(step, epoch)) = timeline.checkpoints.iter().filter(|it| it.1 < timeline.first_epoch).max()
+            && (abandoned_timeline.first_epoch..previous.first_epoch).contains(&epoch)
+        {
+            (*self, shared_step) = (*abandoned, step);
+        }
+        (self.timeline, self.abandoned) = (Some(timeline.clone()), Some(replaced));
         self.truncate_after(shared_step.min(saved_step));
         if shared_step < saved_step {
             self.mark_gap_before(saved_step);
         }
         true
+    }
+
+    pub(crate) fn get_last_step(&self) -> Option<u64> {
+        self.training_loss.points.last().map(|(step, _)| *step)
     }
 
     /// Removes what a rollback to `saved_step` has undone.

@@ -14,6 +14,16 @@ const INTERRUPTION_SECONDS: f64 = 3.0;
 /// For this long after an interruption, a jump of the saved step shows the ledger catching up, not training.
 const CATCH_UP_SECONDS: f64 = 2.0;
 
+const ROLLBACK_NOTICE_SECONDS: f64 = 3600.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+struct Rollback {
+    from_step: u64,
+    to_step: u64,
+    #[serde(skip)]
+    time: f64,
+}
+
 /// What this node has observed.
 #[derive(Default, Serialize)]
 pub(crate) struct History {
@@ -23,6 +33,9 @@ pub(crate) struct History {
     pub(crate) tokens_per_second: f64,
     /// The epoch's age according to the ledger, or else the time since it was first observed.
     pub(crate) epoch_age_seconds: f64,
+    recent_rollback: Option<Rollback>,
+    #[serde(skip)]
+    batch_tokens: usize,
     /// The observation time and saved tokens of recent saves.
     #[serde(skip)]
     recent_saves: VecDeque<(f64, u64)>,
@@ -53,7 +66,15 @@ impl History {
             self.epoch_start = (overview.epoch, now);
         }
         self.epoch_age_seconds = overview.epoch_age_seconds.unwrap_or(now - self.epoch_start.1);
+        self.recent_rollback.take_if(|rollback| now - rollback.time > ROLLBACK_NOTICE_SECONDS);
+        // The rate of another batch size does not predict this one's.
+        if std::mem::replace(&mut self.batch_tokens, overview.batch_tokens) != overview.batch_tokens {
+            self.recent_saves.clear();
+        }
+        let last_step = self.curves.get_last_step();
         if self.curves.follow_timeline(&overview.timeline, overview.saved_step) {
+            let to_step = overview.timeline.find_first_step().unwrap_or(overview.saved_step);
+            self.recent_rollback = last_step.map(|from_step| Rollback { from_step, to_step, time: now });
             self.recent_saves.clear();
             self.saved_tokens = None;
         }
@@ -136,7 +157,7 @@ mod tests {
     }
 
     #[test]
-    fn undo_and_unobserved_rollback_remove_the_abandoned_points() {
+    fn rollback_removes_the_abandoned_points_and_an_undo_restores_them() {
         let (mut history, mut now) = (History::default(), 0.0);
         let mut observe_steps = |steps: std::ops::RangeInclusive<u64>, first_epoch: u64, checkpoints: &[(u64, u64)]| {
             for saved_step in steps {
@@ -159,8 +180,23 @@ mod tests {
         };
         observe_steps(1..=9, 0, &[(0, 0), (2, 0)]);
         assert_eq!(observe_steps(2..=5, 1, &[(0, 0), (2, 0)]), (vec![1, 2, 3, 4, 5], vec![]));
-        assert_eq!(observe_steps(9..=10, 2, &[(0, 0), (2, 0), (9, 0)]), (vec![1, 2, 9, 10], vec![3]));
+        assert_eq!(observe_steps(9..=10, 2, &[(0, 0), (2, 0), (9, 0)]), (Vec::from_iter(1..=10), vec![]));
         assert_eq!(observe_steps(12..=12, 3, &[(2, 0), (11, 3)]), (vec![1, 2, 12], vec![3]));
+        assert_eq!(history.recent_rollback.map(|rollback| (rollback.from_step, rollback.to_step)), Some((10, 2)));
+    }
+
+    #[test]
+    fn throughput_excludes_the_steps_of_another_batch_size() {
+        let (mut history, mut saved_tokens) = (History::default(), 0);
+        for saved_step in 1..=12 {
+            let get_batch_tokens = |step| if step <= 10 { 100 } else { 400 };
+            saved_tokens += get_batch_tokens(saved_step) as u64;
+            let (batch_tokens, total_steps, is_initialized) = (get_batch_tokens(saved_step + 1), 99, true);
+            let overview =
+                Overview { saved_step, saved_tokens, batch_tokens, total_steps, is_initialized, ..Default::default() };
+            history.record_overview(saved_step as f64, &overview);
+        }
+        assert_eq!(history.tokens_per_second, 400.0);
     }
 
     #[test]

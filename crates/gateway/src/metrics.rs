@@ -6,7 +6,7 @@ use prometheus::{
 };
 
 use crate::history::History;
-use crate::overview::{MemberState, Overview};
+use crate::overview::{Bottleneck, MemberState, Overview};
 
 /// Counters that requests update.
 pub(crate) struct Metrics {
@@ -64,7 +64,7 @@ impl Metrics {
     }
 }
 
-fn create_labeled_gauges(overview: &Overview) -> prometheus::Result<[GaugeVec; 7]> {
+fn create_labeled_gauges(overview: &Overview) -> prometheus::Result<[GaugeVec; 8]> {
     let create_gauge = |name: &str, help: &str, labels: &[&str]| GaugeVec::new(opts!(name, help), labels);
     let members = create_gauge("stage_members", "Members of each stage by state.", &["stage", "state"])?;
     let quorum_sizes = create_gauge("stage_quorum_size", "Available vetted replicas that a save needs.", &["stage"])?;
@@ -98,7 +98,11 @@ fn create_labeled_gauges(overview: &Overview) -> prometheus::Result<[GaugeVec; 7
     if let Some(validation) = overview.validation {
         validation_loss.with_label_values(&[validation.token_count.to_string()]).set(validation.loss);
     }
-    Ok([members, quorum_sizes, vetted_counts, gradient_norms, progress, learning_rates, validation_loss])
+    let bottleneck = create_gauge("bottleneck", "1 for what limits the rate of steps.", &["stage", "resource"])?;
+    if let Some(Bottleneck { stage_index, resource: Some(resource), .. }) = overview.bottleneck {
+        bottleneck.with_label_values(&[&*stage_index.to_string(), resource]).set(1.0);
+    }
+    Ok([bottleneck, members, quorum_sizes, vetted_counts, gradient_norms, progress, learning_rates, validation_loss])
 }
 
 /// Lists the name, help text and value of each unlabeled metric that has a value.

@@ -31,6 +31,8 @@ pub struct Overview {
     pub saved_tokens: u64,
     /// The tokens of the next step.
     pub batch_tokens: usize,
+    /// The tokens of all unsaved steps.
+    pub remaining_tokens: u64,
     /// Whether this node has not been admitted yet, and so knows nothing of the run.
     pub is_joining: bool,
     /// The step at which training ends.
@@ -161,6 +163,8 @@ pub enum MemberState {
 pub struct Bottleneck {
     /// The stage.
     pub stage_index: usize,
+    /// `compute`, `uplink`, `downlink`, `disk` or `latency`, or `None` if the stage cannot save.
+    pub resource: Option<&'static str>,
     /// The cause, as a clause.
     pub reason: String,
 }
@@ -214,6 +218,11 @@ pub struct Timeline {
 }
 
 impl Timeline {
+    /// Returns the step of the checkpoint with which the last rollback began this timeline, unless it has expired.
+    pub fn find_first_step(&self) -> Option<u64> {
+        self.checkpoints.iter().filter(|(_, epoch)| *epoch < self.first_epoch).map(|(step, _)| *step).max()
+    }
+
     /// Returns the step of the last checkpoint that the later timeline `other` shares. If all of this one's have expired,
     /// the rollback was to a later checkpoint, and the oldest is shared.
     pub fn find_shared_step(&self, other: &Self) -> Option<u64> {

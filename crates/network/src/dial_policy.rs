@@ -41,6 +41,17 @@ pub fn is_public_address(address: &str) -> bool {
     }
 }
 
+/// Orders a node's own addresses by how many peers can use them, because it publishes only the first ones.
+pub(crate) fn rank_own_address(address: &std::net::SocketAddr) -> u8 {
+    match (get_scope(address.ip()), address.ip().to_canonical()) {
+        (AddressScope::Public, _) => 0,
+        // Container bridges take their addresses from 172.16.0.0/12 first.
+        (AddressScope::Private, IpAddr::V4(ip)) if ip.octets()[0] == 172 => 2,
+        (AddressScope::Private, _) => 1,
+        _ => 3,
+    }
+}
+
 pub(crate) struct DialPolicy {
     is_relay_only: bool,
     /// The scopes that need no trusted address.
@@ -97,6 +108,15 @@ impl DialPolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ranks_public_and_home_addresses_before_container_bridges() {
+        let expected = ["198.51.100.1:1", "192.168.1.2:1", "172.17.0.1:1", "127.0.0.1:1"].map(|it| it.parse().unwrap());
+        let mut addresses = expected;
+        addresses.sort();
+        addresses.sort_by_key(rank_own_address);
+        assert_eq!(addresses, expected);
+    }
 
     /// The addresses are literals and are only filtered, so nothing is sent.
     #[tokio::test]

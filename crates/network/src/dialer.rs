@@ -99,7 +99,11 @@ async fn attempt_connection(shared: &Arc<Shared>, id: PeerId, addresses: &[Strin
         return;
     }
     let start_time = Instant::now();
-    match time::timeout(timeout, shared.endpoint.connect(id, &addresses)).await {
+    let result = time::timeout(timeout, shared.endpoint.connect(id, &addresses)).await;
+    if !matches!(result, Ok(Ok(_))) {
+        shared.diagnosis.record_failed_dial(shared, &addresses);
+    }
+    match result {
         Ok(Ok(connection)) => {
             if id < shared.peers.local_id {
                 wait_for_inbound_handshakes(shared, &addresses, start_time.elapsed() * 3 / 2).await;

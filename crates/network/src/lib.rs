@@ -6,8 +6,10 @@
 
 mod acceptor;
 mod address;
+mod busy_time;
 mod config;
 mod congestion;
+mod diagnosis;
 mod dial_policy;
 mod dialer;
 mod emulator;
@@ -32,6 +34,7 @@ mod timers;
 
 pub use address::{format_emulated_address, is_emulated_address, is_relay_url, validate_address};
 pub use config::{CongestionControl, NetworkConfig, validate_rate};
+pub use diagnosis::NetworkProblem;
 pub use dial_policy::is_public_address;
 pub use emulator::LinkConditions;
 pub use error::{Incompatibility, NetworkError};

@@ -18,10 +18,12 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     CongestionControl, Incoming, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig, NetworkError,
-    PeerId, Priority, Traffic, acceptor,
+    NetworkProblem, PeerId, Priority, Traffic, acceptor,
     address::{self, MAX_ADDRESS_COUNT},
+    busy_time::BusyTimer,
     congestion::UplinkEstimator,
-    dial_policy::DialPolicy,
+    diagnosis::Diagnosis,
+    dial_policy::{DialPolicy, rank_own_address},
     dialer::HandshakeAddresses,
     emulator::Emulator,
     endpoint::Endpoint,
@@ -45,6 +47,7 @@ pub(crate) struct Shared {
     pub emulator: Option<Arc<Emulator>>,
     pub hello: Hello,
     pub peers: PeerTable,
+    pub diagnosis: Diagnosis,
     pub dial_policy: DialPolicy,
     pub dialed_addresses: HandshakeAddresses,
     pub accepted_addresses: HandshakeAddresses,
@@ -54,6 +57,8 @@ pub(crate) struct Shared {
     max_tensor_bytes: AtomicUsize,
     pub sent_bytes: [AtomicU64; 4],
     pub received_bytes: [AtomicU64; 4],
+    /// Runs while a `Tensor` message has arrived in part.
+    pub reception_timer: BusyTimer,
     advertised_addresses: Vec<String>,
     relay_url: Option<String>,
     pub timers: Timers,
@@ -103,6 +108,7 @@ impl Network {
         let (incoming, receiver) = mpsc::channel(INCOMING_CHANNEL_CAPACITY);
         let shared = Arc::new(Shared {
             peers: PeerTable::new(endpoint.get_local_id()),
+            diagnosis: Diagnosis::default(),
             dial_policy: DialPolicy::new(&config),
             dialed_addresses: HandshakeAddresses::default(),
             accepted_addresses: HandshakeAddresses::default(),
@@ -115,6 +121,7 @@ impl Network {
             max_tensor_bytes: MAX_MESSAGE_BYTES.into(),
             sent_bytes: Default::default(),
             received_bytes: Default::default(),
+            reception_timer: BusyTimer::default(),
             advertised_addresses: config.advertise,
             relay_url: config.relay,
             timers,
@@ -145,7 +152,9 @@ impl Network {
                 Some(_) => address::format_emulated_address(address),
                 None => address.to_string(),
             };
-            addresses.extend(shared.endpoint.get_udp_addresses().into_iter().map(format_address));
+            let mut detected_addresses = shared.endpoint.get_udp_addresses();
+            detected_addresses.sort_by_key(rank_own_address);
+            addresses.extend(detected_addresses.into_iter().map(format_address));
         }
         addresses.truncate(MAX_ADDRESS_COUNT - 1);
         addresses.extend(shared.relay_url.clone());
@@ -222,6 +231,16 @@ impl Network {
         self.shared.scheduler.set_upload_limit(bits_per_second);
     }
 
+    /// Returns for how long [`Priority::Tensor`] messages have occupied the uplink and the downlink since the previous call.
+    pub fn take_tensor_durations(&self) -> (Duration, Duration) {
+        (self.shared.scheduler.take_tensor_duration(), self.shared.reception_timer.take_duration())
+    }
+
+    /// Lists what is known to be wrong with this node's own network.
+    pub fn list_problems(&self) -> Vec<NetworkProblem> {
+        self.shared.diagnosis.list_problems(self.shared.relay_url.as_deref())
+    }
+
     /// Returns the traffic totals and the estimated uplink rate.
     pub fn get_traffic(&self) -> Traffic {
         let load = |counters: &[AtomicU64; 4]| counters.each_ref().map(|counter| counter.load(Ordering::Relaxed));
@@ -277,6 +296,7 @@ async fn run_maintenance(shared: Arc<Shared>) {
     };
     while shared.cancellation.run_until_cancelled(create_timer()).await.is_some() {
         shared.peers.check_peers(&shared);
+        shared.relay_url.iter().for_each(|url| shared.diagnosis.sample_relay(&shared, url));
     }
     shared.peers.clear();
     shared.endpoint.close().await;

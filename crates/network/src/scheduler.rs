@@ -47,6 +47,8 @@ struct State {
     /// `Bulk` precedes `Serving` and `Tensor` while this is positive. It earns a byte for each byte of theirs: a source
     /// uploads at least one update a step for training, so two sources send updates twice as fast as steps make them.
     bulk_credit: i64,
+    /// The link time that was granted to `Tensor` messages since it was last taken.
+    tensor_duration: Duration,
 }
 
 impl State {
@@ -79,8 +81,13 @@ impl Drop for Registration<'_> {
 
 impl Scheduler {
     pub fn new(estimator: Option<Arc<Mutex<UplinkEstimator>>>, limit_bits_per_second: Option<u64>) -> Self {
-        let state =
-            State { link_idle_time: Instant::now(), waiters: BTreeMap::new(), next_waiter_index: 0, bulk_credit: 0 };
+        let state = State {
+            link_idle_time: Instant::now(),
+            waiters: BTreeMap::new(),
+            next_waiter_index: 0,
+            bulk_credit: 0,
+            tensor_duration: Duration::ZERO,
+        };
         Self { estimator, upload_limit: limit_bits_per_second.unwrap_or(u64::MAX).into(), state: Mutex::new(state) }
     }
 
@@ -101,6 +108,10 @@ impl Scheduler {
         let measured = self.estimator.as_ref().and_then(|estimator| estimator.lock().get_measured_rate());
         let rate = measured.unwrap_or(f64::INFINITY).min(self.get_rate_limit());
         rate.is_finite().then_some((rate * 8.0) as u64)
+    }
+
+    pub fn take_tensor_duration(&self) -> Duration {
+        std::mem::take(&mut self.state.lock().tensor_duration)
     }
 
     /// Describes the link if it loses packets at random.
@@ -179,7 +190,11 @@ impl Scheduler {
             }
             estimator.record_grant(now.into_std(), granted_bytes);
         }
-        state.link_idle_time += Duration::from_secs_f64(granted_bytes as f64 * WIRE_OVERHEAD_FACTOR / rate);
+        let duration = Duration::from_secs_f64(granted_bytes as f64 * WIRE_OVERHEAD_FACTOR / rate);
+        state.link_idle_time += duration;
+        if key.0 == Priority::Tensor {
+            state.tensor_duration += duration;
+        }
         if key.0 == Priority::Bulk {
             state.bulk_credit = (state.bulk_credit - granted_bytes as i64).max(-(slice_bytes as i64));
         } else if state.find_bulk_waiter().is_some() {

@@ -33,6 +33,8 @@ pub struct Traffic {
     pub wire_sent_bytes: u64,
     /// Bytes received, including retransmissions and QUIC, UDP and IPv4 headers.
     pub wire_received_bytes: u64,
+    /// UDP datagrams sent.
+    pub sent_packet_count: u64,
     /// Packets that QUIC declared lost.
     pub lost_packet_count: u64,
     /// Messages dropped before sending: oversized, expired or beyond a queue limit.
@@ -51,6 +53,7 @@ impl Traffic {
         let statistics = connection.stats();
         self.wire_sent_bytes += statistics.udp_tx.bytes + statistics.udp_tx.datagrams * DATAGRAM_OVERHEAD_BYTES;
         self.wire_received_bytes += statistics.udp_rx.bytes + statistics.udp_rx.datagrams * DATAGRAM_OVERHEAD_BYTES;
+        self.sent_packet_count += statistics.udp_tx.datagrams;
         self.lost_packet_count += statistics.lost_packets;
     }
 }

@@ -137,6 +137,7 @@ pub(crate) async fn read_messages(
     let budget = &shared.receive_budgets[priority as usize];
     loop {
         let mut header = reader.read_header().await?;
+        let reception = (priority == Priority::Tensor).then(|| shared.reception_timer.start_transfer());
         let mut length = header.get_length();
         if header.is_announcement() {
             let mut announcement = ReceiveBuffer::new(budget, length);
@@ -155,6 +156,7 @@ pub(crate) async fn read_messages(
             let header = tokio::time::timeout(READ_TIMEOUT, reader.read_header()).await;
             reader = reader.read_payload(header.map_err(|_| StreamError::Timeout)??, &mut buffer).await?;
         }
+        drop(reception);
         let (bytes, reservation) = buffer.into_parts();
         shared.received_bytes[priority as usize].fetch_add(length as u64, Ordering::Relaxed);
         shared.scheduler.record_received(length);

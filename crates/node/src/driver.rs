@@ -228,6 +228,8 @@ impl Driver {
             let links;
             (links, self.state.incompatibility) = self.transport.sample_links(self.settings.uplink_bits_per_second);
             self.handle_input(links);
+            let (uplink_duration, downlink_duration) = self.transport.network.take_tensor_durations();
+            self.node.record_link_durations(uplink_duration, downlink_duration);
             if let Some(ledger) = self.node.get_ledger()
                 && let Some(member_id) = ledger.find_member_id(&self.identity)
             {
@@ -363,6 +365,9 @@ impl Driver {
             status.activity = "downloading the dataset".into();
             status.download = Some(progress);
         }
+        // A problem of the network may explain every other reason for a wait.
+        let notices = if status.wait_reasons.is_empty() { &mut status.warnings } else { &mut status.wait_reasons };
+        notices.splice(..0, self.transport.network.list_problems().iter().map(ToString::to_string));
         let device = self.compute.backend.get_device_status();
         status.warnings.extend(device.fallback.into_iter().chain(self.memory_budget.warning.clone()));
         let traffic = self.transport.network.get_traffic();

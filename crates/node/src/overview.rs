@@ -9,7 +9,8 @@ use shapeshift_gateway::overview::{
     StepProgress, Timeline, Validation,
 };
 use shapeshift_protocol::ledger::admission::AdmissionStatus;
-use shapeshift_protocol::ledger::{Ledger, MemberId, StageLoad};
+use shapeshift_protocol::ledger::{Ledger, MemberId};
+use shapeshift_protocol::message;
 use shapeshift_protocol::status::{MemberStatus, StageStatus, Status};
 
 use crate::dataset::DATASET_WAIT_REASON;
@@ -83,13 +84,11 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
         };
     };
     let stages: Vec<_> = status.stages.iter().map(|stage| describe_stage(stage, &status, ledger)).collect();
-    let plan = ledger.get_plan(status.saved_step + 1).filter(|_| ledger.is_training());
-    let loads: Vec<_> = plan.iter().flat_map(|plan| &plan.stages).map(|stage| stage.load).collect();
     let joiners = ledger.get_join_queue().into_iter();
     let bottleneck = if status.is_availability_unknown {
-        Some(Bottleneck { stage_index: 0, reason: "which has no reachable coordinator".into() })
+        Some(Bottleneck { stage_index: 0, resource: None, reason: "which has no reachable coordinator".into() })
     } else {
-        find_bottleneck(&stages, &loads)
+        find_bottleneck(&stages, status.bottleneck)
     };
     Overview {
         identity,
@@ -101,6 +100,7 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
         is_saved_step_unconfirmed: status.has_unconfirmed_step(),
         saved_tokens: status.saved_tokens,
         batch_tokens: status.batch_tokens,
+        remaining_tokens: ledger.count_remaining_tokens(),
         is_joining: false,
         total_steps: status.total_steps,
         is_paused: status.is_paused,
@@ -131,6 +131,7 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
 /// Removes the node's own `addresses` from `text`, and the cause of a dataset's failure, which may name its store.
 fn remove_addresses(text: &mut String, addresses: &[String]) {
     *text = text.replace(&format!(" {addresses:?}"), "");
+    addresses.iter().for_each(|address| *text = text.replace(&format!(" {address}"), ""));
     if let Some(index) = text.find(DATASET_WAIT_REASON) {
         text.replace_range(index + DATASET_WAIT_REASON.len().., "; `shapeshift status` gives the cause");
     }
@@ -224,20 +225,21 @@ fn describe_stage(stage: &StageStatus, status: &Status, ledger: &Ledger) -> Stag
     }
 }
 
-/// Names the most depleted stage that cannot save, or else the one with the largest planned load.
-fn find_bottleneck(stages: &[StageOverview], loads: &[StageLoad]) -> Option<Bottleneck> {
+/// Names the most depleted stage that cannot save, or else the `measured` one.
+fn find_bottleneck(stages: &[StageOverview], measured: Option<message::Bottleneck>) -> Option<Bottleneck> {
     let blocked_stages = stages.iter().enumerate().filter_map(|(stage_index, stage)| {
         let available_count = stage.available_quorum_replica_count;
         (available_count < stage.quorum_size).then_some((available_count, stage_index, stage.quorum_size))
     });
     if let Some((available_count, stage_index, quorum_size)) = blocked_stages.min() {
         let reason = format!("which has {available_count} of the {quorum_size} voting replicas that a save needs");
-        return Some(Bottleneck { stage_index, reason });
+        return Some(Bottleneck { stage_index, resource: None, reason });
     }
-    let (stage_index, load) = loads.iter().enumerate().max_by_key(|(_, load)| load.milliseconds)?;
-    let resource = if load.is_compute_bound { "compute" } else { "uplink" };
-    let reason = format!("whose busiest replica needs an estimated {} ms of {resource} a step", load.milliseconds);
-    (load.milliseconds > 0).then_some(Bottleneck { stage_index, reason })
+    measured.map(|it| Bottleneck {
+        stage_index: it.stage_index,
+        resource: Some(it.resource.get_name()),
+        reason: it.to_string(),
+    })
 }
 
 fn list_contributors(ledger: &Ledger) -> Vec<Contributor> {
@@ -263,7 +265,10 @@ mod tests {
         let status = Status {
             activity: format!("waiting: {dataset_reason}"),
             wait_reasons: vec![format!("check that its addresses {addresses:?} accept UDP"), dataset_reason.clone()],
-            warnings: vec![format!("for a scheduled dataset, {dataset_reason}")],
+            warnings: vec![
+                format!("for a scheduled dataset, {dataset_reason}"),
+                format!("the relay {} is unreachable", addresses[1]),
+            ],
             ..Status::default()
         };
         let identity = shapeshift_protocol::identity::PublicKey([1; 32]);
@@ -275,18 +280,19 @@ mod tests {
 
     #[test]
     fn blocked_stage_takes_precedence_over_the_slowest() {
-        let find_index = |replica_counts: [usize; 3], milliseconds: &[u32]| {
+        let find_index = |replica_counts: [usize; 3], measured_index: Option<usize>| {
             let stages = replica_counts.map(|count| StageOverview {
                 quorum_size: 2,
                 available_quorum_replica_count: count,
                 ..StageOverview::default()
             });
-            let loads: Vec<_> =
-                milliseconds.iter().map(|&milliseconds| StageLoad { milliseconds, is_compute_bound: true }).collect();
-            find_bottleneck(&stages, &loads).map(|bottleneck| bottleneck.stage_index)
+            let resource = message::Resource::Disk;
+            let measured =
+                measured_index.map(|stage_index| message::Bottleneck { stage_index, resource, milliseconds: 9 });
+            find_bottleneck(&stages, measured).map(|bottleneck| bottleneck.stage_index)
         };
-        assert_eq!(find_index([3, 3, 3], &[]), None);
-        assert_eq!(find_index([3, 2, 3], &[5, 9, 5]), Some(1));
-        assert_eq!(find_index([1, 2, 0], &[5, 9, 5]), Some(2));
+        assert_eq!(find_index([3, 3, 3], None), None);
+        assert_eq!(find_index([3, 2, 3], Some(1)), Some(1));
+        assert_eq!(find_index([1, 2, 0], Some(1)), Some(2));
     }
 }

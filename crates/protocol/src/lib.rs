@@ -9,7 +9,7 @@
 //! 2. `message`: everything that nodes send to each other
 //! 3. `io`, `status`: the interface to the driver
 //! 4. `download`, `held_copies`, `responsiveness`, `stored_records`: helpers of the roles
-//! 5. `stall_monitor`: stalls of the event loop
+//! 5. `resource_monitor`, `stall_monitor`: busy resources, and stalls of the event loop
 //! 6. `context`: time, randomness, the signer, the gate and the outbox
 //! 7. `feed`, `planning`: this node's copy of the ledger, and the planner
 //! 8. `admission`, `control`, `recovery`, `replica`, `serving`, `validator`: the roles
@@ -34,6 +34,7 @@ mod participant;
 mod planning;
 mod recovery;
 pub mod replica;
+mod resource_monitor;
 mod responsiveness;
 pub mod serving;
 mod stall_monitor;

@@ -195,9 +195,15 @@ impl Node {
         self.environment.timeout_margin
     }
 
+    /// Records for how long the links have carried tensors since the previous call.
+    pub fn record_link_durations(&mut self, uplink_duration: Duration, downlink_duration: Duration) {
+        self.environment.resource_monitor.add_busy_duration(crate::message::Resource::Uplink, uplink_duration);
+        self.environment.resource_monitor.add_busy_duration(crate::message::Resource::Downlink, downlink_duration);
+    }
+
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.
     pub fn handle(&mut self, now: Instant, input: Input) {
-        self.environment.now = now;
+        self.environment.advance_time(now);
         match &input {
             Input::StorageFinished { request_id, result } => {
                 self.environment.handle_storage_result(*request_id, result.is_ok())

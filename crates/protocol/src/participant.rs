@@ -28,8 +28,8 @@ use self::voter_search::VoterSearch;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, MetricsPoller, ProposalRouter, ReportMonitor, StageGroup,
-    StandbyLinks, StandbyReports, Subscribers, notify_validators,
+    BottleneckRelay, BrokenLinks, CloneDetector, Coordinator, DelayMonitor, MetricsPoller, ProposalRouter,
+    ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, notify_validators,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
@@ -100,6 +100,7 @@ pub(crate) struct Participant {
     last_rotation: (Option<u64>, Instant),
     delay_monitor: DelayMonitor,
     metrics_poller: MetricsPoller,
+    bottleneck_relay: BottleneckRelay,
     proposal_router: ProposalRouter,
     clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
@@ -151,6 +152,7 @@ impl Participant {
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
             metrics_poller: MetricsPoller::default(),
+            bottleneck_relay: BottleneckRelay::default(),
             proposal_router: ProposalRouter::default(),
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
@@ -229,6 +231,7 @@ impl Participant {
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_weights(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
+                self.broadcast_bottleneck(environment);
                 self.advance_voter_search(environment);
                 self.advance_recovery(environment);
                 let context = &mut self.process.get_context(environment);

@@ -20,7 +20,7 @@ use crate::event::{QuarantineCause, omit_zero_loss};
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::ledger::serving::Validation;
-use crate::message::{ExpiryNotice, RecoveryRefusal, StageMetrics};
+use crate::message::{Bottleneck, ExpiryNotice, RecoveryRefusal, StageMetrics};
 use crate::version::Position;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -69,6 +69,9 @@ pub struct Status {
     /// The number of steps in flight that the coordinator has chosen.
     #[serde(default)]
     pub steps_in_flight: u64,
+    /// What limits the rate of steps, once that is measured.
+    #[serde(default)]
+    pub bottleneck: Option<Bottleneck>,
     pub epoch: u64,
     pub rotation_count: u64,
     /// The epoch of the rotation in progress.

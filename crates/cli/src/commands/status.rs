@@ -130,6 +130,9 @@ fn print_status(status: &Status) {
         let checkpoints = Vec::from_iter(status.checkpoints.iter().map(ToString::to_string));
         print_line(&format!("Checkpoints: {}", checkpoints.join(", ")));
     }
+    if let Some(bottleneck) = status.bottleneck {
+        print_line(&format!("Bottleneck: stage {}, {bottleneck}", bottleneck.stage_index));
+    }
     status.pending_changes.iter().for_each(|change| print_line(&format!("Later:  {change}")));
     status.wait_reasons.iter().for_each(|reason| print_line(&format!("Waits:  {reason}")));
     status.warnings.iter().for_each(|warning| print_line(&format!("Notice: {warning}")));

@@ -4,6 +4,7 @@ mod addresses;
 mod applications;
 mod audit;
 mod billing;
+mod bottlenecks;
 mod boundaries;
 mod checkpoints;
 mod controls;

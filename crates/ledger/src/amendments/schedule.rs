@@ -88,6 +88,16 @@ impl Ledger {
         bounds.iter().zip(bounds.iter().skip(1)).map(create_segment).collect()
     }
 
+    /// The tokens of all unsaved steps, with the scheduled changes of the batch.
+    pub fn count_remaining_tokens(&self) -> u64 {
+        let first_step = self.get_saved_step() + 1;
+        let segments = self.list_schedule_segments(first_step..self.total_steps.saturating_add(1).max(first_step));
+        let count_tokens = |(steps, config, _): (Range<u64>, RunConfig, _)| {
+            (steps.end - steps.start).saturating_mul(config.training.batch_tokens as u64)
+        };
+        segments.into_iter().map(count_tokens).fold(0, u64::saturating_add)
+    }
+
     fn derive_step_config(&self, step: u64) -> RunConfig {
         if self.amendments.schedule.is_empty() && self.amendments.settings.is_empty() {
             return self.get_config().clone();

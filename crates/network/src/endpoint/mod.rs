@@ -16,7 +16,7 @@ use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 pub(crate) use connection::Connection;
 use direct::DirectEndpoint;
-use iroh::{EndpointAddr, EndpointId, TransportAddr, endpoint::ConnectOptions};
+use iroh::{EndpointAddr, EndpointId, TransportAddr, Watcher, endpoint::ConnectOptions};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -155,6 +155,11 @@ impl Endpoint {
 
     pub fn get_detected_addresses(&self) -> Vec<SocketAddr> {
         self.traversing.get().map_or(Vec::new(), |endpoint| endpoint.addr().ip_addrs().copied().collect())
+    }
+
+    pub fn has_relay_connection(&self) -> bool {
+        let mut statuses = self.traversing.get().into_iter().flat_map(|endpoint| endpoint.home_relay_status().get());
+        statuses.any(|status| status.is_connected())
     }
 
     pub async fn connect(&self, peer: PeerId, addresses: &[TransportAddr]) -> Result<Connection, DialError> {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use shapeshift_network::{NetworkConfig, Priority, Relay, RelayConfig};
+use shapeshift_network::{NetworkConfig, NetworkProblem, Priority, Relay, RelayConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
@@ -27,6 +27,21 @@ async fn relay_only_node_exchanges_messages_with_a_node_without_a_relay() {
     hidden.network.send(public.id, Priority::Bulk, vec![5; 4 << 20].into());
     assert!(public.receive_message().await.bytes == vec![5; 4 << 20]);
     assert!(public.get_link(hidden.id).is_relayed);
+}
+
+#[tokio::test]
+async fn node_names_its_relay_while_that_is_down() {
+    let relay = start_relay().await;
+    let url = relay.get_url();
+    let config = NetworkConfig { relay: Some(url.clone()), is_relay_only: true, ..build_config(1) };
+    let (mut hidden, public) = Node::start_pair(config, build_config(2)).await;
+    public.network.trust_addresses([url.clone()]);
+    public.deliver_text(&mut hidden, "request").await;
+    relay.shut_down().await;
+    wait_until(|| hidden.network.list_problems() == [NetworkProblem::UnreachableRelay(url.clone())]).await;
+    let listen = url.trim_start_matches("http://").trim_end_matches('/').parse().unwrap();
+    let _relay = Relay::bind(RelayConfig { listen, client_limit_bits_per_second: None }).await.unwrap();
+    wait_until(|| hidden.network.list_problems().is_empty()).await;
 }
 
 #[tokio::test]

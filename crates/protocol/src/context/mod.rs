@@ -36,7 +36,7 @@ use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::memory_limits::MemoryLimits;
-use crate::message::{Message, PublicMessage};
+use crate::message::{Message, PublicMessage, Resource};
 use crate::protocol_version::{UnsupportedProtocolVersion, check_protocol_version};
 
 /// Assumed for a peer whose round trip is not measured yet.
@@ -78,6 +78,7 @@ pub(crate) struct Environment {
     /// The margin that this machine's own load calls for.
     pub machine_margin: Duration,
     pub stall_monitor: crate::stall_monitor::StallMonitor,
+    pub resource_monitor: crate::resource_monitor::ResourceMonitor,
     pub memory_limits: MemoryLimits,
     /// See `Node::set_free_disk_bytes`.
     pub free_disk_bytes: u64,
@@ -119,6 +120,7 @@ impl Environment {
             timeout_margin: Duration::ZERO,
             machine_margin: Duration::ZERO,
             stall_monitor: Default::default(),
+            resource_monitor: Default::default(),
             memory_limits: MemoryLimits::UNLIMITED,
             free_disk_bytes: u64::MAX,
             held_datasets: HeldDatasets::default(),
@@ -149,6 +151,17 @@ impl Environment {
                 _ => Ok(()),
             }
         })
+    }
+
+    /// Advances the clock. The unfinished jobs and storage requests have kept their resources busy meanwhile.
+    pub fn advance_time(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.now, now);
+        if !self.job_submission_times.is_empty() {
+            self.resource_monitor.add_busy_duration(Resource::Compute, elapsed);
+        }
+        if self.get_storage_backlog() > 0 {
+            self.resource_monitor.add_busy_duration(Resource::Disk, elapsed);
+        }
     }
 
     pub fn set_unix_time(&mut self, unix_time: Duration) {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::bottleneck::find_run_bottleneck;
 use super::certificates::CertificatePool;
 use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
@@ -20,7 +21,7 @@ use crate::event::Event;
 use crate::io::ConsensusRequest;
 use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
-use crate::message::{MemberSummary, StageMetrics, StageReport};
+use crate::message::{Bottleneck, MemberSummary, StageMetrics, StageReport};
 use crate::planning::Planner;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 use crate::version::Position;
@@ -99,6 +100,14 @@ impl Coordinator {
         let mut stages = vec![StageMetrics::default(); context.ledger.get_stage_count()];
         self.membership.get_reports(context.now).for_each(|(index, received)| stages[index] = received.report.metrics);
         stages
+    }
+
+    /// Returns the bottleneck, and the leads that pass it on.
+    pub fn find_bottleneck(&self, context: &Context) -> Option<(Bottleneck, Vec<MemberId>)> {
+        let reports = self.membership.get_reports(context.now);
+        let (stages, lead_ids): (Vec<_>, _) =
+            reports.map(|(_, it)| Some((it.report.metrics.resource_times?, it.lead_id))).collect::<Option<_>>()?;
+        Some((find_run_bottleneck(context.ledger, &stages, self.schedule.get_step_duration()?)?, lead_ids))
     }
 
     /// `objector` says that the reports of its stage misstate its health.

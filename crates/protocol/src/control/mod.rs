@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod announcement;
+mod bottleneck;
 mod broken_links;
 mod certificates;
 mod clone_detector;
@@ -32,6 +33,7 @@ mod work_limits;
 
 use std::time::Duration;
 
+pub(crate) use self::bottleneck::BottleneckRelay;
 pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
 pub(crate) use self::coordinator::Coordinator;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::StageGroup;
+use super::bottleneck::combine_resource_times;
 use super::stage_summary::StageView;
 use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
@@ -32,6 +33,7 @@ pub(super) fn combine_member_metrics(ledger: &Ledger, view: &StageView) -> Stage
         gradient_norm: view.reports.values().find_map(|report| report.gradient_norm),
         pass_counts: pass_counts.reduce(add_counts),
         missing_input: None,
+        resource_times: combine_resource_times(view.reports.values().filter_map(|report| report.resource_times)),
     }
 }
 
@@ -127,6 +129,7 @@ impl MetricsPoller {
                 gradient_norm: metrics.gradient_norm.filter(|(step, norm)| *step <= saved_step && norm.is_finite()),
                 pass_counts: metrics.pass_counts.filter(|counts| counts.0 == saved_step + 1 && ledger.is_training()),
                 missing_input: None,
+                resource_times: None,
             };
             let missing_input =
                 metrics.missing_input.filter(|(step, _)| *step == saved_step + 1 && ledger.is_training());

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Endorsement, PassCounts, StageMetrics};
+use super::{Bottleneck, Endorsement, PassCounts, ResourceTimes, StageMetrics};
 use crate::encoding::is_default;
 use crate::identity::Signature;
 use crate::ledger::evidence::{Submission, VersionCertificate};
@@ -39,6 +39,8 @@ pub enum ControlMessage {
     MetricsRequest,
     /// The answer, by stage.
     Metrics(Vec<StageMetrics>),
+    /// From the coordinator to the leads, and from each to its stage, every few seconds.
+    Bottleneck(Bottleneck),
     /// To the coordinator, from a replica that has been ready for a while but is not live in the ledger.
     LeadObjection,
     /// To the other validators, from one that is leaving or whose disk has failed.
@@ -99,6 +101,8 @@ pub struct MemberReport {
     pub gradient_norm: Option<(u64, f32)>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass_counts: Option<PassCounts>,
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "times")]
+    pub resource_times: Option<ResourceTimes>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

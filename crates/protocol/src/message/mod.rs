@@ -25,7 +25,7 @@ pub use self::control::{
 pub use self::feed::{
     Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry, Snapshot, SnapshotKind, SnapshotTransfer,
 };
-pub use self::monitoring::{PassCounts, StageMetrics};
+pub use self::monitoring::{Bottleneck, PassCounts, Resource, ResourceTimes, StageMetrics};
 pub use self::recovery::{Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal};
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};

@@ -115,7 +115,22 @@ impl Participant {
                     self.metrics_poller.handle_reply(context, stages);
                 }
             }
+            ControlMessage::Bottleneck(bottleneck) if [0, context.stage_index].contains(&sender_stage) => {
+                if sender_stage == 0 || self.group.get_relaying_lead(context) == Some(sender) {
+                    let followers = self.group.get_followers(context);
+                    self.bottleneck_relay.relay_bottleneck(context, bottleneck, followers);
+                }
+            }
             _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this control message")),
+        }
+    }
+
+    pub(super) fn broadcast_bottleneck(&mut self, environment: &mut Environment) {
+        let context = &mut self.process.get_context(environment);
+        let coordinator = self.coordinator.as_ref().filter(|_| self.bottleneck_relay.is_broadcast_due(context.now));
+        if let Some((bottleneck, mut recipients)) = coordinator.and_then(|role| role.find_bottleneck(context)) {
+            recipients.extend(self.group.get_followers(context));
+            self.bottleneck_relay.relay_bottleneck(context, bottleneck, recipients);
         }
     }
 

@@ -25,6 +25,7 @@ impl Participant {
             confirmed_step: ledger.get_saved_position().filter(|_| self.is_registered).map(|position| position.step),
             is_coordinator: self.coordinator.is_some(),
             coordinator: coordinator.map(|member| member.public_key),
+            bottleneck: self.bottleneck_relay.get_bottleneck(ledger, environment.now, environment.timeout_margin),
             serving: self.serving.get_status(ledger, environment),
             ..Status::from_ledger(ledger)
         };

@@ -13,8 +13,9 @@ pub(super) const MAX_REPORTED_PEER_COUNT: usize = 10;
 const MAX_DIALS_PER_SURVEY: usize = 8;
 /// An estimate is the least recent sample, because queues only add delay. It rises by at most this factor a survey.
 const MAX_GROWTH: f64 = 1.02;
-/// Links count as uniform if their round trips differ by less than this.
+/// Links count as uniform if their round trips differ by less than this, or by less than a part of the shortest.
 const UNIFORM_SPREAD: Duration = Duration::from_millis(25);
+const UNIFORM_SPREAD_DIVISOR: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct LinkSurvey {
@@ -45,7 +46,7 @@ impl LinkSurvey {
     }
 
     fn survey_links(&mut self, context: &mut Context) {
-        let ledger = context.ledger;
+        let (ledger, mut samples) = (context.ledger, Vec::new());
         self.round_trips.retain(|member_id, _| ledger.is_replica(*member_id));
         for member_id in
             ledger.replicas.iter().take(context.stage_index + 2).skip(context.stage_index.saturating_sub(1)).flatten()
@@ -54,7 +55,11 @@ impl LinkSurvey {
             if let Some(sample) = link.map(|link| link.round_trip_time).filter(|sample| !sample.is_zero()) {
                 let estimate = self.round_trips.entry(*member_id).or_insert(sample);
                 *estimate = sample.min(estimate.mul_f64(MAX_GROWTH));
+                samples.push(sample);
             }
+        }
+        if let Some(mean) = samples.iter().sum::<Duration>().checked_div(samples.len() as u32) {
+            context.environment.resource_monitor.record_round_trip(mean);
         }
         let siblings = ledger.get_available_replicas(context.stage_index);
         self.stage_round_trip =
@@ -68,7 +73,12 @@ impl LinkSurvey {
 
         // On uniform links every route is as good as any other, so further connections would be wasted.
         let extremes = self.round_trips.values().min().zip(self.round_trips.values().max());
-        if extremes.is_some_and(|(shortest, longest)| *longest - *shortest > UNIFORM_SPREAD) {
+        // An overloaded machine delays its samples, so the margin does not count as a difference between links.
+        let is_uneven = |(shortest, longest): (&Duration, &Duration)| {
+            let max_spread = UNIFORM_SPREAD.max(*shortest / UNIFORM_SPREAD_DIVISOR);
+            *longest - *shortest > max_spread + context.environment.timeout_margin
+        };
+        if extremes.is_some_and(is_uneven) {
             let offset = context.member_id.0 as usize % next_replicas.len().max(1);
             let sample =
                 next_replicas.iter().cycle().skip(offset).take(MAX_SURVEYED_PEER_COUNT.min(next_replicas.len()));

@@ -334,7 +334,10 @@ impl Replica {
     pub fn get_report(&mut self, context: &mut Context) -> MemberReport {
         let oldest_job_time = context.environment.job_submission_times.values().next().copied();
         let is_measured = !self.trainer.speed.is_expired(context.now);
+        let is_working = context.ledger.is_training() && context.ledger.is_available(context.member_id);
+        let saved_step = is_working.then(|| context.ledger.get_saved_step());
         MemberReport {
+            resource_times: context.environment.resource_monitor.measure_times(context.now, saved_step),
             incarnation: context.incarnation,
             durable_version: self.chain.get_base_version().filter(|base| self.persistence.is_durable(*base)),
             acknowledgements: self.chain.iter().filter_map(|held| held.acknowledgement.clone()).collect(),

@@ -120,6 +120,7 @@ fn every_step_of_the_schedule_must_have_valid_settings() {
     }
     let pending = Vec::from_iter(ledger.list_pending_changes().map(ToString::to_string));
     assert_eq!(pending, ["model.sequence_length=2 from step 5", "training.batch_tokens=30 from step 10"]);
+    assert_eq!(ledger.count_remaining_tokens(), 9 * 24 + (ledger.total_steps - 9) * 30);
 }
 
 #[test]
