@@ -73,6 +73,8 @@ the code of its time; [docs/](../docs) describes the present.
 ## Control plane
 
 - [Costs that grew with the number of nodes](many-nodes.md)
+- [Continuing after the loss of a region](lost-regions.md)
+- [Naming the bottleneck](bottleneck.md)
 - [Commands carry evidence](command-evidence.md)
 - [One protocol version](one-protocol-version.md), and [the order of its steps](pending-rule-changes.md)
 - [Election timing](consensus-elections.md)

@@ -39,6 +39,24 @@ unchanged cluster on the same vCPUs.
 A system call trace shows five wakeups for each heartbeat of a follower. The emulator takes two, for datagrams that arrive
 before they are due. noq never adds a delayed acknowledgement to an outgoing packet, which costs two more.
 
+## AMX
+
+On a Xeon (Emerald Rapids), the same profile had 44% in the AVX-512 bf16 products. The
+fused path's tiles already had AMX's layouts, so only a transposed left operand needs a copy. One microbatch of a middle stage took
+841, 1,032 and 758 microseconds for its three passes before, and 201, 295 and 189 after (best of 15 rounds of 200, on a loaded machine).
+
+| `dorado`, three alternating runs | a330217, tokens/s | With AMX | Ratio of medians |
+| --- | --- | --- | --- |
+| 6 x 12 nodes, steps 3 to 5, four loaded vCPUs of that Xeon, development build against a release | 16,483, 15,605, 16,498 | 33,190, 36,361, 38,534 | 2.2 |
+| 32 x 20 nodes, steps 3 to 8, an idle 32-vCPU EPYC without AMX, before Tendermint | 16,901, 17,949, 18,138 | 16,490, 16,751, 19,399 | 0.93, within the spread |
+
+**The goal of 1.6 is missed on the EPYC.** There a node takes 313 to 357 ms a step, of which its passes are 185 to 205 ms. That is about 50
+GFLOP/s on one of two hardware threads, which is about the peak of AVX2, so even without any other cost the ceiling is 1.7. Only int8 passes would raise
+it. The network thread's 111 to 132 ms remain flat: in 32 x 10 nodes, QUIC's connections take 26% of it, its endpoint 10%, the protocol
+22%, the encoding of messages 7%, timers 4% and the periodic scans of connections 5%. Applying ledger entries, which I expected to grow, is 1.3%.
+
+The general products and the int8 ones do not use AMX yet.
+
 ## 64 replicas a stage
 
 I expected heartbeats to dominate, but overload had already slowed them to one in 0.7 s. Most of a traced node's wakeups were

@@ -77,4 +77,36 @@ So the earlier 70 to 84 MB included the emulator's table. In 3 x 3 with real pas
 Threads and connections were the first suspects, and are small. In 3 x 4, which took 38.2 MB, mimalloc's options did little:
 `page_full_retain=0` with `generic_collect=500` gave 38.7, `page_reclaim_on_free=1` 41.1, a purge delay of 1 s 34.4, and all of them
 without a delay 33.9. None was adopted. Untested: mimalloc keeps objects of 84 to 512 KB in pages of 4 MB for each size class and
-thread, which `MI_ENABLE_LARGE_PAGES=0` would prevent. The target of 28 MB is not met.
+thread, which `MI_ENABLE_LARGE_PAGES=0` would prevent.
+
+Those runs were too short to show a leak. Each thread pooled the buffers that it dropped, and the thread that only frees memory never
+took one back, so an emulated node grew by about 1 MB a step, up to 64 MB. A pool now keeps only as many as its thread has allocated.
+
+| Mean anonymous MB, one run each | Emulated passes | Real passes |
+| --- | --- | --- |
+| 3 x 20 after 70 steps, with the leak | 110 | |
+| 3 x 6 after 50 steps, without it | 45 | 50 |
+| The same with glibc's allocator | 32 | 36 |
+| The same with `MIMALLOC_PURGE_DELAY=0` | | 38 |
+| 3 x 20 with a purge delay of 1 s (**chosen** for `local`), three runs | 31.4, 32.3, 32.7 | |
+| 32 x 20 with that delay | 38 | 44 |
+
+In a slice of `dorado`, a delay of 1 s took 139 ms a node and step, against 144 with the default and 145 with none or with glibc.
+
+**The target of 28 MB is missed.** With two steps in flight, heaptrack shows 21 MB of live heap: nine copies of the weights (7 MB) and six
+of the momentum (2.4 MB), for the unsaved, stale and recently verified steps, 5 MB of their encoded tensors, and 2 MB of connections. The
+tapes add 4 MB or more, and the binary's relocations 2.3 MB. Less needs fewer retained versions, which verification uses. At `dorado`'s own
+batch, a node's 51 tapes alone take about 30 MB, and the node 100 MB.
+
+## What connected every pair
+
+Counting each node's recipients by kind of message in 3 x 64 gave three causes beyond the reduction:
+
+| Cause | Peers of a node | Change |
+| --- | --- | --- |
+| Before it deleted an epoch's files, every replica asked its stage for a confirmation, and more stages if that was slow | 63 and more | Gone with Raft |
+| The link survey took the noise of overloaded handshakes for regions | 24 | The spread must also exceed a quarter of the shortest round trip, and the timeout margin. Not timed by itself |
+| A new plan chooses other shard owners from noisy measurements | Up to 24 a plan | None |
+
+With confirmations, 3 x 156 had 335 to 444 connections a node and stalled for 5 to 15 s at its first rotation. Its median step was 1.06, 1.57
+and 1.22 s, against 0.64 for 3 x 20. 2,048 nodes exhausted 128 GB after two steps.
