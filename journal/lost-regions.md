@@ -39,6 +39,11 @@ only ranks the two samples, so a false claim still at most doubles a stage's pro
 The table counts the stages of 32 x 20 that would lose their majority with a region of 40%, out of 640 in 20 seeds, and the seeds in which the
 validators would lose their quorum. It assumes that all first voters are in that region.
 
+| Arrivals | Stages, without the limit | With it | Validators, without | With it |
+| --- | --- | --- | --- | --- |
+| One draw | 134 | 0 | 1 | 0 |
+| Draws of 8 | 114 | 0 | 5 | 0 |
+| One draw, then 640 random replacements | 118 | 102 | 0 | 0 |
 
 What failed on the way:
 
@@ -48,4 +53,6 @@ What failed on the way:
 - Ranking by the limit before everything else lowered the weakest stage's capacity under churn to that of a draw without claims. So
   beyond the validators' stages, only a stage at its target size applies the limit, and only against an actual half.
 
-The draw cannot choose who leaves, so under churn some stages depend on the region again. Those shrink.
+The draw cannot choose who leaves, so after heavy churn the limit gains almost nothing. Such stages shrink.
+
+In one run of `scenarios/region-outage.toml` at 32 x 20, before the switch to Tendermint, the run saved again after 8.8 s and no stage had to shrink.
