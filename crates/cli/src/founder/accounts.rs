@@ -182,6 +182,7 @@ mod tests {
     use std::time::Duration;
 
     use shapeshift_protocol::GenesisContents;
+    use shapeshift_protocol::genesis::Contact;
     use shapeshift_protocol::metering::{KeyHash, Treasurer, TreasuryCommand};
 
     use super::*;
@@ -189,7 +190,8 @@ mod tests {
     #[test]
     fn resealing_repairs_a_name_that_a_treasurer_has_made_unreadable() {
         let [keys @ .., treasurer_key] = [1, 2, 3, 4].map(|byte| SecretKey::from_bytes([byte; 32]));
-        let (config, voters, dataset_digest, nonce) = Default::default();
+        let (config, dataset_digest, nonce) = Default::default();
+        let voters = vec![Contact { public_key: keys[0].get_public_key(), addresses: Vec::new() }];
         let public_keys = keys.iter().map(SecretKey::get_public_key).collect();
         let genesis = Genesis::new(GenesisContents { config, founders: public_keys, voters, dataset_digest, nonce });
         let (founders, mut ledger) = (Founders { keys: keys.into() }, Ledger::new(genesis.clone().into()));

@@ -245,6 +245,7 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use shapeshift_protocol::genesis::Contact;
     use shapeshift_protocol::{Genesis, GenesisContents, SecretKey};
 
     use super::*;
@@ -265,7 +266,8 @@ mod tests {
     impl Fixture {
         fn new() -> Self {
             let founders = [1, 2, 3].map(|byte| SecretKey::from_bytes([byte; 32]));
-            let (config, voters, dataset_digest, nonce) = Default::default();
+            let (config, dataset_digest, nonce) = Default::default();
+            let voters = vec![Contact { public_key: founders[0].get_public_key(), addresses: Vec::new() }];
             let public_keys = founders.iter().map(SecretKey::get_public_key).collect();
             let genesis =
                 Genesis::new(GenesisContents { config, founders: public_keys, voters, dataset_digest, nonce });
