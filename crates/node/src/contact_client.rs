@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::error::NodeError;
 use crate::settings::NodeSettings;
-use crate::start::{StartOptions, bind_network, build_network_config};
+use crate::start::{StartOptions, build_network_config};
 use crate::transport::list_addresses;
 
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,13 +34,14 @@ impl ContactClient {
     /// Uses a random identity and the default settings.
     pub async fn bind_temporary(run_id: [u8; 32], contacts: Vec<Contact>) -> Result<Self, NodeError> {
         let secret_key = SecretKey::from_bytes(rand::random());
-        let mut config = build_network_config(&NodeSettings::default(), &secret_key, (run_id, &contacts));
-        config.listen.set_port(0);
+        let config = build_network_config(&NodeSettings::default(), &secret_key, (run_id, &contacts));
         Self::bind_config(config, &contacts).await
     }
 
-    async fn bind_config(config: NetworkConfig, contacts: &[Contact]) -> Result<Self, NodeError> {
-        let (network, incoming) = bind_network(config, true).await?;
+    async fn bind_config(mut config: NetworkConfig, contacts: &[Contact]) -> Result<Self, NodeError> {
+        // A closed network releases its socket in the background, and an approved node binds its own port at once.
+        config.listen.set_port(0);
+        let (network, incoming) = Network::bind(config).await?;
         network.trust_addresses(list_addresses(contacts));
         contacts.iter().for_each(|contact| network.set_peer_addresses(contact.public_key.0, contact.addresses.clone()));
         Ok(Self { network, incoming, peers: contacts.iter().map(|contact| contact.public_key.0).collect() })

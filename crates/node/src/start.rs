@@ -271,7 +271,7 @@ pub(crate) fn build_network_config(
 }
 
 /// With `may_change_port`, binds a free port if that of `config` is in use.
-pub(crate) async fn bind_network(
+async fn bind_network(
     mut config: NetworkConfig,
     may_change_port: bool,
 ) -> Result<(Network, mpsc::Receiver<Incoming>), NetworkError> {

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::founders::{generate_key, sign_by_majority, start_voters};
-use crate::harness::{Process, Workspace, wait_for};
+use crate::harness::{Process, Workspace, allocate_address, wait_for};
 
 const FIRST_FOUNDER: &str = "--genesis genesis.json --key founder-0.key";
 const SECOND_FOUNDER: &str = "--genesis genesis.json --key founder-1.key";
@@ -15,8 +15,10 @@ fn list_applications(workspace: &Workspace) -> Vec<Value> {
 
 /// Returns the applicant's process and identity once it is in the queue.
 fn spawn_applicant(workspace: &Workspace, token: &str, name: &str, ip: &str) -> (Process, String) {
+    // The node must be able to bind its port right after the approval.
+    let port = allocate_address().port();
     let process =
-        workspace.spawn_process(&format!("node --data-dir {name} --invite {token} --name {name} --listen {ip}:0"));
+        workspace.spawn_process(&format!("node --data-dir {name} --invite {token} --name {name} --listen {ip}:{port}"));
     let status = workspace.wait_for_status(name, |status| status["activity"].to_string().contains("applying: pending"));
     (process, status["identity"].as_str().unwrap().to_owned())
 }
