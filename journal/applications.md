@@ -26,6 +26,9 @@ Members that never applied have only published ones.
 With 1,024 applications written into the files of three voters on loopback, `applications list` took 0.4 s, and each of two founders
 approved 637 in 3.3 and 3.6 s (one run, a development build on a loaded machine).
 
+The first version applied from the node's own port, which was still open when the approved node bound it. The test missed that
+because it listened on port 0.
+
 ## Starting short
 
 `propose start` lowers only the threshold of the start. Lowering the formation sizes instead would turn later volunteers

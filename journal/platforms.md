@@ -55,4 +55,5 @@ whitened rows, on which replicas need not agree.
 - On a loopback address other than 127.0.0.1, no handshake completed. The first guess, a broken socket, was wrong.
 - `local` ignored a worker's status because its process ID was not the child's. A worker now reports the first process's.
 
-Three cross builds take longer than all of CI, so `scripts/check-platforms.sh` is separate.
+With their dependencies cached, the three builds took 17 minutes at low priority on a loaded machine, and the five tests 160 s. That would take
+CI past 30 minutes, so `scripts/check-platforms.sh` is separate. Only `--profile dev` has been built; the default, `release`, has not.
