@@ -6,7 +6,7 @@ use std::sync::Arc;
 use shapeshift_model::StageState;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::ledger::admission::Proposal;
-use shapeshift_protocol::ledger::{Entry, Save, StageShrink};
+use shapeshift_protocol::ledger::{Command, Entry, Save, StageShrink};
 use shapeshift_protocol::version::{Digest, Position, Version};
 use shapeshift_protocol::{Ledger, StoredContents, restore_stored_version};
 use shapeshift_storage::{FileSystem, read_contents};
@@ -126,18 +126,25 @@ impl World {
 
     /// Unless the founders have accepted a loss, the `first` ledger of a generation has every committed entry.
     pub(crate) fn check_lost_entries(&mut self, first: &Ledger) {
-        let ledger = &self.consensus.ledger;
+        let current = &self.consensus.ledger;
+        // A generation that has committed nothing and has accepted no loss may be skipped.
+        let previous = self.checkers.previous_ledger.take();
+        let ledger = previous.filter(|_| current.is_sealed_state() && !accepts_loss(current));
+        let ledger = self.checkers.previous_ledger.insert(ledger.unwrap_or_else(|| current.clone()));
         if !accepts_loss(first) && first.get_lineage().contains_history(ledger.get_lineage()) == Some(false) {
-            self.report_violation(
-                Promise::Durability,
-                format!("the recovery lacks the committed index {}", ledger.index),
-            );
+            let description = format!("the recovery lacks the committed index {}", ledger.index);
+            self.report_violation(Promise::Durability, description);
         }
     }
 
     /// Unless the founders have accepted a loss, no generation commits an `entry` that the next one lacks.
     pub(crate) fn check_superseded_commit(&mut self, index: MachineIndex, entry: &Entry) {
         let ledger = &self.consensus.ledger;
+        for command in ledger.decode_entry(&entry.bytes).unwrap_or_default() {
+            if let Command::Save(save) = command {
+                self.checkers.abandoned_saves.push((save.position, save.stages.iter().map(|it| it.digest).collect()));
+            }
+        }
         if !(ledger.compare_generation(entry.index).is_gt() && accepts_loss(ledger)) {
             let description = format!("the recovery lacks the committed index {} of machine {index}", entry.index);
             self.report_violation(Promise::Durability, description);
@@ -152,7 +159,9 @@ impl World {
             self.report_violation(Promise::Durability, description);
         }
         let (ledger, checkers) = (&self.consensus.ledger, &mut self.checkers);
-        checkers.saved_models.retain(|saved, _| Some(*saved) <= position);
+        for (position, stages) in checkers.saved_models.extract_if(.., |saved, _| Some(*saved) > position) {
+            checkers.abandoned_saves.push((position, stages.iter().map(|it| Digest(it.get_digest())).collect()));
+        }
         (0..ledger.get_stage_count()).for_each(|stage_index| self.check_saved_copy(stage_index, "the recovery"));
     }
 
@@ -165,8 +174,10 @@ impl World {
         position: Position,
         digest: Digest,
     ) {
-        let is_committed = |stage_index| {
-            self.consensus.ledger.compare_generation(ledger_index).is_gt()
+        let is_superseded = self.consensus.ledger.compare_generation(ledger_index).is_gt();
+        let is_committed = |stage_index: usize| {
+            let mut abandoned = self.checkers.abandoned_saves.iter().filter(|_| is_superseded);
+            abandoned.any(|(saved, digests)| (*saved, digests[stage_index]) == (position, digest))
                 || contains_version(&self.checkers.saved_models, stage_index, Version { position, digest })
         };
         if !self.machines[index].stage_index.is_some_and(is_committed) {
@@ -178,7 +189,11 @@ impl World {
     pub(super) fn check_resumption(&mut self, index: MachineIndex, position: Option<Position>) {
         let is_superseded =
             self.get_node_ledger(index).is_some_and(|own| self.consensus.ledger.compare_generation(own.index).is_gt());
-        if !is_superseded && position.is_some_and(|position| !self.checkers.saved_models.contains_key(&position)) {
+        let is_saved = |position| {
+            self.checkers.saved_models.contains_key(&position)
+                || (is_superseded && self.checkers.abandoned_saves.iter().any(|(saved, _)| *saved == position))
+        };
+        if position.is_some_and(|position| !is_saved(position)) {
             self.report_violation(Promise::Durability, format!("machine {index} resumes from unsaved {position:?}"));
         }
         let machine = &mut self.machines[index];

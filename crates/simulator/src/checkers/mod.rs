@@ -14,8 +14,9 @@ use std::time::Duration;
 
 use shapeshift_model::StageState;
 use shapeshift_protocol::Event;
+use shapeshift_protocol::Ledger;
 use shapeshift_protocol::ledger::{Command, Refusal};
-use shapeshift_protocol::version::Position;
+use shapeshift_protocol::version::{Digest, Position};
 
 use self::confinement::Exposure;
 pub(crate) use self::consistency::StepSchedule;
@@ -54,6 +55,10 @@ pub(crate) struct Checkers {
     pub is_liveness_shown: bool,
     /// When each machine's ledger moved to a later generation. A `HistorySetAside` at that time consumes the entry.
     pub generation_change_times: BTreeMap<MachineIndex, Duration>,
+    /// The stages' digests in the saves of earlier generations that a recovery has given up.
+    abandoned_saves: Vec<(Position, Vec<Digest>)>,
+    /// The last ledger that a commit or an accepted loss had produced when the present generation began.
+    previous_ledger: Option<Ledger>,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
@@ -89,8 +94,8 @@ impl World {
         let ledgers = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.get_ledger());
         let committed = &self.consensus.ledger;
         // A paused node is followed into a later generation once it has resumed.
-        let is_uncommitted = |index: &u64| *index > committed.index && committed.compare_generation(*index).is_eq();
-        if let Some(index) = ledgers.map(|ledger| ledger.index).find(is_uncommitted) {
+        let is_uncommitted = |ledger: &&Ledger| ledger.index > committed.index && !ledger.is_sealed_state();
+        if let Some(index) = ledgers.filter(is_uncommitted).map(|ledger| ledger.index).next() {
             self.report_violation(Promise::Durability, format!("a node has applied the uncommitted index {index}"));
         }
     }
