@@ -29,20 +29,44 @@ commit is final, so they could go. [consensus.md](../docs/consensus.md) has the 
   submission, and a leaver stays while the quorum needs it.
 - **The proposer reaches every validator.** One without that link saw each quorum, but got the block only at its next poll, so its
   leases took over a second. It now asks a validator that has precommitted.
+- **A recovery loses nothing if the silent validators are no quorum.** Three of six were silent, and one old disk among the others
+  completed their quorum. Bare majorities must resume after a restart, so they cannot wait to rule that out. A recovery that
+  accepts no loss now needs the answers of a quorum.
+- **The lying coordinator tested the validators.** Its own engine dropped each forgery before proposing it, so 40 seeds passed
+  without one refusal. A scripted test that waited for the refusals showed that.
+- **Random crashes test the lock.** They exposed a deleted vote log in 1 of 40 seeds. With a power loss right after the first
+  commit of an entry, they do in 26.
 
 ## What became worse
 
 - After the loss of a third of the validators at once, newcomers wait for their return or for the founders. That includes one of
   three first voters before the run has formed. A simple majority during formation would have been a second rule.
 - A validator with a full disk cannot vote, so full disks in stages 1 to 3 can stop the ledger.
+- A recovery that fewer than `q` validators answer needs `--accept-loss`.
+- The validators connect to each other, which is 79 connections each at 4 x 20.
 - More than `f` old disks can fork the run. Nodes then halt.
 
 ## Measurements
 
-NUMBERS
+The sources of `protocol`, `ledger`, `node`, `consensus` and `bft` lost 7,884 lines and gained 3,231. That excludes the engine's
+2,500 lines, which were already in the tree. Fourteen expected failures became ordinary tests; that of a delay above the largest
+margin passes only because nothing commits.
+
+SEEDS
+
+| Planted bug | Seeds that report it |
+| --- | --- |
+| Old disks and absent validators form a quorum | 25 of 60 |
+| A restart deletes the vote log | 26 of 40 |
+| A forged command has acceptable evidence | 20 of 20 |
+| A recovery's promise is not stored | 11 of 100 |
+
+The harness plants these through disks and keys, not in the validators' source.
 
 ## Remaining work
 
+- Run 20,000 new seeds. One takes about 2 s of a core.
+- Let an invitation name a recent height and digest, so that a former committee cannot mislead a joiner.
 - **Private balances are not built.** Every member applies every entry and checks the digest of the whole ledger. It needs entries
   and a state digest in two parts, and a validator must fetch the private part before it votes. The engine's private commands,
   read barrier and ratification are unused; delete the last two.
