@@ -104,6 +104,11 @@ impl Ratifications {
         self.pending.as_ref().map(|pending| pending.statement.ledger_index)
     }
 
+    /// Whether a statement is pending and none is ratified. Only the first voters can authenticate a snapshot then.
+    pub fn awaits_first_ratification(&self) -> bool {
+        self.pending.is_some() && self.latest.is_none() && self.changes.is_empty()
+    }
+
     /// Returns the validators that may still sign the pending statement.
     pub fn list_missing_signers(&self) -> impl Iterator<Item = PublicKey> + '_ {
         let is_missing = |index| self.pending.as_ref().is_some_and(|it| !it.signatures.has_signer(index));

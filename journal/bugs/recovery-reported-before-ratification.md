@@ -1,0 +1,11 @@
+# Returning voters could not verify a recovery whose sole voter had crashed
+
+**Found by** the cluster test `forks::lost_voters_follow_a_recovery_whose_sole_voter_has_crashed`, which hung in 3 of 5 runs.
+
+**Cause.** `propose recover` returned after the first commit. If the named voter crashed before it had ratified the new committee, the other
+stage kept committing, but no certificate had a signer that the returning voters could authenticate.
+
+**Fix.** The command also waits up to 5 s for the first ratification. After a crash before that, members that lack the new ledger still wait for
+the named voters or another recovery, and `status` says so. A seal that names the first committee would remove that wait.
+
+**Test.** That test then passed 8 of 8 runs. One took 65 s instead of 15 s, which was not traced.
