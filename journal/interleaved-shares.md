@@ -17,7 +17,7 @@ It applies to overlapped steps in which a share takes at least 5 s to upload. Sh
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
-| Who resends | Each share is spread over eight rounds, and neighboring stages rotate the rounds differently. No neighbor has more than an eighth of a share | All 20 neighbors: 24 more connections a node would save 1 s a crash. Listing the rounds as shares would make a plan eight times as large; a permutation takes two bytes |
+| Who resends | Each share is spread over three rounds, and neighboring stages rotate the rounds differently. No neighbor has more than a third of a share | Eight rounds, below. Listing the rounds as shares would multiply a plan's size; a permutation takes two bytes |
 | Who takes over | A failed replica's microbatches are divided exactly by weight. Rendezvous hashing remains for those whose substitute has failed too | Hashing alone gave the busiest substitute 11 microbatches, where the mean is 5.4. Plans without rounds keep it, because stored entries must give the same credit |
 | Shares | Each microbatch goes to the replica that is least busy with it, and shard weights have 16 times the resolution | The search, which leaves a stage uneven wherever its model sees slack |
 | Uplinks | The median of a minute of samples. Among similar machines, none counts as faster than the median | One sample a step |
@@ -29,10 +29,19 @@ that the report names, not accumulated. That also lets a new coordinator recover
 Interleaved routes ignore regions. With the round trips of `commons` that adds an estimated 3 s to the pipeline's round trip; it was not measured.
 A slow downlink, or a slow update, is still not detected.
 
-## Wrong guess
+## How many rounds
 
-The first run with interleaved shares alone took 62 to 90 s a step, against 50 s for lanes beside it, so interleaving seemed to cost a quarter.
-The traces showed one machine that was 12 to 50 s late in every step, and the plans above. Without that machine's stage, the last replica was 2 to 4 s behind the median in
-steps with exact shares, against 6 to 13 s with lanes. In lanes, the late replica was usually waiting for another. With interleaving, it was the one that lagged behind its own inputs, which gave the signal above.
+The four-stage runs used eight. The first took 62 to 90 s a step, against 50 s for lanes beside it. Its traces showed one machine that was 12 to 50 s late in every
+step, and the plans above, so I concluded that interleaving itself cost nothing. **That was wrong.** In [side-by-side pairs](step-skew.md#measured) without faults, three rounds
+cost 9% and eight 20%, because senders collide on downlinks. The traces were still useful: in lanes, a late replica was usually waiting for another, whereas
+with interleaving it was the one that lagged behind its own inputs.
 
-The measurements are in [whole-collective.md](whole-collective.md).
+| Rounds | Cost without faults | Estimated cost of 1.3 crashes a step | Product |
+| --- | --- | --- | --- |
+| 1 | | 45% | 1.45 |
+| 2 | 6%, estimated | 26% | 1.34 |
+| **3** | 9% | 19% | 1.30 |
+| 8 | 20% | 12% | 1.34 |
+
+Only the first and last crash costs rest on runs, and no run had that churn, so three is a judgment. **A run with few departures a step loses about 9% by it.**
+The number should follow the observed departures, which was not built. The gain of the smaller shares for late replicas has not been measured by itself.

@@ -25,16 +25,38 @@ Rotation was due every 30 s. A crash is a SIGKILL, after which a new identity jo
 | Build | Stolen cores | Steps from 3 without a fault, s | Steps from the first planned crash, s | Tokens/s without step 1 |
 | --- | --- | --- | --- | --- |
 | 0ff5425a | 0.07 to 0.12 | 48, 54, 44, 61, 42, 50, 50, with one random crash in step 2 | 71, 55, 48: the coordinator | 159,500 |
-| With the changes to the [reduction](full-links.md) | 0.24 | 51, 50, 50, 50 | 71, 66, 75, 51, 75: two crashes | 142,500 |
-| Also interleaved shares | 0.25 | 62, 90, 66, 65 | 61, 52, 55: two crashes | 129,700 |
+| With the changes to the [reduction](step-skew.md) | 0.24 | 51, 50, 50, 50 | 71, 66, 75, 51, 75: two crashes | 142,500 |
+| Also interleaved shares, in eight rounds | 0.25 | 62, 90, 66, 65 | 61, 52, 55: two crashes | 129,700 |
 | Also exact shares, smaller shares for late replicas, and a steadier estimate of the uplink | 0.32 | 53, 51, 67, 55 | 59, 57, 50, 55: two crashes | 146,800 |
 
 - **No run reached the required 90% of the link limit, and none beat 0.4.0's 169,100,** which had five cores, no faults and three times the stale passes.
 - With lanes, each crash cost 0.4 to 0.7 steps. With interleaved shares, the steps with crashes were no slower than the others, whose spread is
   larger than a quarter of a step. So the cost of a crash is below what these runs resolve.
-- The runs do not show whether interleaving costs anything without faults: the machines differed more than the builds.
+- The machines differed more than the builds, so these runs do not show what [interleaving costs](interleaved-shares.md#how-many-rounds) without faults.
 - One or two machines in a stage of 20 set the pace. They encode their contribution in 10 s instead of 3.5, and finish the update 6 to 21 s after the last sum
   instead of 2. A smaller share does not shorten either. Leaving out the slowest tenth would gain an estimated 5 s and cost 3.5, so it was not built.
   The cure is to move the codecs and the rounding of the state to the GPU.
 - Peak memory was 5.1 to 6.1 GB in the middle stages, and up to 6.4 GB in stage 0. A node used 0.6 to 0.8 cores.
 - A joiner of the busy run was available 31 to 54 s after it registered. The two of the first run contributed after 116 and 166 s, which is 2.3 and 3.3 steps.
+
+## 32 stages of three replicas
+
+`configs/dorado-8b.toml` with three replicas a stage, four in stages 1 to 3, and a batch of 1,253,376 tokens, which gives each replica the real share.
+One run of 04cca9b5, with Tendermint and three rounds. The hypervisor took about 0.1 cores. `check-history` passed.
+
+| Figure | Value |
+| --- | --- |
+| Steps 1 to 7 | 113, 79, 74, 71, 72, 71 and 73 s |
+| Link limit of this shape; `estimate` | 31.9 s; 44.5 s. Steps 3 to 7 reached **44%** of the limit, and `estimate` is 62% too fast |
+| Uplink of a middle stage | 44 of 100 Mbit/s |
+| The coordinator's crash, in step 7 | A successor after 2 s. It took a third of stage 0, and the step was 2 s longer |
+| Peak memory | 4.9 to 5.8 GB in the middle stages, 6.0 GB in stage 0 |
+
+**The cycle of the fresh microbatches binds, not the links.** In step 5, stage 0 had its update at 337 s, and its last activation had reached stage 4 at 349 s.
+It reached the last stage at 372 s, its gradient was back at 395 s, and the update followed at 409 s. A hop takes 0.75 s in each direction.
+Of that, the transfer needs 0.12 s, propagation 0.04 s, the pass 0.09 or 0.17 s, and the row codec 0.07 to 0.2 s. The rest is probably queueing.
+The scaled rehearsal reaches 70% because it charges the codec a fixed 60 ms and has idle cores, and four stages hide the cycle. Both misled me.
+
+Not tried, in the order of their expected gain: more stale microbatches, whose cost in loss must then be weighed, since all of them would allow about 45 s;
+slices of a sequence that travel separately; the row codec on the GPU; lanes instead of three rounds.
+The run on 640 machines should follow those, because it would only repeat this limit.
