@@ -52,9 +52,9 @@ The sources of `protocol`, `ledger`, `node`, `consensus` and `bft` lost 7,884 li
 2,500 lines, which were already in the tree. Fourteen expected failures became ordinary tests; that of a delay above the largest
 margin passes only because nothing commits.
 
-Of 1,790 seeds on several builds of the switch, in all of the simulator's modes, one failed. In seed 104009, a second recovery lacked the first
+Of 2,110 seeds on several builds of the switch, in all of the simulator's modes, one failed. In seed 104009, a second recovery lacked the first
 ledger of a generation that had committed nothing, which the checker now allows. That diagnosis rests on the violation's index; later builds
-do not reproduce it. The last 420 of those seeds ran with the final recovery rule and checkers. Another 340 seeds with invalid messages caused no panic.
+do not reproduce it. The last 740 of those seeds ran with the final recovery rule and checkers. Forty of the earlier ones had the ineffective lying coordinator. Another 340 seeds with invalid messages caused no panic.
 
 | Planted bug | Seeds that report it |
 | --- | --- |
