@@ -110,3 +110,21 @@ Counting each node's recipients by kind of message in 3 x 64 gave three causes b
 
 With confirmations, 3 x 156 had 335 to 444 connections a node and stalled for 5 to 15 s at its first rotation. Its median step was 1.06, 1.57
 and 1.22 s, against 0.64 for 3 x 20. 2,048 nodes exhausted 128 GB after two steps.
+
+## State of the targets
+
+These are from a 32-vCPU EPYC before the switch to Tendermint, with `benchmarks/scale.sh`.
+
+| Figure | Result |
+| --- | --- |
+| The coordinator's connections in 32 x 20 | 131 to 148 in three runs, against 641 to 648 in 0.4.0 |
+| The longest save interval in `mass-failures`, 32 x 20, one run | 5.0 s after the kills and 5.1 s after the returns, three times the median of 1.69 s |
+| 3 x 156 against 3 x 20 | 1.9 times the step: missed |
+| 32 x 64 | Out of memory: missed |
+
+None was repeated after the switch, which removes the confirmations but connects all validators. In one run of 3 x 20 on four overloaded
+cores, the median node had 62 connections, and the network thread took 29.5 of its 41.3 ms a step.
+
+Six runs of 2 x 80 on those cores were to time the limit on owners. None saved a step within 100 s, with or without the limit: all nodes had joined,
+but the first rotation was still distributing its seeds. The host's load average was about 300, so whether the votes or the overload caused that
+is not known. **The limit therefore still has no measured gain in time.** It lowers a replica's reduction peers in 3 x 64 from 63 to 24.
