@@ -44,11 +44,11 @@ Two rounds side by side on a saturated 32-core machine. They only compare varian
 | 8 stages of 6 on `rehearsal-commons` | 61%, 65% | Interleaved shares: 59%, 61% |
 
 At the real size, the first three changes left four stages at 50 s a step, on machines with more stolen CPU time than before. The last
-contributor did delegate 85% of its sums. But it was late because of its CPU, so its encoding took as long as the upload that it saved.
+contributor delegated up to 90% of its sums. But it was late because of its CPU, so its encoding took as long as the upload that it saved.
 
 **Uneven links.** The limit is now that of the drawn stages, where it used to be that of the mean uplink. A card of 30 TFLOP/s fills only
-about 100 Mbit/s, so it cannot use an uplink of 200. In the run above, the slowest stage's links allow a step of 9.5 s, and its links and GPUs together
-13.1 s, which is 73%. The required 75% is beyond that draw. A run on less loaded cores took 16.5 s, or 79% of the joint limit.
+about 100 Mbit/s, so it cannot use an uplink of 200. In the draw above, the links allow a step of 10.3 s, and links and GPUs together about
+13.1 s, which is 78%. The runs reached 77% and 82% of that joint limit, and the required 75% of the link limit would need 96%.
 
 ## The limit of whole sequences
 
