@@ -153,8 +153,8 @@ fn chat_template_changes_by_itself_and_with_a_dataset() {
         let template = format!("{{% for message in messages %}}{{{{ message.content }}}}{separator}{{% endfor %}}");
         workspace.write_file(&format!("{name}.jinja"), &template);
     }
-    let mut local =
-        workspace.spawn_local("--stages 2 --steps 30 --corpus corpus.txt --tokenizer tokenizer.json --keep-running");
+    let mut local = workspace
+        .spawn_local("--stages 2 --steps 30 --seed 1 --corpus corpus.txt --tokenizer tokenizer.json --keep-running");
     local.wait_for_output("Rotating and serving");
     let wait_for_reply = |expected: &str| {
         let command = "generate --chat a --temperature 0 --max-tokens 1 --data-dir cluster";
