@@ -24,8 +24,8 @@ The profile of the host's work is flat: 27% products, and no other function abov
 
 ## Measured
 
-No change has a gain beyond the spread of three runs on an idle machine. Two benchmarks ran too many clusters side by side: a cluster of
-32 stages needs about five cores and 17 GB. Figures are shares of the link limit.
+**Only releasing the gradients has a gain beyond the spread of three runs,** and not with the shipped stale shares. No run had an idle machine: two benchmarks
+ran too many clusters side by side, and one of 32 stages needs about five cores and 17 GB. Figures are shares of the link limit.
 
 `rehearsal-deep` cut to 16 stages and half of its batch, on four cores of a loaded machine, with development builds. Stale shares alternated.
 
@@ -34,7 +34,19 @@ No change has a gain beyond the spread of three runs on an idle machine. Two ben
 | With the changes to the reduction and the proofs | 67%, 66%, 71% | 59%, 59%, 60% |
 | Also without held gradients, and with four tapes | 70%, 69%, 69% | 72%, 68%, 71% |
 
-Two rounds side by side on a saturated 32-core machine. They only compare variants, and each differs from its row's first in one way.
+The same cluster with the shipped stale shares, in two alternating pairs for each row. The last row has development builds.
+
+| First build; second build | First | Second |
+| --- | --- | --- |
+| 0ff5425a; 04cca9b5, which interleaves shares in three rounds | 70%, 65% | **59%, 57%** |
+| One round; two rounds | 69%, 68% | 57%, 59% |
+
+So interleaving costs about a sixth of the rate without faults, even in two rounds. `estimate` now adds 20% to such a step. That is fitted, and leaves it
+within 7% of these runs and 35% above [32 stages of the real size](whole-collective.md#32-stages-of-three-replicas), whose row codec it does not count.
+Two suspects are untested: each path has a whole window and 400 ms of backlog outside the order of sending, and tensors of equal rank to different
+peers alternate by slices, so that all of them arrive late.
+
+Two rounds side by side on a saturated 32-core machine. They only compare variants, and each differs from "All changes" as stated.
 
 | Cluster | All changes | Variants |
 | --- | --- | --- |
