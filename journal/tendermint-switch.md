@@ -31,11 +31,23 @@ Rejected: an upgrade without the founders. The new committee would have to form 
 
 ## Measurements
 
-Throughput and the time to the first token have not been compared with Raft's on real processes.
+Release builds on one 32-core AMD EPYC with emulated links. The benchmarks ran on it alone, without LTO, through `local --time-limit`.
+The last two rows shared it with compilers, and their builds differ in other commits too.
+
+| | Raft | Tendermint |
+| --- | --- | --- |
+| `peer`, saved tokens/s, two runs of 24 s | 16,711; 16,175 | 16,197; 16,171 |
+| `dorado`, saved tokens/s, one run of 3 or 4 steps with saturated cores | 8,089 | 6,310 |
+| A tiny 4x4 model on `peer`'s links, saved tokens/s, two runs of 20 s | 755; 754 | 746; 749 |
+| First token, 4 stages, 80 ms round trips, verified, 1 and 10 clients | 378 ms, 559 ms | 385 ms, 577 ms |
+
+**`dorado` missed the limit of 5%.** Its `local` process took 127 s instead of 85, and half of one stage was suspected. A 2x80 run
+on four overloaded cores did not commit its first seeds within 100 s. Neither was profiled.
 
 | Check, on real processes | Result |
 | --- | --- |
 | Cluster tests without the four for GPUs | 236 of 239 passed. Two failures are the first two bugs below, and one test depended on its random seed |
+| Each member of a 4x3 run replaced twice, 10 of 24 by SIGKILL and each after the previous eviction, with two restarts of everything | 3,902 steps, and 241 answers with 4 failures, which followed those restarts. Each restart took under 2 s |
 | Upgrades of a killed and of a terminated cluster of 0.4.0, and of the stored clusters of every release | Pass |
 
 ## Bugs that real processes found
@@ -57,5 +69,8 @@ Throughput and the time to the first token have not been compared with Raft's on
 
 ## Remaining work
 
+- Profile `dorado` and 2x80 on few cores. At 80 validators a block has 12,640 vote messages, so try aggregated votes and a minimum
+  interval between blocks first.
+- `benchmarks/verified_answers.py --stages 4` failed with an empty median of later tokens, under Raft too.
 - Send proposals through the relay tree. The proposer sends each block to every validator.
-- Measure committees above 16 validators on real processes.
+- Measure 80 validators on separate machines.

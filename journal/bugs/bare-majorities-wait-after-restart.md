@@ -1,6 +1,6 @@
 # Bare majorities wait after a restart of every node
 
-**Found by** the project itself ([the restart rule](../../docs/consensus.md#the-restart-rule)).
+**Found by** the project itself.
 
 **Symptom.** If only two of three replicas of every stage return, the run waits for one more node or a recovery.
 
