@@ -10,6 +10,8 @@ A real stage takes 6 GB, so one machine holds at most 18 replicas, and the scale
    [interleaved shares](interleaved-shares.md) gain. What do the changes against both gain on four full stages, side by side?
 3. Does the planner that followed from those traces hold on such machines, before the large run relies on it?
 4. What do all 32 stages on 640 such machines save in a second, with joins, crashes and the loss of the coordinator?
+   **This has not run:** 640 machines were not available.
+5. In its place: what does the depth of 32 stages cost with the real bytes? Three replicas a stage, with shares of the real size, need 99 machines.
 
 ## Method
 
