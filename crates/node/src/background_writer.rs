@@ -107,10 +107,17 @@ mod tests {
     fn count_the_items_dropped_while_a_write_blocks() {
         // A write blocks until the test receives its items.
         let (sender, written_items) = std::sync::mpsc::sync_channel(0);
-        let write_batch = move |batch: Vec<_>| batch.into_iter().for_each(|item| sender.send(item).unwrap());
+        let (start_sender, write_starts) = std::sync::mpsc::channel();
+        let write_batch = move |batch: Vec<_>| {
+            start_sender.send(()).unwrap();
+            batch.into_iter().for_each(|item| sender.send(item).unwrap());
+        };
         let writer = BackgroundWriter::start_thread("test", write_batch).unwrap();
         let item_count = 2 * MAX_QUEUED_ITEM_COUNT;
-        (0..item_count).for_each(|index| writer.queue_item(index));
+        // A thread that took its first batch from a full queue would make room for items after the dropped ones.
+        writer.queue_item(0);
+        write_starts.recv().unwrap();
+        (1..item_count).for_each(|index| writer.queue_item(index));
         flush_background_writers();
         let queued_count = writer.progress.counts.lock().queued;
         assert!((MAX_QUEUED_ITEM_COUNT..item_count).contains(&queued_count));
