@@ -11,6 +11,8 @@ use crate::tools::{ToolChoice, Tools};
 
 /// Bounds the compact JSON text of `tools`, and that of `response_format`.
 const MAX_SCHEMA_BYTES: usize = 64 << 10;
+/// The grammar holds a schema's numbers in f64.
+const MAX_EXACT_INTEGER: f64 = ((1_u64 << 53) - 1) as f64;
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -26,8 +28,26 @@ struct SchemaDefinition {
     strict: Option<bool>,
 }
 
-/// Refuses the parameter `name` if `value` is too large to be compiled.
-pub(crate) fn check_schema_size(name: &str, value: &Value) -> Result<(), ApiError> {
+/// Returns a number in `schema` that an answer would have to reach, but that the grammar would round.
+fn find_inexact_number(schema: &Value, is_literal: bool) -> Option<&Value> {
+    let exceeds_limit = |value: &Value, sign: f64| value.as_f64().is_some_and(|it| sign * it > MAX_EXACT_INTEGER);
+    match schema {
+        Value::Array(items) => items.iter().find_map(|item| find_inexact_number(item, is_literal)),
+        Value::Object(fields) => fields.iter().find_map(|(key, value)| match key.as_str() {
+            "minimum" | "exclusiveMinimum" if exceeds_limit(value, 1.0) => Some(value),
+            "maximum" | "exclusiveMaximum" if exceeds_limit(value, -1.0) => Some(value),
+            key => find_inexact_number(value, is_literal || matches!(key, "const" | "enum")),
+        }),
+        value => (is_literal && (exceeds_limit(value, 1.0) || exceeds_limit(value, -1.0))).then_some(value),
+    }
+}
+
+/// Refuses the parameter `name` if `value` is too large to be compiled, or requires a number that would be rounded.
+pub(crate) fn check_schema_limits(name: &str, value: &Value) -> Result<(), ApiError> {
+    if let Some(number) = find_inexact_number(value, false) {
+        let message = format!("{name} requires the number {number}, expected a magnitude below 2^53; use a string");
+        return Err(ApiError::for_invalid_value(name, message));
+    }
     let byte_count = value.to_string().len();
     let message = format!("{name} has {byte_count} bytes of compact JSON, expected at most {MAX_SCHEMA_BYTES}");
     (byte_count <= MAX_SCHEMA_BYTES).then_some(()).ok_or_else(|| ApiError::for_invalid_value(name, message))
@@ -50,7 +70,7 @@ pub(crate) fn take_response_format(parameters: &mut Parameters) -> Result<Option
     let (name, expected) =
         ("response_format", "an object whose type is text, json_object, or json_schema with a json_schema");
     let Some(value) = parameters.take_optional::<Value>(name, expected)? else { return Ok(None) };
-    check_schema_size(name, &value)?;
+    check_schema_limits(name, &value)?;
     let describe_error =
         |error| ApiError::for_invalid_value(name, format!("{name} is invalid: {error}; expected {expected}"));
     let (schema, is_strict) = match ResponseFormat::deserialize(value).map_err(describe_error)? {
@@ -106,4 +126,25 @@ pub(crate) fn compile_grammar(
     let describe_error =
         |error| ApiError::for_invalid_value(name, format!("a schema is invalid, unsupported or too complex: {error}"));
     Ok(Some((Grammar::compile(tokenizer, &source).map_err(describe_error)?, source)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_only_the_numbers_that_an_answer_must_reach_and_f64_would_round() {
+        let check_property = |property| check_schema_limits("tools", &json!([{"properties": {"id": property}}]));
+        let large = (1_i64 << 53) + 1;
+        let refused = [
+            json!({"const": large}),
+            json!({"enum": [1, {"id": -large}]}),
+            json!({"minimum": large}),
+            json!({"exclusiveMaximum": -large}),
+        ];
+        assert!(refused.into_iter().all(|property| check_property(property).is_err()));
+        let accepted =
+            [json!({"const": large - 2}), json!({"minimum": i64::MIN, "maximum": i64::MAX, "default": large})];
+        assert!(accepted.into_iter().all(|property| check_property(property).is_ok()));
+    }
 }

@@ -5,7 +5,7 @@ use serde_json::{Map, Value, json};
 use shapeshift_data::{ChatMessage, DataError, Tokenizer, ToolCall};
 
 use crate::error::ApiError;
-use crate::output_format::check_schema_size;
+use crate::output_format::check_schema_limits;
 use crate::parameters::Parameters;
 use crate::tool_calls::{CALL_START, format_call};
 
@@ -65,7 +65,7 @@ impl Tools {
             let message = format!("tools has {} elements, expected {expected}", definitions.len());
             return Err(ApiError::for_invalid_value("tools", message));
         }
-        check_schema_size("tools", &json!(definitions))?;
+        check_schema_limits("tools", &json!(definitions))?;
         let mut functions = Vec::<Function>::new();
         for (index, definition) in definitions.iter().enumerate() {
             let name = format!("tools[{index}]");
