@@ -41,7 +41,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [A balanced 8B configuration](balanced-8b.md)
 - [The scale model of the 8B recipe](recipe-small.md)
 - [Planning a run](planning-a-run.md)
-- [Shifts without a cheaper copy](shifts-and-audit.md)
+- [The shifts and the audit](shifts-and-audit.md)
 - [Narrow boundaries, and the 8B configuration](narrow-boundary.md)
 - [Bit widths, mean removal, entropy coding and narrow boundaries](codecs.md)
 - [Whitened, entropy-coded activations and gradients](row-codec.md)

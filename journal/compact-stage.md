@@ -82,8 +82,12 @@ replicas, the 8B codecs with every microbatch stale, Muon rate 0.03, and 500 ste
 
 The difference of 0.008 is a fifth of the seeds' deviation, but it has the same sign on every seed, so rounding does cost about 0.3%.
 Without the shifts, over 1,000 steps, three seeds gave 2.972, 3.211 and 3.140 unrounded, and 3.216, 3.172 and 3.214
-rounded. Those pairs stayed within 0.008 of training loss for 400 steps, and then two unrounded runs fell away. Three seeds cannot
-tell whether rounding delays that drop. Other spacings, and the loss of a rounded import, were not measured.
+rounded. Those pairs stayed within 0.008 of training loss for 400 steps, and then two unrounded runs fell away.
+
+Three new pairs of that shape, on 1,500 of the files, gave 3.385, 3.365 and 3.369 unrounded, and 3.386, 3.381 and 3.398 rounded: **0.5%**.
+No run fell away, nor did a fourth unrounded one, so that drop occurred in two of seven unrounded runs and none of six rounded ones, which
+chance explains. On GCIDE, one pair of the screen without shifts gave 3.493 twice. A cost of 3% did not recur, so the spacing stays:
+halving it would add 28 MB to a snapshot, which is then above the required size. Other spacings, and the loss of a rounded import, were not measured.
 
 ## Not built
 

@@ -90,7 +90,7 @@ The whole new recipe over 500 steps. Its seeds gave 3.213 and 3.157 with an FFN 
 
 The 8B configuration has that stale share, and keeps the weight of 4, which is better on all three seeds. It may only act
 like a lower momentum, which suits short runs. None of the other changes ships. Each is about one seed's spread, and decay and momentum depend on the run's length. 0.4.0's recipe got 3.478 with
-momentum 0.85, and 3.490 with a decay of 0.2. SOAP, dither, looped blocks and averaged weights were not tried. At 8B, SOAP's bases would exceed the
+momentum 0.85, and 3.490 with a decay of 0.2. SOAP, looped blocks and averaged weights are [below](#a-second-search-on-gcide). At 8B, SOAP's bases would exceed the
 weights, and a second loop would take twice the time of a GPU that is 70% busy at the link's limit.
 
 ## Result
@@ -117,3 +117,30 @@ close the gap: they gave the screen 3.578 and 3.540. A dictionary probably rewar
 - **The audit became cheaper, which the goal forbade.** With `audit-narrow.toml` and `--skip-controls`, stage 1's share is 74%, 66%, 69% and 68% on
   seeds 1 to 4. With both shifts and an FFN of 106 it is 63%, 67%, 67% and 62%: a mean of 65% against 69%. [shifts-and-audit.md](shifts-and-audit.md) has the cause and the remedy.
   In the toy model of `audit/tests/copies.rs` with both shifts, skipping two leading stages gave a loss of 0.35, and fitting them 0.43.
+
+## A second search, on GCIDE
+
+The screen with a stale share of 0.66 and an FFN of 220 with token shift, over 500 steps, with a newly trained tokenizer. **Seed 1 only**;
+seeds differed by 0.5% on this corpus before. [patches/recipe-screen-2.patch](patches/recipe-screen-2.patch) has the variants.
+
+| Model | Loss |
+| --- | --- |
+| 0.4.0's recipe, 1,000 steps: the target | 3.259 |
+| No shift; key shift; both | 3.493; 3.464; 3.414 |
+| **Both from stage 2, which ships**; in 700 steps | **3.418**; 3.261 |
+| Both, and SOAP's normalization before the orthogonalization | 3.417 |
+| Both, and a stage's first FFN and second attention run twice, at 1.5 times the passes | 3.422 |
+| Both, and weights averaged over the last 2%; 10% of the steps | 3.416; 3.419 |
+| Both, and exact rows, which bounds what dither or bit allocation could gain at equal bytes | 3.393 |
+| Both, and a quarter of the FFN's gates from the preceding position | 3.398 |
+| Both, and whitened columns in the gradients of the embedding and the head | 3.387 |
+
+**The shipped recipe needs 70% of the time, so half is still missed.** The gap is 0.16, and the last three rows together would close
+0.06 if they added up. None ships: each is one seed, and the last has 32 columns here and 1,024 at 8B. SOAP's rate was not tuned. I expected it to gain most.
+
+## Scores of the stand-in
+
+The goal of 80,000 valid tokens/s for `dorado` was **not reached**, and no new score was measured for it or for `peer`. Each loss run takes
+at least 8 core-hours, and no GPU was available. `benchmarks/torch_staleness.py` runs the same model with whole batches for one. On a CPU,
+with 4 stages and 100 steps of 2,048 tokens, it gives 1.748 synchronously and 1.899 at depth 3 with a gain of 0.7; `reference` gives 1.759 and 1.772,
+and 1.919 and 1.917. The first question is whether depth 2 stays within 2% at 131,072 tokens a step. If so, `MAX_UNSCALED_BATCH_TOKENS` can rise.

@@ -1,9 +1,9 @@
-# Shifts without a cheaper copy
+# The shifts and the audit
 
 ## Problem
 
 Key shift and token shift [saved tokens](recipe.md), but lowered the audit's share of stage 1 from 69% to 65% on four seeds, so the 8B
-configuration had neither. A full audit takes about 25 core-minutes and moves by 3 points between seeds.
+configuration had neither. A full audit takes over 10 core-minutes and moves by 3 points between seeds.
 
 ## Method
 
@@ -24,7 +24,15 @@ the same loss, interpolated in the logarithm between runs of 180 and 300 steps. 
 
 It was not noise, and token shift causes it. A stage that reads the preceding positions can combine neighboring tokens at once. Probably
 stage 1 then does work that later stages would have done, and its output teaches that to the copy. Without shifts in stages 0 and 1 the
-share is no lower than without any, and the served loss keeps the whole gain. I had expected to have to give up one of the shifts.
+share is no lower than without any, and the served loss keeps the whole gain. All of the audit's methods
+gave it 77% on seed 1, where the model without shifts had 74%.
 
 `model.first_shifted_stage` is therefore 2 in every shipped configuration. It is no default, because a model's shape must not depend on
-the placement, and it must be raised by hand if more stages are open. The share of a vetted member's stage was not measured with the shifts.
+the placement, and it must be raised by hand if more stages are open.
+
+## A late stage did get cheaper
+
+I measured this only after the choice. With stage 6 of 8, which only a vetted member can hold, the same method gives 76, 69 and 78
+without shifts, and 67, 67 and 66 with both from stage 2: **74% against 67%**. So the shipped recipe keeps the share of open identities,
+but not that of a vetted one. Key shift alone, which did not change stage 1's share, is the next candidate; it has over a third of the gain on
+GCIDE. Neither it nor the full audit was run for stage 6.
