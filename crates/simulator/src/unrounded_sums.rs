@@ -18,6 +18,8 @@ const MAX_RELATIVE_SQUARED_DIFFERENCE: f64 = 1e-8;
 /// The exact gradient of the whole matrices that one shard overlaps.
 #[derive(Clone)]
 struct ShardSum {
+    /// The digest of the version that the step updates.
+    parent_digest: [u8; 32],
     offset: usize,
     /// NaN where the shard's bytes do not determine the value.
     values: Vec<f32>,
@@ -53,11 +55,11 @@ impl UnroundedSums {
         let (learning_rate_scale, shards) =
             self.updates.get(&result.get_digest()).ok_or("no replica has reduced its gradient")?;
         let mut gradient = GradientSum::new(parent.get_weights());
-        for ShardSum { offset, values } in shards {
+        for ShardSum { offset, values, .. } in shards {
             let pairs = gradient.as_mut_slice()[*offset..].iter_mut().zip(values);
             pairs.filter(|(_, value)| !value.is_nan()).for_each(|(slot, value)| *slot = *value);
         }
-        for ShardSum { offset, values } in shards {
+        for ShardSum { offset, values, .. } in shards {
             let pairs = values.iter().zip(&gradient.as_slice()[*offset..]).filter(|(own, _)| !own.is_nan());
             let (values, differences): (Vec<f32>, Vec<f32>) = pairs.map(|(own, other)| (*own, own - other)).unzip();
             if compute_squared_norm(&differences) > MAX_RELATIVE_SQUARED_DIFFERENCE * compute_squared_norm(&values) {
@@ -94,12 +96,17 @@ impl Backend for RecordingBackend<'_> {
     fn encode_shards(&self, config: StageConfig, job: EncodeJob) -> Result<Vec<EncodedShard>, JobError> {
         let codec = config.create_gradient_codec();
         let ranges = Vec::from_iter(job.shards.iter().map(|shard| codec.get_value_indices(shard.blocks.clone())));
+        let parent = job.parent.clone();
         let shards = self.backend.encode_shards(config, job)?;
+        let parent_digest = self.backend.get_host_state(&parent)?.get_digest();
         let values = self.backend.get_device().last_completed_sum.lock().unwrap();
         for (shard, range) in shards.iter().zip(ranges) {
-            let mut sum = ShardSum { offset: range.start, values: values[range].to_vec() };
+            let mut sum = ShardSum { parent_digest, offset: range.start, values: values[range].to_vec() };
             let recorded_shards = &mut self.sums.lock().unwrap().shards;
-            if let Some(earlier) = recorded_shards.get(&shard.bytes).filter(|earlier| earlier.offset == sum.offset) {
+            // A repeated step whose parent differs slightly gives equal bytes for other values, which replace the earlier ones.
+            let is_same_step =
+                |earlier: &&ShardSum| (earlier.parent_digest, earlier.offset) == (parent_digest, sum.offset);
+            if let Some(earlier) = recorded_shards.get(&shard.bytes).filter(is_same_step) {
                 sum.mask_differences(earlier);
             }
             recorded_shards.insert(shard.bytes.clone(), sum);
