@@ -20,6 +20,7 @@ pub(super) struct RestartBase {
     newest: Option<(Ledger, LedgerSummary)>,
     /// `newest` after the entry that silent validators may have committed, with the height and the round of its prevotes.
     extended: Option<(Ledger, (u64, u32))>,
+    discards_locked_entry: bool,
     /// A descendant of `named_ledger` that conflicts with `newest`. Only the founders can choose between the two.
     conflicting_ledger: Option<LedgerId>,
     /// When each member was first and last asked for a ledger that it has not supplied since.
@@ -28,12 +29,23 @@ pub(super) struct RestartBase {
 
 impl RestartBase {
     pub fn new(named_ledger: LedgerId) -> Self {
-        Self { named_ledger, newest: None, extended: None, conflicting_ledger: None, request_times: BTreeMap::new() }
+        Self {
+            named_ledger,
+            newest: None,
+            extended: None,
+            discards_locked_entry: false,
+            conflicting_ledger: None,
+            request_times: BTreeMap::new(),
+        }
     }
 
     /// Returns the ledger from which the restart continues.
     pub fn get_ledger(&self) -> Option<&Ledger> {
-        self.extended.as_ref().map(|(ledger, _)| ledger).or(self.get_committed_ledger())
+        self.extended
+            .as_ref()
+            .filter(|_| !self.discards_locked_entry)
+            .map(|(ledger, _)| ledger)
+            .or(self.get_committed_ledger())
     }
 
     /// Returns [`Self::get_ledger`] without a locked entry.
@@ -49,6 +61,11 @@ impl RestartBase {
         {
             self.extended = Some((ledger, rank));
         }
+    }
+
+    /// Continues from the committed ledger, which loses the locked entry if silent validators have committed it.
+    pub fn discard_locked_entry(&mut self) {
+        self.discards_locked_entry = true;
     }
 
     /// Whether `summary` descends from the named ledger and has an entry that the base lacks.

@@ -133,6 +133,15 @@ impl Restart {
         for locked in self.reports.list_reports().filter_map(|(_, report)| report.locked_entry.as_ref()) {
             self.base.offer_locked_entry(context.environment, locked);
         }
+        // A locked entry may save a version whose holders are all lost, while the survivors hold its parent.
+        let elapsed = now - self.start_time;
+        if self.terms.accepts_loss
+            && self.promise_round.is_none()
+            && elapsed >= MINORITY_TIMEOUT
+            && self.base.get_ledger().is_some_and(|base| self.describe_missing_version(base, elapsed).is_some())
+        {
+            self.base.discard_locked_entry();
+        }
         self.send_requests(context);
         let unix_time = context.environment.get_unix_time().as_secs();
         let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT;
