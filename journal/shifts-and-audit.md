@@ -36,3 +36,8 @@ I measured this only after the choice. With stage 6 of 8, which only a vetted me
 without shifts, and 67, 67 and 66 with both from stage 2: **74% against 67%**. So the shipped recipe keeps the share of open identities,
 but not that of a vetted one. Key shift alone, which did not change stage 1's share, is the next candidate; it has over a third of the gain on
 GCIDE. Neither it nor the full audit was run for stage 6.
+
+## Not shipped
+
+The new recipe must not make the audit cheaper, and for a vetted holder of a late stage it does. The three configurations in `configs/`
+therefore have neither shift again, and their wider FFN. The rehearsals, `recipe-small.toml` and the [runs at the real size](whole-collective.md) have the shifts.

@@ -1,9 +1,9 @@
-# Three seeds fail after the switch to Tendermint (open)
+# Three seeds failed after the switch to Tendermint
 
-**Found by** `tests/simulation.rs` at 9e8dc75f. Other commits shift the seeds, so replay them there with `simulate --trace --first-seed N`.
+**Found by** `tests/simulation.rs` at 9e8dc75f. Other commits shift the seeds, so the first two fixes were checked by applying them there.
 
-| Seed | Violation | Known so far |
-| --- | --- | --- |
-| 63 with `--operator-machines` | Consistency: the saved gradient of stage 1 at step 2 has a relative error of 0.87 | **Not diagnosed.** It reproduces. Stage 0 is exact. Stage 1 is unguarded, has ten members and verified work, and four of its six contributors own no shard. A new plan begins at that step. It is unknown whether the switch, the training protocol or the checker is at fault |
-| 1098 | Progress: a recovery that accepts a loss never finishes | Not diagnosed. It reproduces. One member of each of two stages runs, and stage 0's holds no version after its crash during the recovery |
-| 1667 | Durability: a recovery lacks index 2^40 | The same message as [seed 104009](../ratifications.md#measurements), for which the checker has since changed. Not replayed with that change |
+| Seed | Violation | Cause | Fix |
+| --- | --- | --- | --- |
+| 63 with `--operator-machines` | The saved gradient of stage 1 has a relative error of 0.87 | The checker. An extension of the run repeated step 2 from a slightly different parent, which gave equal encoded bytes for other exact sums. The checker masked those values as ambiguous, and compared zeros | It masks only among sums of one parent |
+| 1098 | A recovery that accepts a loss never finishes | The product. A quorum had prevoted a save, and all of its holders in stage 0 were then lost. The recovery continued from that locked entry, and waited for its version although the survivors held the parent | With `--accept-loss`, it drops such an entry after 12 s. This has no scripted test yet |
+| 1667 | A recovery lacks index 2^40 | Probably that of [seed 104009](../ratifications.md#measurements) | The checker has since changed. The seed was not replayed with that change alone |
