@@ -80,6 +80,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Election timing](consensus-elections.md)
 - [Tendermint, or signatures on top of Raft](bft-engine.md)
 - [The switch to Tendermint: storage, catch-up, restarts and upgrades](tendermint-switch.md)
+- [Tests that the switch changed](switch-tests.md)
 - [One committee instead of five quorum protocols](ratifications.md)
 - [Failover on long links](failover.md)
 - [Training across a lasting partial partition](reachability.md)

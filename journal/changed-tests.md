@@ -148,3 +148,5 @@ No other model has checked these.
 
 Counting the open members of a run of 0.1.0 as one operator was tried and undone: its stored runs have a stage of only open members, and
 could then neither be probed nor answer. `FoldKind::Full` remains in the model, whose tests create the states of old releases with it.
+
+An independent review found the adapted `promises/05` less strict: it allows 1.56 times the healthy loss, instead of 1.25. It does not count as a pass.
