@@ -44,7 +44,7 @@ for target in "${targets[@]}"; do
     name=shapeshift-${package_id##*[#@]}-$target
     binary_path=${CARGO_TARGET_DIR:-target}/$target/${profile/#dev/debug}/shapeshift
     mkdir "$staging_directory/$name"
-    cp -r README.md CHANGELOG.md LICENSE-* configs docs "$staging_directory/$name"
+    cp -r README.md CHANGELOG.md LICENSE-* configs scenarios docs "$staging_directory/$name"
     if [[ $target == *windows* ]]; then
         x86_64-w64-mingw32-strip -o "$staging_directory/$name/shapeshift.exe" "$binary_path.exe"
         (cd "$staging_directory" && zip --quiet --recurse-paths "$name.zip" "$name")

@@ -21,21 +21,18 @@ from running_cluster import BINARY
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 TIMEOUT_SECONDS = 240
-UNTESTED_SECTIONS = {
-    "Recover from lost majorities",  # Covered by crates/cli/tests/cluster/founders.rs.
-    "Running as a service",  # Needs root and systemd.
-}
+UNTESTED_SECTIONS = {"Run as a service"}  # Needs root and systemd.
 
 
 class Guide:
-    """The code blocks of one page, and a record of which commands the test has used."""
+    """The code blocks of one page except `skipped_section`, and a record of which commands the test has used."""
 
-    def __init__(self, file_name: str) -> None:
+    def __init__(self, file_name: str, skipped_section: str | None = None) -> None:
         sections = (DOCS_DIRECTORY / file_name).read_text().split("\n## ")
-        self.text = "\n".join(section for section in sections if section.partition("\n")[0] not in UNTESTED_SECTIONS)
+        skipped_titles = {*UNTESTED_SECTIONS, skipped_section}
+        self.text = "\n".join(section for section in sections if section.partition("\n")[0] not in skipped_titles)
         lines = re.sub(r"\s*\\\n\s*", " ", self.get_code("sh")).splitlines()
-        # scripts/check-install.sh covers `cargo install`.
-        self.commands = [line for line in lines if line and not line.startswith(("#", "cargo install"))]
+        self.commands = [line for line in lines if line and not line.startswith("#")]
         self.unused_commands = set(self.commands)
 
     def get_code(self, language: str) -> str:

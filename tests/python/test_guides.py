@@ -1,12 +1,14 @@
-"""Founds, joins and uses a run with the commands of docs/founder.md and docs/volunteer.md, one namespace a machine."""
+"""Runs the commands of docs/guide, one network namespace a machine, and compares what the pages quote with the code."""
 
 import json
 import re
+import sys
+import tarfile
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from machines import Guide, Machine
+from machines import DOCS_DIRECTORY, TIMEOUT_SECONDS, Guide, Machine
 from namespaces import (
     PUBLIC_ADDRESS,
     Nat,
@@ -15,13 +17,17 @@ from namespaces import (
     create_namespace,
     create_public_host,
 )
+from running_cluster import BINARY
+
+ROOT = DOCS_DIRECTORY.parent
 
 
 class Collective:
     """Three founders without a network, a relay, three public voters, and volunteers behind NAT."""
 
     def __init__(self, directory: Path, exit_stack: ExitStack) -> None:
-        self.founder_guide, self.volunteer_guide = Guide("founder.md"), Guide("volunteer.md")
+        self.founder_guide, self.volunteer_guide = Guide("guide/founder.md"), Guide("guide/volunteer.md")
+        self.customer_guide, self.operations_guide = Guide("guide/customer.md"), Guide("reference/operations.md")
         internet = create_internet(exit_stack)
         self.relay = Machine(internet, directory / "relay")
         offline = create_namespace(internet.wrap_command(["unshare"]), exit_stack)
@@ -41,9 +47,23 @@ class Collective:
             Machine(create_home(internet, 20 + index, nat).host, directory / f"applicant-{index}")
             for index, nat in enumerate([Nat.SYMMETRIC, Nat.UDP_BLOCKED])
         ]
+        self.second_machine = Machine(create_home(internet, 30, Nat.PORT_PRESERVING).host, directory / "second-machine")
+
+    def install_archive(self) -> None:
+        """The archive has the layout of scripts/build-archives.sh, with a link in place of the large test binary."""
+        volunteer, name = self.open_volunteers[0], "shapeshift-0.0.0-x86_64-unknown-linux-gnu"
+        link = tarfile.TarInfo(f"{name}/shapeshift")
+        link.type, link.linkname = tarfile.SYMTYPE, str(Path(BINARY).absolute())
+        with tarfile.open(volunteer.home_directory / f"{name}.tar.gz", "w:gz") as archive:
+            archive.addfile(link)
+        volunteer.run_command(f"sha256sum {name}.tar.gz > {name}.tar.gz.sha256")
+        commands = map(self.volunteer_guide.get_command, ["^sha256sum", "^tar", "^install", "^export"])
+        output = volunteer.run_command(" && ".join([*commands, "shapeshift --version", "type -P shapeshift"]))
+        assert output.endswith(str(volunteer.home_directory / ".local/bin/shapeshift"))
 
     def create_run(self) -> None:
         guide, founder = self.founder_guide, self.founders[0]
+        assert "tokens/s" in founder.run_command(f"cd {ROOT} && {guide.get_command('estimate')}")
         placeholders = {"RELAY_HOST": PUBLIC_ADDRESS}
         for index in range(3):
             placeholders[f"FOUNDER_{index + 1}"] = self.founders[index].run_command(guide.get_command("keygen"))
@@ -102,6 +122,23 @@ class Collective:
         for applicant in self.applicants:
             applicant.wait_for_status(lambda status: status["is_registered"])
 
+    def add_and_revoke_machine(self) -> None:
+        guide, operator, machine = self.operations_guide, self.vetted_volunteers[0], self.second_machine
+        operator.run_command(guide.get_command("invite --operator-key"))
+        machine.start_command(guide.get_command("shapeshift node", TOKEN=operator.read_lines("machines.txt")[0]))
+        status = machine.wait_for_status(lambda status: status["is_registered"])
+        operator_status = operator.wait_for_status(lambda _: True)
+        assert status["stage_index"] == operator_status["stage_index"]
+        exposure_command = guide.get_command("exposure", OPERATOR_PUBLIC_KEY=operator_status["identity"])
+        operator.wait_for_status(lambda _: status["identity"] in operator.run_command(exposure_command))
+        operator.run_command(guide.get_command("revoke-machine", MACHINE_PUBLIC_KEY=status["identity"]))
+        assert machine.process is not None and machine.process.wait(TIMEOUT_SECONDS) == 11
+
+    def run_customer_command(self, command: str) -> str:
+        """Run `command` on the gateway's machine, with the variables of the customer's guide."""
+        export_command = self.customer_guide.get_command("^export", GATEWAY_URL="http://127.0.0.1:8080")
+        return self.voters[0].run_command(f"{export_command}; {command}")
+
     def execute_proposal(self, propose_command: str) -> None:
         proposer, signer = self.founders[:2]
         proposer.run_command(propose_command)
@@ -129,8 +166,10 @@ def test_collective_follows_the_guides(tmp_path: Path) -> None:
     with ExitStack() as exit_stack:
         collective = Collective(tmp_path, exit_stack)
         founder_guide, volunteer_guide = collective.founder_guide, collective.volunteer_guide
+        customer_guide = collective.customer_guide
         gateway, volunteer = collective.voters[0], collective.open_volunteers[2]
 
+        collective.install_archive()
         collective.create_run()
         collective.admit_vetted_volunteers()
         collective.admit_open_volunteers()
@@ -156,19 +195,62 @@ def test_collective_follows_the_guides(tmp_path: Path) -> None:
         founder_usage_command = f"{usage_command} --key {collective.founders[2].home_directory / 'my.key'}"
         gateway.wait_for_status(lambda _: "alice" in gateway.run_command(founder_usage_command))
         assert "alice" not in gateway.run_command(usage_command)
-        answer = json.loads(gateway.run_command(founder_guide.get_command("^curl")))
+        answer = json.loads(collective.run_customer_command(customer_guide.get_command("/completions")))
         assert answer.get("usage", {}).get("completion_tokens") == 20, answer
         assert answer["step"] >= 20 and answer["epoch"] >= 2
         gateway.wait_for_status(
             lambda _: bool(re.search(r"alice +1 +4 +20 ", gateway.run_command(founder_usage_command)))
         )
+        balance = json.loads(collective.run_customer_command(customer_guide.get_command("/balance")))
+        assert balance["balance"] == 1_000_000 - 4 * 1 - 20 * 4
+        (gateway.home_directory / "chat.py").write_text(customer_guide.get_code("python"))
+        collective.run_customer_command(f"{sys.executable} chat.py")
+        gateway.wait_for_status(lambda _: bool(re.search(r"alice +2 ", gateway.run_command(founder_usage_command))))
 
+        volunteer.run_command(volunteer_guide.get_command("shapeshift limit"))
+        assert "1.0 TB" in volunteer.run_command(volunteer_guide.get_command("shapeshift status"))
         volunteer.run_command(volunteer_guide.get_command("shapeshift pause"))
         gateway.wait_for_status(lambda status: status["stages"][1]["available_replica_count"] == 5)
         volunteer.run_command(volunteer_guide.get_command("shapeshift resume"))
         gateway.wait_for_status(has_all_replicas)
         collective.admit_applicants()
+        collective.add_and_revoke_machine()
 
         volunteer.run_command(volunteer_guide.get_command("^mkdir"))
         volunteer.run_command(volunteer_guide.get_command("completions bash"))
-        assert founder_guide.unused_commands | volunteer_guide.unused_commands == set()
+        for guide in [founder_guide, volunteer_guide, customer_guide, collective.operations_guide]:
+            assert guide.unused_commands == set()
+
+
+def test_local_cluster_follows_the_tutorial(tmp_path: Path) -> None:
+    tutorial = Guide("guide/tutorial.md", skipped_section="Rehearse a whole run")
+    with ExitStack() as exit_stack:
+        machine = Machine(create_internet(exit_stack), tmp_path / "home", "demo")
+        machine.process = machine.start_process_group(f"exec {tutorial.get_command('shapeshift local')}")
+        machine.wait_for_status(lambda status: status["saved_step"] >= 3)
+        assert "of 100" in machine.run_command(tutorial.get_command("status"))
+        assert machine.run_command(tutorial.get_command("generate"))
+        assert json.loads(machine.run_command(tutorial.get_command("^curl")))["usage"]["completion_tokens"] == 40
+        assert machine.interrupt_command() == 0
+    assert tutorial.unused_commands == set()
+
+
+def read_rust_sources(pattern: str) -> str:
+    """Return the concatenated files that match `pattern`, with continued string literals joined."""
+    return re.sub(r"\\\n\s*", "", "".join(path.read_text() for path in ROOT.glob(pattern)))
+
+
+def test_troubleshooting_quotes_existing_messages() -> None:
+    source = read_rust_sources("crates/*/src/**/*.rs")
+    first_cells = re.findall(r"^\| (`.*?`) \|", (DOCS_DIRECTORY / "guide/troubleshooting.md").read_text(), re.MULTILINE)
+    messages = re.findall("`(.*?)`", " ".join(first_cells))
+    assert messages
+    patterns = {message: r"\{[^}]*\}".join(map(re.escape, message.split("..."))) for message in messages}
+    assert [message for message, pattern in patterns.items() if not re.search(pattern, source)] == []
+
+
+def test_limitations_name_every_expected_failure() -> None:
+    test_names = set(re.findall(r"fn (known_issue_\w+)", read_rust_sources("crates/**/*.rs")))
+    for path in ROOT.glob("tests/python/*.py"):
+        test_names.update(re.findall(r"def (test_known_issue_\w+)", path.read_text()))
+    assert set(re.findall(r"`(\w*known_issue_\w+)`", (DOCS_DIRECTORY / "limitations.md").read_text())) == test_names

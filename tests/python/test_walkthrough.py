@@ -1,4 +1,4 @@
-"""Runs docs/walkthrough.md as one shell script, while nodes crash, lose their disks, join and leave."""
+"""Runs the second part of docs/guide/tutorial.md as one shell script, while nodes crash, lose their disks, join and leave."""
 
 import itertools
 import json
@@ -95,7 +95,8 @@ def test_walkthrough_ends_with_a_chat_model_under_churn(tmp_path: Path) -> None:
         start_object_store(machine, "127.0.0.1")
         prelude = f"set -e; exec > output.txt; S3_KEY_ID={READER_KEY_ID} S3_SECRET={READER_SECRET}\n"
         epilogue = "\necho $good_step > good-step.txt"
-        script = machine.start_process_group(prelude + Guide("walkthrough.md").get_code("sh") + epilogue)
+        tutorial = Guide("guide/tutorial.md", skipped_section="Train a model and ask it")
+        script = machine.start_process_group(prelude + tutorial.get_code("sh") + epilogue)
         Churn(machine, script).run_until_script_ends()
 
         def query_gateway(command: str) -> Any:

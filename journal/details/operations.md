@@ -1,109 +1,33 @@
-# Founding and governing a run
+# Details of operating a run
 
-Founders create a run, invite its volunteers and change it by majority. They need no server: a founder is a key, and
-everything that founders exchange is a line of text. [architecture.md](architecture.md) introduces stages, replicas
-and the ledger, and [security.md](security.md) explains the rules.
+The exact rules behind the [founder's guide](../../docs/guide/founder.md) and [operations](../../docs/reference/operations.md), as of 0.5.0.
+[checkpoints.md](checkpoints.md) has those of checkpoints, rollbacks and divergence.
 
-## Estimate a run
+## The estimate
 
-```text
-shapeshift estimate --config configs/dorado-8b.toml --scenario scenarios/dorado-8b.toml [--json]
-```
-
-This prints the run's tokens/s and duration, and for a replica of each stage its memory, GPU memory, disk space, disk
+`estimate` prints the run's tokens/s and duration, and for a replica of each stage its memory, GPU memory, disk space, disk
 writes, upload and monthly traffic. *Equivalent tokens/s* discounts the rate by what narrow boundaries, codecs and stale weights cost in scale models; the
-output lists each factor and its evidence. `configs/` also has a 1B and a 3B model for the same scenario. The [scenario](scenarios.md) describes the volunteers; without one they have four CPU threads,
+output lists each factor and its evidence. `configs/` also has a 1B and a 3B model for the same scenario. The scenario describes the volunteers; without one they have four CPU threads,
 100 Mbit/s and 80 ms. Memory is what admission will require, and the step time is the planner's prediction.
 A GPU with too little memory for its stage is an error. Churn, faults,
 packet loss and the CPU time of codecs are left out. Set `model.vocabulary_size` to the tokenizer's size, because no
 dataset is read. With overlapped steps, 73% of a downlink counts as usable, and interleaved shares add 20% to a step. The estimate was 15% below to 35% above the
-rates of four small [runs](../journal/rehearsal.md#the-estimate), and 35% above [32 stages of the real size](../journal/whole-collective.md#32-stages-of-three-replicas).
+rates of four small [runs](../rehearsal.md#the-estimate), and 35% above [32 stages of the real size](../whole-collective.md#32-stages-of-three-replicas).
 
-## Create a run
-
-A run needs at least three founders and three first voters. The voters are the first replicas of stage 0, and need an
-open UDP port at a fixed address. One person can be both. Everyone [installs](volunteer.md) `shapeshift` first. Replace
-the words in capitals with your values.
-
-1. Each founder and each first voter creates a key on their own machine, and sends the printed public key to one founder.
-
-   ```sh
-   shapeshift keygen --output my.key
-   ```
-
-2. Someone starts a [relay](network.md#home-networks-and-the-relay) on a machine whose TCP and UDP port 3340 is open.
-   Without one, volunteers behind NAT cannot reach each other.
-
-   ```sh
-   shapeshift relay --listen [::]:3340
-   ```
-
-3. That founder writes `run.toml`. This one is a trial for nine machines; [configuration.md](configuration.md) lists
-   every setting.
-
-   ```toml
-   [model]
-   stage_count = 3
-   width = 32
-   ffn_width = 96
-
-   [training]
-   steps = 100000
-   batch_tokens = 1024
-
-   [placement]
-   unguarded_stages = [1]
-   ```
-
-   `unguarded_stages` opens stage 1 to volunteers whom nobody has vetted, which makes it
-   [as good as public](security.md#limits). Without it, every stage goes only to vetted volunteers. The setting cannot
-   be changed later.
-
-4. The same founder prepares the [corpus](data.md) and writes the genesis, then sends `genesis.json` to all founders and
-   voters, and `dataset` to one voter.
-
-   ```sh
-   shapeshift prepare --corpus corpus.txt --output dataset
-   shapeshift init --config run.toml --dataset dataset --output genesis.json --relay http://RELAY_HOST:3340 \
-       --founder FOUNDER_1 --founder FOUNDER_2 --founder FOUNDER_3 \
-       --voter VOTER_1@HOST_1:7000 --voter VOTER_2@HOST_2:7000 --voter VOTER_3@HOST_3:7000
-   ```
-
-5. The voters start their nodes.
-
-   ```sh
-   # The voter with the dataset. It also serves the dashboard and the API.
-   shapeshift node --data-dir node --key my.key --genesis genesis.json --listen 0.0.0.0:7000 \
-       --dataset dataset --http 127.0.0.1:8080
-
-   # The other voters, which fetch the dataset.
-   shapeshift node --data-dir node --key my.key --genesis genesis.json --listen 0.0.0.0:7000
-   ```
+## Formation
 
 `genesis.json` is public and holds no weights. Its digest is the run ID, so it cannot be edited afterwards. `init`
 prints how many vetted volunteers the run needs. Training starts by itself once they have joined. `propose start` starts it with three a
 stage, or `--replicas N`; each then has more work, which `estimate --replicas N` shows. Open volunteers add
-compute to the unguarded stages, but [count toward no quorum](security.md#open-members).
+compute to the unguarded stages, but count toward no quorum.
 
-## Invite volunteers
+## Invitations
 
 | Kind | Signed by | Usable by | Stages |
 | --- | --- | --- | --- |
 | Open | One founder | Whoever has the token, once | `placement.unguarded_stages`, up to 32 members a stage. If that is empty, `invite` refuses. |
-| Vetted | A majority of founders, or a [vetter](operators.md#vetters) | The named key, which becomes an operator | Any, or the vetter's |
-| Machine | An [operator](operators.md) | Whoever has the token, once | The operator's |
-
-```sh
-# 100 open invitations, one a line. Keep them secret until they are used.
-shapeshift invite --genesis genesis.json --key my.key --count 100 > open.txt
-
-# Vetted invitations for the public keys in a file: one founder issues them, and another signs.
-shapeshift invite --genesis genesis.json --key my.key --vetted-file keys.txt > half-signed.txt
-shapeshift sign --genesis genesis.json --key my.key < half-signed.txt > vetted.txt
-```
-
-Vet one key a person, however many machines they have. Send each volunteer one line and
-the [volunteer's guide](volunteer.md). `vetted.txt` has the order of `keys.txt`.
+| Vetted | A majority of founders, or a vetter | The named key, which becomes an operator | Any, or the vetter's |
+| Machine | An operator | Whoever has the token, once | The operator's |
 
 - An invitation expires after 7 days, or `--expires-in`. A member that loses its disk rejoins with the same key and its
   old token, even an expired one, or with a new invitation of the same kind. A first voter's is a vetted one.
@@ -116,15 +40,7 @@ the [volunteer's guide](volunteer.md). `vetted.txt` has the order of `keys.txt`.
   them. Those members keep counting until the stage has `minimum_stage_size` available vetted replicas, so invite that
   many. The draw sends them there.
 
-### Applications
-
-Publish one token, and no keys need to be exchanged. It admits nobody.
-
-```sh
-shapeshift invite --applications --expires-in 60d --genesis genesis.json --key my.key
-shapeshift applications list --genesis genesis.json --key my.key
-shapeshift applications approve PUBLIC_KEY... --genesis genesis.json --key my.key
-```
+## Applications
 
 - A majority of founders must each approve, or one vetter with `--vetter-key`. These commands connect to the voters.
 - An applicant writes its own name, so confirm its key with that person. Its node joins within a minute of the approval.
@@ -134,57 +50,15 @@ shapeshift applications approve PUBLIC_KEY... --genesis genesis.json --key my.ke
   A founder's `applications reject` frees slots, and `propose revoke TOKEN` stops new applications.
 - If those contacts are no longer voters, add `--token TOKEN`.
 
-## Change a run
+## Proposals
 
-A proposal takes effect once a majority of founders has signed it and any member has submitted it. It is valid for one
-run, executes once, and expires after 7 days, or `--expires-in`.
+- `extend` stretches the learning-rate schedule, and can continue after `end-training`.
+- `learning-rate --factor F` takes 0 to 10 and replaces any earlier factor. It applies at once and survives rollbacks, or
+  starts at `--from-step N`. `--warmup-steps N` raises it from 0.
+- `revoke` takes a token or its ID.
+- `remove` waits while the ledger needs that identity's vote. The removed node receives nothing further, and exits.
 
-```sh
-shapeshift propose pause --genesis genesis.json --key my.key > proposal.txt
-# Another founder:
-shapeshift sign --genesis genesis.json --key my.key < proposal.txt > signed.txt
-# Anyone with a running node:
-shapeshift submit --data-dir node < signed.txt
-```
-
-A local cluster keeps its founders' keys, so `shapeshift propose pause --data-dir DIR` does all three steps.
-The [walk-through](walkthrough.md) uses most proposals on one run.
-
-| `propose` | Effect |
-| --- | --- |
-| `pause`, `resume` | Stop training at the saved step, and continue. Rotation and serving go on. |
-| `extend --steps N` | Raise the total step count. The learning-rate schedule stretches with it. |
-| `end-training` | Make the saved step the last. `extend` can continue later. |
-| `checkpoint`, `release-checkpoint`, `rollback` | See [checkpoints.md](checkpoints.md). |
-| `publish`, `unpublish` | See [published models](serving.md#published-models). |
-| `learning-rate --factor F` | Multiply the scheduled rates by `F`, from 0 to 10, in place of any earlier factor. It applies at once and survives rollbacks, or starts at `--from-step N`. `--warmup-steps N` raises it from 0. |
-| `configure NAME=VALUE...` | See [below](#change-settings). |
-| `dataset DIR[=WEIGHT]...` | See [below](#change-the-datasets). |
-| `replace-founder`, `reseal-names` | See [below](#replace-a-founders-key). |
-| `rotation-interval D` | Set the time between rotations. |
-| `revoke TOKEN` | Invalidate an unused invitation, given as its token or its ID. |
-| `remove PUBLIC_KEY` | Remove an identity for good. It receives nothing further and its node exits. An operator's key removes all its machines. It [waits](control.md#departures-and-removals) while the ledger needs that identity's vote. |
-| `vetter PUBLIC_KEY --quota N` | Appoint a [vetter](operators.md#vetters), or change its quota. |
-| `account`, `treasurer`, `billing-key`, `prices`, `revenue-split`, `close-period`, `payout` | See [billing.md](billing.md). |
-| `top-logprobs NAME --limit N` | Let an account request [top log-probabilities](api.md#parameters). |
-| `recover --voter PUBLIC_KEY` | [See below](#recover-from-lost-majorities). |
-| `upgrade` | [Continues a run of an earlier release](formats.md#upgrading-a-run). |
-
-`shapeshift exposure --data-dir DIR [--stage N] [--identity KEY] [--json]` shows who has held which stage, over which
-epochs. A removed identity still knows what it received.
-
-### Change settings
-
-```text
-shapeshift propose configure training.batch_tokens=16384 model.sequence_length=512 --from-step 20000 --data-dir DIR
-```
-
-| [Section](configuration.md) | Changeable settings |
-| --- | --- |
-| `optimizer` | The four learning rates, `muon_momentum`, `adam_beta1`, `adam_beta2`, `weight_decay`, `max_gradient_norm`, `stale_gradient_weight`, `warmup_fraction`, `decay_fraction` |
-| `training`, `model` | `batch_tokens`, `microbatch_sequences`, `reduction_stripe_bytes`; `sequence_length`, which is also the API's context length; `rope_theta` |
-| `codec`, `containment`, `checkpoints` | All. `none` unsets an optional one |
-| `membership`, `placement`, `serving` | `eviction_timeout`; `max_open_members_per_stage`; `cache_bytes`, `max_request_count`, `progress_timeout`, `validation_interval`, `validation_tokens`, `chat_template` (`--chat-template FILE`) |
+## Changes of settings
 
 These rules hold for settings and for datasets:
 
@@ -193,24 +67,20 @@ These rules hold for settings and for datasets:
 - A change replaces whatever was scheduled for the same setting from its step on. The ledger holds up to 64 changes, and
   refuses one that would make the settings of any step invalid.
 - Submitting a change discards the unsaved steps, and its first step waits until the previous one is saved.
-- A version keeps the `rope_theta` of the step that produced it, also as a checkpoint. The loss rises for a while after a change, which can count as a [divergence](checkpoints.md#divergence). Published models get the present chat template.
+- A version keeps the `rope_theta` of the step that produced it, also as a checkpoint. The loss rises for a while after a change, which can count as a divergence. Published models get the present chat template.
 - `status` lists the changes to come. In JSON they are `pending_changes`, beside the present `changed_settings` and `datasets`.
 
 Longer sequences, larger microbatches or batches and a larger cache need more memory, which admission has not checked. Run `estimate`
 with the new settings first. A node that cannot hold the larger microbatches, or an equal share of the larger batch, takes no training work and says so in its
 `status`, but still votes, so that the change can be undone. The weights of the stages in
-[work credit](billing.md#volunteers-credit-and-revenue) keep the first sequence length.
+work credit keep the first sequence length.
 
-### Change the datasets
+## Changes of datasets
 
-```text
-shapeshift propose dataset web=0.7 code=0.25 chat=0.05 --first-dataset web --from-step 20000 --data-dir DIR
-```
-
-Each of up to 16 directories is an output of [`prepare`](data.md) with the run's tokenizer, which
-`--tokenizer FIRST_DATASET` selects, of text or of [conversations](data.md#conversations). The weights are relative shares of the sequences, which every batch meets to within
+Each of up to 16 directories is an output of `prepare` with the run's tokenizer, which
+`--tokenizer FIRST_DATASET` selects, of text or of conversations. The weights are relative shares of the sequences, which every batch meets to within
 one. Each dataset continues where the run last left it. Conversations that were prepared with another `--chat-template` also set `serving.chat_template`. Divergence
-detection starts from a [new baseline](checkpoints.md#checked-versions).
+detection starts from a new baseline.
 
 `--first-dataset` is the dataset of the genesis. The command links or copies each other one into its subdirectory `DIGEST`.
 That subdirectory must reach the `--dataset` or `--dataset-url` of one member of stage 0, from which the others fetch it.
@@ -219,7 +89,7 @@ If you have uploaded it already, `--uploaded` makes the command read only the ma
 Nodes open every scheduled mixture in advance, and the datasets that a rollback to a listed checkpoint needs. `status` of a
 member of stage 0 shows a notice while a dataset is missing. From its first step, training waits for it. Nodes keep earlier datasets on disk.
 
-### Replace a founder's key
+## Replacing a founder's key
 
 1. A majority signs `propose replace-founder OLD_PUBLIC_KEY NEW_PUBLIC_KEY`. The old key's signature then no longer counts
    on proposals or unused invitations. Members, operators and vetters stay.
@@ -230,7 +100,7 @@ member of stage 0 shows a notice while a dataset is missing. From its first step
    Until then no account can be created and no further key replaced. The old key can still
    test a guessed name. A proposal that creates an account, and was written for the earlier founders, has to be proposed again.
 
-### Outcomes
+## Outcomes of proposals
 
 | `submit` or `propose --data-dir` reports | Exit code | Meaning |
 | --- | --- | --- |
@@ -251,48 +121,61 @@ The ledger records the action of each ID. For an ID that release 0.3.0 or earlie
 tell another action from its own. After a replacement of a founder, the same can hold for the account of a proposal that was written with `--genesis`,
 or before the replacement.
 
-## Answer requests
+## An operator's machines
 
-An API key belongs to an account, which a proposal creates. This writes a new key to `alice.api-key`, and only its hash
-and the encrypted name to the proposal:
+- Whoever has a machine invitation can use it once, and receives the stage. Keep it secret. `revoke-machine` also takes
+  an invitation, used or not. Until the operator's first machine has joined, it needs the invitation itself. All such operators together can make 1,024 revocations.
+- The operator's key need not be on any machine. For the first one, pass the vetted invitation as `--vetting TOKEN`, with
+  `--genesis FILE` or any node's `--data-dir`. That machine must join before the vetted invitation expires.
+- A machine learns its stage only after it has spent its invitation, and exits if that stage does not fit.
+- To replace a machine, start the new one, and stop or revoke the old one once `status` shows the new one as available.
+  Any number of operators may do so at once. A revocation waits while the old machine
+  has one of the last copies of the saved step, a checkpoint or a dataset, or the ledger needs its vote. If the command times out meanwhile,
+  keep the machine running and repeat the command.
+- A revoked node exits with code 11. A stolen operator key needs the founders: `propose remove OPERATOR_PUBLIC_KEY` removes
+  all its machines and bars new ones.
+- An operator can have 1,024 machine identities and revocations in all.
+- A stage admits 256 machines beyond each operator's first, and always an operator's second. Above that a new machine exits
+  with its invitation unspent, and a returning one waits. Many machines that join at once slow their stage until they have caught up.
 
-```sh
-shapeshift propose account alice --api-key-file alice.api-key --deposit 1000000 \
-    --genesis genesis.json --key my.key > proposal.txt
-```
+## What counts operators
 
-Sign and submit it as above. Any node of stage 0 that runs with `--http` then accepts the key; see [api.md](api.md).
+| Subject | Rule |
+| --- | --- |
+| Saves, seeds, consensus and ratifications | One vote an operator, cast by its *voting machine*. "Two replicas" means two operators |
+| Stage sizes for the draw, formation, warnings and the `Vetted` column of `status` | Operators |
+| Verified answers | Two operators a stage |
+| Verdicts | One vote an operator. A verdict on one machine ends the revenue share of the operator's past work, and a third bars new machines |
+| Reports of invalid tensors | One reporter an operator |
+| Work credit, revenue and payouts | Under the operator's key |
+| Pacing | A machine is exempt while its operator has another active one |
 
-```sh
-curl http://127.0.0.1:8080/v1/completions -H "Authorization: Bearer $(cat alice.api-key)" \
-    -d '{"prompt": "The ", "max_tokens": 20}'
-shapeshift usage --data-dir node
-```
+All machines compute. The voting machine is the operator's first vetted replica. The vote passes to another when that one leaves,
+is revoked, or is evicted after `membership.eviction_timeout`; until then an operator whose voting machine is down counts as
+absent.
 
-`usage` shows that node's own work credit. With a founder's `--key` it also shows every account by name.
-[billing.md](billing.md) covers deposits, statements and payouts.
+## Vetters
 
-## Recover from lost majorities
+The default stages are an eighth of all but at least one, never the first or the last, and those with the fewest vetters; `--stages`
+names others. They never change. A later proposal changes the quota, and `--quota 0` stops new operators without removing
+the present ones. `exposure --identity VETTER_PUBLIC_KEY` lists them.
+
+## Recovery
 
 While a majority of any stage is unreachable, the run waits, and it resumes by itself when they return. If they are gone
 for good:
 
 | Lost | Way forward |
 | --- | --- |
-| Majorities, but a [quorum of the validators](consensus.md#the-committee) and one voter of stage 0 remain | The survivors continue after `membership.eviction_timeout`, or at once after `propose remove` of the lost identities. |
-| That quorum | A recovery: the founders sign a restart of the ledger. It also ends a [fork](consensus.md#forks). |
-
-```sh
-shapeshift propose recover --dry-run --data-dir node
-shapeshift propose recover --voter SURVIVOR_1 --voter SURVIVOR_2 --data-dir node --key my.key > proposal.txt
-```
+| Majorities, but a quorum of the validators and one voter of stage 0 remain | The survivors continue after `membership.eviction_timeout`, or at once after `propose remove` of the lost identities. |
+| That quorum | A recovery: the founders sign a restart of the ledger. It also ends a fork. |
 
 1. Start every surviving node. `--dry-run` changes nothing. It prints the newest ledger of each history, its holders in
    stage 0, the silent replicas, and whether a loss is possible.
 2. Name every running member of stage 0 with `--voter`, of which one must hold the saved version. Sign the proposal as
    above, and submit it through a survivor's node.
 3. The first voter stops the run, checks the conditions below, and starts a new *generation* with those voters
-   ([protocol](consensus.md#signed-restarts)). The other nodes follow without a restart. Unsaved work is discarded, and
+   (protocol). The other nodes follow without a restart. Unsaved work is discarded, and
    epoch numbers skip 1,000,000. A stage without a majority evicts its silent replicas, which can return later.
 4. Invite vetted volunteers until every stage has at least three replicas. With one replica a stage cannot save.
 
@@ -309,7 +192,7 @@ A refusal ends the command with its reason, and the run resumes if it can.
 | No quorum of the validators answers, so silent ones could have committed a later save, deposit or charge; or a member holds another history | 5 s | Start the missing nodes, or sign `--accept-loss` |
 | Another recovery has used the generation | At once | Sign the `--generation` that the message names |
 | Two histories continue the signed ledger | At once | Sign one with `--ledger` |
-| A named voter, the signed ledger, or a holder of some stage's saved version is missing | 50 s | Start it. After 40 s without a fork, a holder of a [checkpoint](checkpoints.md#backups) suffices; the run then stays stopped until a holder returns or the founders roll back |
+| A named voter, the signed ledger, or a holder of some stage's saved version is missing | 50 s | Start it. After 40 s without a fork, a holder of a checkpoint suffices; the run then stays stopped until a holder returns or the founders roll back |
 
 If the outcome is unknown, for example because the first voter has failed, start it again or recover with other voters.
 Of two concurrent recoveries of one generation, the one that expires later continues.

@@ -1,19 +1,22 @@
-# Checkpoints and rollbacks
+# Details of checkpoints, rollbacks and divergence
+
+The exact rules behind [operations](../../docs/reference/operations.md#checkpoints), as of 0.5.0.
+
+## Checkpoints
 
 A **checkpoint** is a saved version that the ledger retains. The vetted members of each stage keep their own stage of
 it, with its optimizer state, so nobody receives a second stage. `status` lists the checkpoints; in JSON they are
-`checkpoints: [{step, epoch, kind, is_abandoned, is_unchecked, training_loss, min_holder_count}]`. The commands below are
-[proposals](founder.md#change-a-run).
+`checkpoints: [{step, epoch, kind, is_abandoned, is_unchecked, training_loss, min_holder_count}]`.
 
 | Kind | Taken | Kept |
 | --- | --- | --- |
-| `periodic` | At step 0 and every `checkpoints.interval_steps`, unless that step's loss is a spike | The last `checkpoints.periodic_count` complete ones, of which two can be [older ones](#divergence) with a lower loss |
-| `pinned` | By `propose checkpoint` or [`publish`](serving.md#published-models); at most four | Until `propose release-checkpoint --step N` makes it periodic |
+| `periodic` | At step 0 and every `checkpoints.interval_steps`, unless that step's loss is a spike | The last `checkpoints.periodic_count` complete ones, of which two can be older ones with a lower loss |
+| `pinned` | By `propose checkpoint` or `publish`; at most four | Until `propose release-checkpoint --step N` makes it periodic |
 | `superseded` | By a rollback, of the version that it replaces | Until `checkpoints.periodic_count` periodic ones after the last rollback are complete, or until a later rollback completes with another. If the version had a periodic checkpoint, that one is listed as `superseded`, and is periodic again after the next rollback |
 
 A checkpoint is *complete*, and listed, once two members of every stage have it on disk. Every vetted replica that has
 the version writes it. Newcomers download it while their stage has fewer than six available holders, pinned ones before others,
-and a [leaving node](volunteer.md#leaving-and-returning) or a [removal](control.md#departures-and-removals) waits while the node has one of the last copies. A copy is verified
+and a leaving node or a removal waits while the node has one of the last copies. A copy is verified
 whenever it is read, and a damaged one is replaced. The newest replicas download first. If the shortage lasts, as when their disks are
 full, 1, 3, 7, ... older ones join them, at intervals of 30 s plus 1 s for each MB of the checkpoint.
 
@@ -27,11 +30,7 @@ If a stage has no holder of a later checkpoint, that one is dropped before an ea
 A checkpoint is *abandoned* while the saved version does not descend from it. It then counts as later than no ancestor of
 the saved version.
 
-## Roll back
-
-```sh
-shapeshift propose rollback --step 2000 --skip-steps 300 --data-dir DIR
-```
+## Rollbacks
 
 1. The ledger refuses the proposal unless every stage has a holder. Otherwise training stops.
 2. Each stage verifies and loads the checkpoint, and two of its members write the `superseded` one, which needs the disk space
@@ -48,7 +47,7 @@ the size and datasets that are scheduled for its step. The skip belongs to the n
 checkpoint continues after it, and an undo reverts it. To undo a rollback, roll back to the `superseded` checkpoint.
 
 Accounts, charges, work credit, members and the total step count are not rolled back.
-[Changes from a named step](founder.md#change-settings) are undone and apply again at that step. A warm-up from
+Changes from a named step are undone and apply again at that step. A warm-up from
 `propose learning-rate` without `--from-step` starts again after a checkpoint that predates it. A run that was paused
 before `end-training` is paused again by a rollback.
 
@@ -84,7 +83,7 @@ checkpoint stays in any case.
 
 | Checkpoint | Definition |
 | --- | --- |
-| Best | The [checked](#checked-versions) one with the lowest smoothed loss on the present datasets. One that every stage holds comes first |
+| Best | The checked one with the lowest smoothed loss on the present datasets. One that every stage holds comes first |
 | Last healthy | The last checked one whose `training_loss` is below 1.25 times that of the best. It needs a `periodic_count` of at least 3 |
 
 Roll back and skip the data, lower the rate with `propose learning-rate`, or raise the limit with `propose configure`.
@@ -113,16 +112,16 @@ stage, so protect a copy like the node's directory. If a stage loses every copy 
 1. Restore one member's directory from a backup that has a listed checkpoint, and start its node.
 2. If all members that the backup knows have left, and this member has left too or has a new address, its node cannot find the run.
    Create a new invitation for its key with the `--data-dir` of a running member, and start the node with `--invite`. It keeps its data.
-3. If the ledger has lost its majority too, [recover](founder.md#recover-from-lost-majorities) it. The recovery waits 40 s
+3. If the ledger has lost its majority too, recover it. The recovery waits 40 s
    for a holder of the saved version, and then accepts that node.
 4. Roll back to that checkpoint. A stage without available replicas needs only that one holder, even if it had left.
 
 ## Limits
 
 - All stages of a checkpoint stay in the bases of one epoch, so vetted members who pool theirs need no alignment, even
-  for newer weights. The [audit](audit.md#results) finds no other gain.
+  for newer weights. The audit finds no other gain.
   Open members receive no checkpoint, except as the saved version between a rollback and its rotation.
-- The [disk check](volunteer.md) counts the periodic checkpoints and what one rollback adds, but no pinned ones. Each takes one
+- The disk check counts the periodic checkpoints and what one rollback adds, but no pinned ones. Each takes one
   more snapshot.
 - A node writes no checkpoint that would leave less than the space for its stage's segments, about five snapshots, and for a
   superseded checkpoint. The exceptions are those that a pending rollback needs, and a periodic one that makes another expire.
