@@ -1,4 +1,4 @@
-"""Check the records of record_machine.py against the promises of docs/guarantees.md.
+"""Check the records of record_machine.py against the promises of docs/design/guarantees.md.
 
 --output-directory has one subdirectory for each machine. `check-history` on it checks the nodes' own events.
 """

@@ -1,4 +1,4 @@
-"""Check the promises of docs/guarantees.md from outside.
+"""Check the promises of docs/design/guarantees.md from outside.
 
 Clients query, probe, export, generate and deposit while random faults hit a training cluster. Everything that they send
 and receive goes to record.jsonl, which promise_verdicts.py then checks. An existing --output-directory is only checked.

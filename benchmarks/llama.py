@@ -1,4 +1,4 @@
-"""The model of docs/model.md in PyTorch. It uses none of the product's code.
+"""The model of docs/design/model.md in PyTorch. It uses none of the product's code.
 
 `compute_logits` evaluates exported stages as a reference, and `LlamaBlock` is the trainable block of the speed baselines.
 A `config` has the keys of the configuration file's `[model]` table.

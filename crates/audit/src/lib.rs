@@ -1,7 +1,7 @@
 //! The analysis of the extraction audit: from a coalition's recordings to its best copy and that copy's cost.
 //!
 //! [`Holdings`] merges the recordings, [`stitch_stages`] connects the held stages, [`GapFitter`] replaces the missing
-//! ones, and [`Benchmark`] counts the training that remains. `docs/audit.md` describes the methods.
+//! ones, and [`Benchmark`] counts the training that remains. `docs/design/audit.md` describes the methods.
 
 mod alignment;
 mod answers;

@@ -1,4 +1,4 @@
-//! Executes a stage's jobs on a GPU (`docs/kernels.md`).
+//! Executes a stage's jobs on a GPU (`docs/reference/devices.md`).
 //!
 //! From the bottom up: `driver` reaches Vulkan or CUDA; `context` allocates, launches and transfers; `kernels` launches
 //! the files in `shaders/`; `stage`, `training`, `passes`, `inference` and `update` compute with them; `session` and

@@ -1,6 +1,7 @@
 //! The tagged encoding of stored records, ledger entries and messages: MessagePack with named fields and variants.
 //!
-//! A record starts with one byte that names its encoding. `docs/formats.md` has the rules for changing a type.
+//! A record starts with one byte that names its encoding. `docs/reference/formats.md` has the rules for changing a
+//! type.
 
 use std::collections::BTreeMap;
 use std::io;

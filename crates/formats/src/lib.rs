@@ -1,4 +1,5 @@
-//! Identities, versioned encodings, and the protocol version. `docs/formats.md` has the rules for changing them.
+//! Identities, versioned encodings, and the protocol version. `docs/reference/formats.md` has the rules for changing
+//! them.
 
 pub mod compression;
 pub mod encoding;

@@ -1,7 +1,7 @@
 //! Converts the data that earlier releases stored, so that the protocol sees only the present formats.
 //!
 //! The conversion writes no file. A node that starts from its result replaces `ledger.log` atomically, as at every start.
-//! `docs/formats.md` describes the upgrade.
+//! `docs/reference/formats.md` describes the upgrade.
 
 mod entry;
 mod ledger;

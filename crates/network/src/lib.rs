@@ -2,7 +2,7 @@
 //!
 //! A [`Network`] addresses peers by public key and contacts only the addresses it is given. Messages are ordered and
 //! reliable per peer, [`Priority`] and rank while a connection lasts; the caller retries across connections.
-//! `docs/network.md` describes the design.
+//! `docs/design/network.md` describes the design.
 
 mod acceptor;
 mod address;

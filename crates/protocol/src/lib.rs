@@ -1,7 +1,7 @@
 //! The Shapeshift protocol as state machines without I/O.
 //!
 //! A driver creates one [`Node`], feeds it time and [`Input`]s, and carries out its [`Output`]s. The same code runs on
-//! real sockets and disks and in the simulator. `docs/architecture.md` describes the protocol.
+//! real sockets and disks and in the simulator. `docs/design/architecture.md` describes the protocol.
 //!
 //! A module imports only from earlier layers. `tests/layers.rs` checks the source against this list.
 //!

@@ -45,6 +45,6 @@ fn golden_samples_decode_and_encode_to_the_same_records() {
             sort_fields(&mut value);
             value
         });
-        assert_eq!(record, expected, "line {line_number} has changed; docs/formats.md says how to change a format");
+        assert_eq!(record, expected, "line {line_number} has changed; see docs/reference/formats.md");
     }
 }

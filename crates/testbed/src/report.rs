@@ -15,7 +15,7 @@ pub struct StepRecord {
     pub interval_seconds: f64,
 }
 
-/// The results of a run. `docs/configuration.md` defines the fields.
+/// The results of a run. `docs/reference/configuration.md` defines the fields.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub format_version: u32,

@@ -1,4 +1,4 @@
-//! Runs the extraction audit's clusters and analyzes their recordings. `docs/audit.md` describes it.
+//! Runs the extraction audit's clusters and analyzes their recordings. `docs/design/audit.md` describes it.
 
 mod baseline;
 mod inviter;

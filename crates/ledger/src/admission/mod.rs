@@ -1,5 +1,5 @@
 //! The replicated state of admission, and the signed values that change it: invitations, the draw, pacing,
-//! certificates and founders' proposals. `docs/security.md` gives the threat model.
+//! certificates and founders' proposals. `docs/design/security.md` gives the threat model.
 
 mod application;
 mod candidates;

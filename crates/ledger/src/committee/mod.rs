@@ -1,4 +1,4 @@
-//! The validators, which order the ledger, and their ratifications (`docs/consensus.md`).
+//! The validators, which order the ledger, and their ratifications (`docs/design/consensus.md`).
 
 mod ratification;
 #[cfg(test)]

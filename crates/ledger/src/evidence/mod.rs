@@ -1,4 +1,4 @@
-//! The evidence without which the coordinator cannot commit a command (`docs/security.md#evidence`).
+//! The evidence without which the coordinator cannot commit a command (`docs/design/security.md#evidence`).
 //!
 //! Validators check it against the ledger that precedes the command's entry. It is not part of the entry, so other nodes
 //! neither receive nor verify it, and no ledger stores it.

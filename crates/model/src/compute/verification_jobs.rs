@@ -1,4 +1,4 @@
-//! The jobs with which a replica checks the work of another (`docs/verification.md`).
+//! The jobs with which a replica checks the work of another (`docs/design/security.md`).
 
 use std::fmt;
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! Benchmarks of the transport on emulated links. `docs/network.md` lists the commands and their results.
+//! Benchmarks of the transport on emulated links. `journal/details/network.md` has commands and results.
 
 mod cluster;
 mod mesh;

@@ -2,7 +2,7 @@
 //!
 //! An applicant spends an invitation with a voter. The validators draw its stage in the ledger, and pacing decides when
 //! it becomes active. More than two thirds of them ratify the assignment, which every peer checks in its send path.
-//! `docs/security.md` gives the threat model.
+//! `docs/design/security.md` gives the threat model.
 
 mod applicant;
 mod backoff;

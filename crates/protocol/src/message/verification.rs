@@ -1,4 +1,4 @@
-//! The messages with which replicas verify each other's training results (`docs/verification.md`).
+//! The messages with which replicas verify each other's training results (`docs/design/security.md`).
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

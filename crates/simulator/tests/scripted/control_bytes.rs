@@ -1,4 +1,4 @@
-//! The cost of tags, against postcard, which has none. `--nocapture` prints the table of `docs/formats.md`.
+//! The cost of tags, against postcard, which has none. `--nocapture` prints the table of `journal/evolving-formats.md`.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

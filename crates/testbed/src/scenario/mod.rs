@@ -1,4 +1,4 @@
-//! The scenario file of `local`: uneven nodes, churn and faults. `docs/scenarios.md` is its reference.
+//! The scenario file of `local`: uneven nodes, churn and faults. `docs/reference/scenarios.md` is its reference.
 
 mod churn;
 mod fault;

@@ -1,4 +1,4 @@
-//! Verifies samples of training results by recomputation (`docs/verification.md`, `journal/verified-work.md`).
+//! Verifies samples of training results by recomputation (`docs/design/security.md`, `journal/verified-work.md`).
 //!
 //! No step waits for anything here. A checker that is behind the sender holds the evidence until it has the step's
 //! weights. Otherwise a party that lacks a version, an input or an answer does nothing, which most functions express by
