@@ -5,6 +5,8 @@ the code of its time; [docs/](../docs) describes the present.
 
 [bugs/](bugs) has one entry for each bug: who found it, its cause, the fix or the failed attempts, and its test.
 
+[details/](details) has the exact rules, timeouts, formats and measurements that the manual omits, with one file for each topic.
+
 ## Benchmarks
 
 - [Benchmark runs, goals and misses](benchmark-runs.md)

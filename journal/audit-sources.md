@@ -2,7 +2,7 @@
 
 The [first audit](extraction-audit.md) used only weights and activations, at one width and a full boundary, and gave open
 identities a share of 82% to 86% against a goal of 80%. A member also receives gradients, and anyone can buy answers. With
-both, **the default misses that goal** on most shapes. [audit.md](../docs/audit.md#results) has the table for seed 1.
+both, **the default misses that goal** on most shapes. [audit.md](../docs/design/audit.md#results) has the table for seed 1.
 
 ## Choosing the methods
 

@@ -1,6 +1,6 @@
 # Benchmark runs, goals and misses
 
-`docs/performance.md` defines the benchmarks and has the current figures. This file keeps the goals, the comparisons
+`docs/reference/performance.md` defines the benchmarks and has the current figures. This file keeps the goals, the comparisons
 between commits, and the earlier runs. The sections "On separate machines" and "On one machine" describe 0.1.0 and the
 builds before it, except for the slow replicas and the whitened runs of `wide`.
 
@@ -214,7 +214,7 @@ longer search for routes gains at most 4% ([journal](planning.md)).
 
 ### wide
 
-The tables above predate the [whitened reduction](../docs/model.md#whitened-reduction). With it, a node uploads about 31 MB a step
+The tables above predate the [whitened reduction](details/model.md#whitened-reduction). With it, a node uploads about 31 MB a step
 (2.5 s), which overlaps 1.5 TFLOP of bf16 passes (1.9 s at the peak of two Zen 5 cores) and 0.5 TFLOP for the update
 (1.2 s). With 0.3 s of propagation the limit is 3.4 s a step, or 4,800 tokens/s.
 

@@ -59,7 +59,7 @@ The largest change of a log-probability after 100,000 rotations is 3.8e-6 in the
 
 ## Audit
 
-The share of four open identities, with the command in [audit.md](../docs/audit.md#results). The controls ran for seed 1 and passed.
+The share of four open identities, with the command in [audit.md](../docs/design/audit.md#results). The controls ran for seed 1 and passed.
 
 | Fold | Seeds 1 to 6 | Mean |
 | --- | --- | --- |

@@ -45,7 +45,7 @@ Writing the tests showed three more ways for one liar:
 The last fix is a delay, not a proof. The chain can fork, because a voter signs any proposed successor. One successor
 per set would end that, but a proposal whose new voter dies would then block all changes, and abandoning it safely is a
 view change of a Byzantine consensus protocol. Refusing to remove a voter that still answers does not help either: the
-coordinator writes the addresses. Neither was built, so [security.md](../docs/security.md#limits) lists forks and two
+coordinator writes the addresses. Neither was built, so [security.md](../docs/design/security.md#limits) lists forks and two
 lying voters as limits.
 
 ## Formation

@@ -6,7 +6,7 @@
 coordinator had checked them, so Byzantine agreement alone would have made honest validators sign a liar's commands. With
 the check planted out, all 20 simulated runs with a lying coordinator committed a forgery, three of them a save that no disk held.
 
-[security.md](../docs/security.md#evidence) lists each command, its evidence and the harm without it.
+[security.md](details/security.md#evidence) lists each command, its evidence and the harm without it.
 
 ## Where the evidence travels
 

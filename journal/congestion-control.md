@@ -7,7 +7,7 @@ long as one to seven round trips. A millisecond of delay per hop costs 2% of thr
 second, and share an uplink that may be 10 Mbit/s with tensors for 20 peers.
 
 All figures come from `link_benchmark` on a shared, overloaded machine. The tables of the final comparison are in
-[docs/network.md](../docs/network.md).
+[network.md](../docs/design/network.md).
 
 ## Options
 
@@ -119,7 +119,7 @@ Emulated links with 5 ms of jitter and 0.5% loss; one run of 10 s each, developm
 | `--nodes 2 --rates 100 --rtt-increase 90` | Payload, Mbit/s | 12.5 | 96 | 95 |
 | `--rates 1,2 --buffer 4000 --load 1.5 --downlink-ratio 10` | Heartbeat delay, mean and maximum, ms | 1,718, 7,827 | 1,675, 7,254 | 53, 718 |
 
-On eight separate machines, in the three alternating runs that [docs/network.md](../docs/network.md#speed) describes. The
+On eight separate machines, in the three alternating runs that [network.md](details/network.md#speed) describes. The
 new build also has the changes of [packet-cost.md](packet-cost.md).
 
 | Controller | Mean delay, ms | 99th percentile, ms | Estimates of 20 and of 50 Mbit/s |

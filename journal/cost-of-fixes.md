@@ -20,7 +20,7 @@ and the first two runs of 0.3.0 waited longest for the host's CPUs. An earlier, 
 ## Formats and protocol
 
 Protocol versions 34 to 37 change ledger rules and add commands and messages. A data directory gains
-[`state/promise.log`, `state/confirmation.log`](../docs/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md) with a copy.
+[`state/promise.log`, `state/confirmation.log`](../docs/design/consensus.md) and [`state/charges.log`](bugs/charge-lost-with-gateway.md) with a copy.
 An update's signed record gains the plan's `revision`.
 The [changelog](../CHANGELOG.md) has the upgrade steps.
 

@@ -27,7 +27,7 @@ Mean bytes over 12 simulator seeds, by the Python bindings of zstd at level 5:
 | Save | 413 | 350 | 280 |
 
 The dictionary has 8 KiB. It was trained on those samples, with keys and digests replaced by random bytes, and at most
-300 samples of a frequent shape and 40 of another. The table in [formats.md](../docs/formats.md) is from a different,
+300 samples of a frequent shape and 40 of another. The table [below](#sizes-on-the-wire) is from a different,
 far larger cluster: heartbeats cost 18% more than with postcard, saves 5% more, and reports, plans and snapshots 21% to
 34% less.
 

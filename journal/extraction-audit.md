@@ -1,7 +1,7 @@
 # The extraction audit and the default guarded set
 
 All figures: 32 stages of width 32, 300 steps of 4,096 tokens, on a machine shared with other work at a load average
-of 60 to 400. `docs/audit.md` has the commands and the current tables. The first two sections are one seed with the first
+of 60 to 400. `docs/design/audit.md` has the commands and the current tables. The first two sections are one seed with the first
 methods; [the third](#the-84-was-wrong-and-late-stages-are-the-worst-to-give-away) overturns their conclusion.
 
 ## The expectation was wrong

@@ -41,7 +41,7 @@ save. Each seed now mutates one kind.
 That stop is itself a finding. Coordinator hints, witnessed terms and relayed ledger entries are not authenticated, so
 one lying member can stall a run or mislead its stage. Signed entries would cost one verification per entry and node,
 but snapshots would need a chain of trust for a node whose known voters have all left. It is not built, and
-`docs/guarantees.md` states the limit.
+`docs/design/guarantees.md` states the limit.
 
 ## The soak
 

@@ -299,7 +299,7 @@ tokens, and the drafter's corpus is GCIDE, which resembles neither. It was run o
 
 | Check | Result |
 | --- | --- |
-| `benchmarks/check_chat.py`: a greedy chat of three turns with SmolLM2 after 8 rotations | The same 48 tokens as `transformers`; log-probabilities within 2.0e-5. [model.md](../docs/model.md) has the drift over 10,000 rotations. |
+| `benchmarks/check_chat.py`: a greedy chat of three turns with SmolLM2 after 8 rotations | The same 48 tokens as `transformers`; log-probabilities within 2.0e-5. [model.md](../docs/design/model.md) has the drift over 10,000 rotations. |
 | `tests/python/test_serving_faults.py`: 3 stages, two gateways, rotation every 2 s, kills, pauses, a missing stage and a coordinator crash | In one run, all 15,712 tokens of 426 answers matched a PyTorch evaluation of their step within 3.7e-6, and usage equaled the clients' records. The comparison fails with one stage from another epoch. |
 
 ## Data preparation

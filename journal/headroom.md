@@ -64,7 +64,7 @@ within each stage. The roots of three stages lost their requests, and their 189 
 reduction, two a tick, in cyclic order from its own ID. Before, all 64,512 pairs dialed each other from both ends at the
 first plan, which starved heartbeats, so that healthy replicas lost their work and plans were reissued. After a restart
 only the first few replicas broadcast. Holders and equal shares take a byte each. B also has plain QUIC in place of iroh
-([../docs/network.md](../docs/network.md)) and a planner that leaves uniform clusters alone ([planning.md](planning.md));
+([network.md](../docs/design/network.md)) and a planner that leaves uniform clusters alone ([planning.md](planning.md));
 both probably account for much of the gain.
 
 Fewer voters than stage 0 has replicas would cut the copies of each entry from 94 to about 40. That was not built,

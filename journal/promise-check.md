@@ -557,7 +557,7 @@ durable copies at a save is checked only by surviving the loss of a minority's d
 | The simulator's update check uses `total_steps` from before the entry | Yes. A change of `total_steps` aborts unsaved work, so only a save before it in the entry succeeds. The tolerance is unchanged. |
 | The simulator's model uses f32 passes | Yes for the protocol, with the same tolerance. It no longer runs bf16 passes, which the real-process tests do. |
 | The placement tests supply the voters' signatures | Yes for placement, whose assertions are unchanged. Their draws no longer see a changed voter set. No test showed that an unsigned change is withheld, so one was added. |
-| The 30-step rotation test dropped the narrow boundary for a 3-step test | No. The bound is five times tighter, but accumulated drift is not bounded: it is 8.2%, against the former limit of 0.5%. That shape is back for the assertion that the loss halves, and `docs/model.md` gives the figure. The wide shapes reach 0.46%, close to their limit. |
+| The 30-step rotation test dropped the narrow boundary for a 3-step test | No. The bound is five times tighter, but accumulated drift is not bounded: it is 8.2%, against the former limit of 0.5%. That shape is back for the assertion that the loss halves, and `docs/design/model.md` gives the figure. The wide shapes reach 0.46%, close to their limit. |
 | The 3-step test uses f32 passes | The same bound on the fold, but less coverage: nothing bounds rotation with bf16 passes and a narrow boundary. |
 | The straggler is slow from the start, instead of returning slow | No. It is not vacuous (at a slowdown of 1.01 the node kept its work in 322 of 322 polls), but it lost the case of a replica that turns slow. The original now fails 4 of 4 runs, because a node that is 3,000 times slower never catches up to get work. A second test restores the case by pausing the run until the node is available. |
 

@@ -4,7 +4,7 @@
 
 Raft in stage 0 tolerated no lying or forgetful voter. Witnesses, confirmations, pledges, the voter chain and fork surveys each
 repaired one consequence with a quorum of its own, and ten expected failures remained. With [Tendermint](bft-engine.md), a
-commit is final, so they could go. [consensus.md](../docs/consensus.md) has the result and its safety argument.
+commit is final, so they could go. [consensus.md](../docs/design/consensus.md) has the result and its safety argument.
 
 ## Decisions
 

@@ -4,7 +4,7 @@
 
 [The engine](bft-engine.md) orders blocks. A node also needs durable votes, a way to verify a ledger that it has not replayed, a
 restart after the loss of a quorum, and a path from the Raft logs of four releases. [ratifications.md](ratifications.md) covers the
-control plane, and [consensus.md](../docs/consensus.md) the result.
+control plane, and [consensus.md](../docs/design/consensus.md) the result.
 
 ## Decisions
 

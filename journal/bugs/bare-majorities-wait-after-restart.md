@@ -8,7 +8,7 @@
 has missed nothing, so resuming could lose a confirmed entry. The alternative is to confirm with more than a majority, and then a run with one absent replica in each stage could
 report nothing. One of the two must wait, and a restart of everything is the rarer case.
 
-The counterexample needs an old disk in every stage at once, which the [bound](../../docs/consensus.md#the-bound) allows. It applies to odd replica counts only: three of
+The counterexample needs an old disk in every stage at once, which the [bound](../../docs/design/consensus.md#the-bound) allows. It applies to odd replica counts only: three of
 four restarted replicas resume.
 
 **Tried to refute it.** A marker of a clean shutdown, or a count of starts, is in the backup too. Confirming with two only after the ledger has recorded the third as absent moves

@@ -1,6 +1,6 @@
 # Stage 1 was open to unvetted identities by default
 
-- **Found by:** the project's own [audit](../../docs/audit.md).
+- **Found by:** the project's own [audit](../../docs/design/audit.md).
 - **Symptom:** With stage 1, unvetted identities complete a model with fewer tokens than training from scratch needs.
 - **Cause:** `init` left `placement.unguarded_stages` unset, which means `[1]`.
 - **Fix:** `init` writes `[]` unless `--config` sets the list. An unset value keeps its meaning, so stored runs, `local`

@@ -1,6 +1,6 @@
 # Whoever has held all stages can align them (open)
 
-**Found by** the project's [audit](../../docs/audit.md).
+**Found by** the project's [audit](../../docs/design/audit.md).
 
 **Symptom.** Stages from different epochs combine into a working model. A checkpoint needs no alignment at all.
 

@@ -1,4 +1,4 @@
-"""The API and the dashboard behind nginx, with the configuration of docs/api.md."""
+"""The API and the dashboard behind nginx, with the configuration of docs/reference/api.md."""
 
 import re
 import socket
@@ -29,7 +29,7 @@ class Proxy:
 
 
 def write_nginx_config(directory: Path, address: str, upstream_url: str) -> Path:
-    [server] = re.findall(r"```nginx\n(.*?)```", (ROOT / "docs/api.md").read_text(), re.DOTALL)
+    [server] = re.findall(r"```nginx\n(.*?)```", (ROOT / "docs/reference/api.md").read_text(), re.DOTALL)
     server = server.replace("443", address).replace("http://127.0.0.1:8080", upstream_url)
     server = server.replace("/etc/ssl/shapeshift", str(directory))
     modules = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]

@@ -1,13 +1,6 @@
-# Devices and kernels
+# Details of devices and kernels
 
-A node trains and serves on a GPU if it finds one, and otherwise on the CPU. Both kinds can hold the same stage. A GPU
-needs only its graphics driver, with Vulkan 1.3 and the Vulkan loader (`libvulkan1` on Debian).
-
-```sh
-shapeshift devices                                  # each device's ID, self-test and speed; --json for scripts
-shapeshift node --data-dir DIR --device gpu:1       # also on `local` and `reference`
-shapeshift status --data-dir DIR                    # the device in use, and any fallback
-```
+The exact rules and measurements behind the [devices](../../docs/reference/devices.md), as of 0.5.0. Measurements are of earlier builds.
 
 | `--device` | Effect |
 | --- | --- |
@@ -50,7 +43,7 @@ the GPU.
 
 ### GPU memory
 
-[`shapeshift estimate`](founder.md#estimate-a-run) prints what a stage needs, and a node joins only stages that fit its card's free memory.
+[`shapeshift estimate`](../../docs/guide/founder.md#plan-the-run) prints what a stage needs, and a node joins only stages that fit its card's free memory.
 The figure is computed. It counts weights and a gradient sum for each overlapping step, at least two microbatches, a Muon
 update, and one version for inference.
 
@@ -96,16 +89,16 @@ Inference, probes and validation compute in f32. Training follows `model.trainin
 CPU with AVX-512 BF16 (AMD since Zen 4, Intel since Sapphire Rapids), that rounds to bf16 the operands of weight products and
 the *tape*, the values that a forward pass keeps for the backward pass. Sums and weights stay f32. Other CPUs compute
 in f32, and both kinds can serve the same stage. Set `"f32"` to get the same gradient bits on every CPU. bf16 cost at
-most 0.45% of validation loss ([journal](../journal/bf16-training.md)).
+most 0.45% of validation loss ([journal](../bf16-training.md)).
 
 From width 1,024, a new run from random weights defaults to `"int8"`. That also rounds the operands of a block's weight
 products to 8 bits, with a scale for up to 256 values, on CPUs with AVX-512 BF16 and on those with AVX2 but no AVX-512.
 Other devices treat it as `"bf16"`, and so does `reference` unless the setting is explicit
-([journal](../journal/int8-passes.md)).
+([journal](../int8-passes.md)).
 
 Small stages train through a fused path, which also multiplies attention in bf16. It is chosen when the head width,
 `ffn_width` and `sequence_length` are multiples of 32 and each product has under 2²⁶ multiply-adds, except with `"int8"`.
-On Linux it uses Intel's AMX, which makes it 3.8 times as fast on a Xeon ([journal](../journal/cpu-cost.md#amx)).
+On Linux it uses Intel's AMX, which makes it 3.8 times as fast on a Xeon ([journal](../cpu-cost.md#amx)).
 
 ### Determinism
 
@@ -130,7 +123,7 @@ pytest tests/python/test_model_passes.py
 - A kernel uses the rayon pool from 2²⁶ multiply-adds, about 0.7 ms. Smaller ones stay on the calling thread.
 - A stage of up to 2²² weights keeps its tapes, packed weights and gradient sums on huge pages, and never frees them, so
   later steps take no page faults for them. A node touches the memory for its expected share before its first step.
-- Other buffers are recycled through a pool of at most 64 MiB a thread, within the node's [memory budget](volunteer.md#memory).
+- Other buffers are recycled through a pool of at most 64 MiB a thread, within the node's [memory budget](node.md#memory).
 - A tape takes `4 x width + 2 x key_value_width + 2 x ffn_width` values per token and block: 380 KB for a default
   sequence in bf16, and twice that in f32. Until its weight gradients are summed, a fused tape grows to 534 KB.
 - The loss of a long microbatch is computed in chunks of 2²³ logits, or of a quarter of the head's size if that is more.
@@ -149,10 +142,10 @@ median tokens/s on one core of a heavily loaded AMD EPYC (Zen 5), so compare onl
 | `--width 200 --ffn-width 550 --head-count 5 --sequence-length 100` (not fused) | 8,900 | 27,400 | 43,100 |
 
 The examples `time_products`, `time_passes` and `state_benchmark` time products, passes, codecs, updates and folds
-([journal](../journal/first-release-measurements.md#kernels)).
+([journal](../first-release-measurements.md#kernels)).
 
 ### Limits
 
-- There are no NEON kernels. Other architectures take the portable path, which has not been run on them.
+- There are no NEON kernels. Other architectures take the portable path, which has run on ARM only under qemu.
 - On an x86 CPU without AVX2 and FMA, the portable path calls a library function for every multiply-add: 330 tokens/s
   at width 128.

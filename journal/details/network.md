@@ -1,10 +1,12 @@
-# Network
+# Details of the network
+
+The exact rules and measurements behind the [network's design](../../docs/design/network.md), as of 0.5.0. Measurements are of earlier builds.
 
 `shapeshift-network` carries messages between nodes over QUIC. A node's Ed25519 key is its identity, and all traffic is
 encrypted and authenticated end to end.
 
 A node without a relay that has `--advertise`, or an IP address in `--listen`, uses plain QUIC, which costs less CPU time
-([journal](../journal/plain-quic.md)) and sends datagrams of up to 21,800 bytes where the route allows and the uplink has 10 Mbit/s. Any other node on
+([journal](../plain-quic.md)) and sends datagrams of up to 21,800 bytes where the route allows and the uplink has 10 Mbit/s. Any other node on
 a real network uses [iroh](https://docs.rs/iroh/1.7.0), which traverses NAT and follows address changes. Its public
 relays, discovery services, fallback DNS servers and router port mapping are off. The two kinds dial each other.
 
@@ -125,7 +127,7 @@ A slow link or receiver delays tensors and never drops them.
 
 Each peer has 16 MiB of *send credit*, which a tensor spends until it leaves the send queue. Without credit, tensors for that
 peer wait, and are withdrawn if they become obsolete. Forward passes wait with them; backward passes always run, because
-they free memory. A message above 1 MiB travels in chunks ([journal](../journal/send-credits.md)).
+they free memory. A message above 1 MiB travels in chunks ([journal](../send-credits.md)).
 
 A replica retains the tensors of its microbatches until their step is saved, so its memory grows with its share of the
 batch. `init` and `local` refuse a run that exceeds a remaining limit, and name the setting to change:
@@ -149,14 +151,14 @@ carried, so a node that never fills its link reports too little, or nothing.
 | A process starts | It has 32 KB in flight over all connections, and doubles that every round trip while no queue forms. With `--uplink`, it starts at that rate, with up to 100 ms of it in flight. |
 | All paths are delayed by over 22 ms plus four packets, or loss exceeds 3% | It sends below the estimate until the queue is empty. |
 | That lasts for 0.6 s | The estimate falls to the delivered rate. Timeouts grow with the delay, so overload causes no dials or resends. |
-| The node receives at over a fifth of its uplink's rate, so acknowledgements may wait in its downlink | It keeps its highest estimate. A further 200 ms of delay only holds it at 92% of that ([journal](../journal/rehearsal.md#symmetric-links)). |
-| One peer's downlink is slow | After heavy loss or a standing queue, that path's window follows its measured rate, until the rate grows by a quarter ([journal](../journal/path-windows.md)). |
-| Several senders collide at one downlink | For 30 s after heavy loss or a standing queue, a path's window is at most the uplink's rate times its round trip plus 8 ms, or times 80 ms if that is more ([journal](../journal/full-links.md)). |
+| The node receives at over a fifth of its uplink's rate, so acknowledgements may wait in its downlink | It keeps its highest estimate. A further 200 ms of delay only holds it at 92% of that ([journal](../rehearsal.md#symmetric-links)). |
+| One peer's downlink is slow | After heavy loss or a standing queue, that path's window follows its measured rate, until the rate grows by a quarter ([journal](../path-windows.md)). |
+| Several senders collide at one downlink | For 30 s after heavy loss or a standing queue, a path's window is at most the uplink's rate times its round trip plus 8 ms, or times 80 ms if that is more ([journal](../full-links.md)). |
 | A path's round trip rises and stays level for about a second | It counts as a longer route, and the reductions are undone. |
 
 On a link with random loss, tensors carry *parity*, from which the receiver rebuilds lost packets without a retransmission.
 Every 32 KiB gets one stripe of 1,456 bytes, or two on a fast, long and lossy path, or none behind a backlog of over 1.25 round
-trips ([journal](../journal/double-parity.md)).
+trips ([journal](../double-parity.md)).
 
 ## Link emulator
 
@@ -199,6 +201,6 @@ These are single runs on emulated links, by default of 100 Mbit/s and 80 ms, on 
   its peer and priority by a round trip.
 - A shaper that passes bursts of a quarter second makes the estimate too high at times, and queues of up to a second form.
 - Connections acknowledge every second packet. Those that use iroh also wake for each one, so they cost more CPU time
-  ([journal](../journal/packet-cost.md)).
+  ([journal](../packet-cost.md)).
 - QUIC buffers are bounded per connection, not by a smaller total.
 - Competition with TCP on the same uplink, real routers and IPv6 firewalls have not been measured.

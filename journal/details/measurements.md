@@ -1,9 +1,11 @@
-# Performance
+# Further measurements
+
+The setups and complete tables behind the [performance figures](../../docs/reference/performance.md), as of 0.5.0. Measurements are of earlier builds.
 
 The score is **saved tokens per second**, stalls included, with default settings, a rotation every 30 s and every step
 durable. It counts only if the validation loss is within 2% of the synchronous, uncompressed `shapeshift reference` with
 the same seed. The corpus is Debian's `dict-gcide` as bytes. Links are 100 Mbit/s with an 80 ms round trip unless stated.
-Each figure is one run unless several are listed. The [journal](../journal/benchmark-runs.md) has the goals, the misses
+Each figure is one run unless several are listed. The [journal](../benchmark-runs.md) has the goals, the misses
 and earlier runs.
 
 | Benchmark | Stages x replicas | Model | Batch tokens |
@@ -21,7 +23,7 @@ python3 benchmarks/trace_steps.py CLUSTER_DIRECTORY --round-trip-ms 80
 python3 benchmarks/roofline.py CLUSTER_DIRECTORY --batch-tokens 32768 --microbatch-ms 1 --steps-in-flight 6
 ```
 
-[kernels.md](kernels.md), [serving.md](serving.md), [network.md](network.md) and [guarantees.md](guarantees.md) have the
+[devices.md](devices.md), [serving.md](serving.md), [network.md](network.md) and [promise-tests.md](promise-tests.md) have the
 figures for passes, inference, the transport and recovery.
 
 ## On separate machines
@@ -47,14 +49,14 @@ ignores packet loss, failures and queues that add up along a route.
   3.1 s. While the round trip between the two largest regions was 170 instead of 80 ms, the rate was 6% lower.
 - `commons` and `dorado` ran five nodes on each VM; neither was run with a VM for each node at this depth.
 - These runs predate verified work, and the fix of congestion windows that delayed single transfers by seconds
-  ([journal](../journal/path-windows.md)).
+  ([journal](../path-windows.md)).
 - `benchmarks/torch_pipeline.py` reached 3,591 and 3,396 tokens/s for `peer`, over 4 steps on other VMs of this kind with
   60,000-byte packets.
 
 ## Loss
 
 These runs used one node a VM, churn, unshaped links, a depth pinned by `min_steps_in_flight`, and batches of 32,768 bytes from
-300 MB of Linux sources. The reference is the best synchronous run of a [sweep](../journal/pipeline-depth.md).
+300 MB of Linux sources. The reference is the best synchronous run of a [sweep](../pipeline-depth.md).
 
 | Model | VMs | Steps | Steps in flight | Validation loss | Reference | Difference |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -68,14 +70,14 @@ tuned only in its learning rate.
 
 Links are emulated, with 1,500-byte packets, on an otherwise idle 32-vCPU AMD EPYC VM.
 
-2,048 processes overload such a machine. An earlier version saved a step every 9 to 16 s ([journal](../journal/overload.md)), and the latest
-attempt exhausted 128 GB after two steps ([journal](../journal/many-nodes.md#state-of-the-targets)). 0.1.0 trained that many on 32 machines ([journal](../journal/headroom.md)).
+2,048 processes overload such a machine. An earlier version saved a step every 9 to 16 s ([journal](../overload.md)), and the latest
+attempt exhausted 128 GB after two steps ([journal](../many-nodes.md#state-of-the-targets)). 0.1.0 trained that many on 32 machines ([journal](../headroom.md)).
 
 ### Uneven and lossy links
 
 These runs [emulate the passes](scenarios.md#rehearsals) at 0.2 TFLOP/s divided by each node's slowdown, because real ones saturate one
 machine, so the model learns nothing. Each rate covers the second half of the first 45 to 65 s of a run of 8,000 steps
-([journal](../journal/path-windows.md#measured-at-full-size)).
+([journal](../path-windows.md#measured-at-full-size)).
 
 | Scenario seeds 1 to 3 | Tokens/s | |
 | --- | --- | --- |
@@ -87,13 +89,13 @@ With real passes and without bf16, the first 50 s of `uneven` saved 13,678 to 14
 ### Lost nodes
 
 With 16 x 4 nodes, round trips of 80 and 180 ms, and 12 deaths of replicas, leads and the coordinator, the longest
-interval between two saves was 1.78, 2.15 and 2.17 s in three runs ([method](../journal/failover.md)).
+interval between two saves was 1.78, 2.15 and 2.17 s in three runs ([method](../failover.md)).
 
 ### Slow replicas
 
 One replica of every stage is slow, including the coordinator and every lead. The figures are the share of normal
 throughput from 15 to 50 s into the fault, for 16 x 4 nodes and synchronous steps of 8,192 tokens on 8 vCPUs
-([method](../journal/stragglers.md)). Latency limits that run; otherwise it also loses the excluded replicas' capacity.
+([method](../stragglers.md)). Latency limits that run; otherwise it also loses the excluded replicas' capacity.
 
 | Scenario | Three runs |
 | --- | --- |
@@ -115,7 +117,7 @@ steps used 13 MB of Python's standard library, each on an idle VM with 8 vCPUs a
 ## Large stages
 
 `wide` saved **828 tokens/s** over its 20 steps on one idle machine with 32 vCPUs without AVX-512, with
-[int8 passes](../journal/int8-passes.md) and `whitening_step = 1.5`. Computation limits it, and a node peaked at 5.0 GB. Its last training loss was 0.2%
+[int8 passes](../int8-passes.md) and `whitening_step = 1.5`. Computation limits it, and a node peaked at 5.0 GB. Its last training loss was 0.2%
 above the reference's. Its validation loss was not measured; an emulation gave -0.1%.
 
 ## Time to equal loss
@@ -134,7 +136,7 @@ shapeshift local --config benchmarks/configs/equal-loss-full.toml --link 1500kbi
 | `boundary_width = 64`, whitened rows at 4 and 3 bits, whitened reduction, two steps in flight | 165 | 2.817 | 1,138 s |
 
 That is **3.4 times** sooner. So short a run shows the cost of a narrow boundary, but not the benefit of wide blocks: at
-twice these widths, a plain narrow model needed fewer steps ([journal](../journal/narrow-boundary.md)).
+twice these widths, a plain narrow model needed fewer steps ([journal](../narrow-boundary.md)).
 
 ## Projection for the 8B model
 
@@ -148,7 +150,7 @@ The configuration has 7.2B parameters, 222M to 226M in every stage: width 4,096,
 head of 1,024. It uses whitened rows at 6 and 5 bits, a 1.87-bit reduction, two steps in flight and a batch of 8.4M tokens.
 The uplink limits a step to 35 s, which is **242,000 tokens/s**. Senders collide at a symmetric link's downlink, so
 `estimate` prints **147,000**. A third of the passes are stale. **No run of 32 stages has reached that, and none has had 640 machines.**
-These runs had emulated passes, so they have no loss. All but the first build's had the shifts and an FFN of 7,040, which the configuration omits. Each VM had three vCPUs, of which the hypervisor took up to one ([method](../journal/whole-collective.md)).
+These runs had emulated passes, so they have no loss. All but the first build's had the shifts and an FFN of 7,040, which the configuration omits. Each VM had three vCPUs, of which the hypervisor took up to one ([method](../whole-collective.md)).
 
 | Run | Share of the link limit | What binds |
 | --- | --- | --- |
@@ -158,7 +160,7 @@ These runs had emulated passes, so they have no loss. All but the first build's 
 The rates below assume full links.
 
 Narrow boundaries cost loss. The share below is the part of the tokens that a full-width model needs for the same loss, in a
-scale model of width 256 with the same ratios at 3 tokens a parameter ([journal](../journal/balanced-8b.md)).
+scale model of width 256 with the same ratios at 3 tokens a parameter ([journal](../balanced-8b.md)).
 
 | `boundary_width` | Tokens/s | Loss | Share | Equivalent tokens/s |
 | --- | --- | --- | --- | --- |

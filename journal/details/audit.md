@@ -1,14 +1,6 @@
-# Extraction audit
+# Details of the extraction audit
 
-`shapeshift audit` measures what a coalition of volunteers can rebuild under a collective's configuration. It starts
-its own clusters on loopback and contacts no other run.
-
-```sh
-shapeshift audit --config run.toml --corpus corpus.txt --open 50,200 --vetted 0,4 --fault-interval 20s --report audit.json
-```
-
-Its main figure is the **share**: the training tokens that the coalition's best copy needs to come within 5% of the
-served validation loss, divided by the tokens that a new model needs.
+The exact rules and measurements behind the [audit](../../docs/design/audit.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## What it does
 
@@ -25,10 +17,10 @@ served validation loss, divided by the tokens that a new model needs.
 | Option | Default | Meaning |
 | --- | --- | --- |
 | `--open N,...`, `--vetted N,...` | 50, 0 | Coalition sizes. Each pair is reported. The largest joins, and a smaller one is its first identities. |
-| `--corrupt-vetter` | off | One [vetter](operators.md#vetters) with the default stages admits the vetted identities, each as an operator |
-| `--single-operator` | off | The vetted identities are machines of one [operator](operators.md) |
+| `--corrupt-vetter` | off | One [vetter](../../docs/reference/operations.md#operators) with the default stages admits the vetted identities, each as an operator |
+| `--single-operator` | off | The vetted identities are machines of one [operator](../../docs/reference/operations.md#operators) |
 | `--top-logprobs N` | 0 | The [top log-probabilities](api.md#parameters) granted to the coalition's account, up to 20 |
-| `--checkpoint-step N` | none | Also completes each copy from the stages of a [checkpoint](checkpoints.md) of this step |
+| `--checkpoint-step N` | none | Also completes each copy from the stages of a [checkpoint](../../docs/reference/operations.md#checkpoints) of this step |
 | `--strategies NAME,...` | all | See below |
 | `--unguarded-stages INDEX,...` | the configuration's | Overrides `placement.unguarded_stages` |
 | `--fault-interval D` | none | See [Faults](#faults) |
@@ -80,7 +72,7 @@ which join until they hold every stage, and stay until they have all stages of o
 ## Results
 
 All figures are for **reduced models**, trained on 300 steps of 4,096 bytes of the GCIDE dictionary. Each is one run with
-seed 1; with activations only, six seeds of the first row span 82% to 86%. The [journal](../journal/audit-sources.md) has
+seed 1; with activations only, six seeds of the first row span 82% to 86%. The [journal](../audit-sources.md) has
 every run.
 
 ```sh
@@ -103,7 +95,7 @@ of them held no other stage under any strategy. `unguarded_stages = []` refuses 
 
 - **The wider model's share is lower,** so the first row is no bound for a real model.
 - **A narrow boundary does not protect a stage.** Token features raise the share, but give every stage the text.
-- **Token shift in stage 1 lowers the share** by about 6 points. With `first_shifted_stage = 2`, the shifts [do not](../journal/shifts-and-audit.md). They still lower a vetted member's share with stage 6 of 8, from 74% to 67% (one method, three seeds), so `configs/` omits them.
+- **Token shift in stage 1 lowers the share** by about 6 points. With `first_shifted_stage = 2`, the shifts [do not](../shifts-and-audit.md). They still lower a vetted member's share with stage 6 of 8, from 74% to 67% (one method, three seeds), so `configs/` omits them.
 - **The grant of 20 top log-probabilities** saves 14% to 25% without any stage, which is about what stage 1 saves.
 
 A copy starts with a larger embedding than the run's, which can shorten training by itself, so the baseline is the better of
@@ -121,13 +113,8 @@ is 85% instead of 81% for stage 1, and 67% instead of 61% for stage 6.
 **False claims** of speed or region at most double the probability of a stage ([the draw](security.md#the-draw)). Showing
 that takes hundreds of draws, so `cargo test -p shapeshift-simulator --test scripted placement` checks it on the ledger.
 
-The next two tables are single draws on 32 stages with activations only, and with `newton_schulz_iteration_count = 5`, where
+The next table, and that of vetted identities in the manual, are single draws on 32 stages with activations only, and with `newton_schulz_iteration_count = 5`, where
 stage 1's share is 83%. Answers and gradients lowered the shares above by 3 to 11 points.
-
-| `--vetted` | 1 | 4 | 8 | 16 | 50 |
-| --- | --- | --- | --- | --- | --- |
-| Guarded stages held, of 31 | 1 (stage 29) | 3 | 6 | 13 | 26 |
-| Share | 60% | 50% | 41% | 28% | 14% |
 
 | `--unguarded-stages` | 1 to 2 | 1 to 4 | 30 | 27 to 30 | 8 to 30 |
 | --- | --- | --- | --- | --- | --- |

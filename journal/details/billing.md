@@ -1,17 +1,6 @@
-# Billing
+# Details of billing
 
-The ledger holds the customers' accounts and the volunteers' credit. A majority of founders signs every change
-([founder.md](founder.md#change-a-run)); in a local cluster, `--data-dir` signs and submits in one step. Amounts are
-integers in a unit that the collective chooses. Shapeshift keeps the books and moves no money.
-[serving.md](serving.md#metering) says what an answer costs, and how its charge [survives its gateway](serving.md#lost-gateways).
-
-```sh
-shapeshift propose account alice --api-key-file alice.key --deposit 1000000 --quota 500000 --data-dir run
-shapeshift propose account alice --deposit 5000 --id transfer-2291 --data-dir run
-shapeshift propose account alice --revoke-keys --api-key-file alice-2.key --data-dir run
-shapeshift propose prices --prompt 1 --completion 4 --data-dir run    # the default prices per token
-shapeshift usage --data-dir run
-```
+The exact rules and measurements behind [billing](../../docs/reference/billing.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## Accounts
 
@@ -24,7 +13,7 @@ shapeshift usage --data-dir run
 - Without `--data-dir`, the existing names are unknown, so every account but the first needs `--create`.
 - A prompt's [cached tokens](serving.md#prefix-caches) cost a tenth of the prompt price, rounded up for each choice. They count toward the quota, and earn no work credit.
 - A quota bounds the account's total of prompt and generated tokens.
-- Two equal deposits both count. A deposit that is repeated after an [unknown outcome](founder.md#outcomes) counts once,
+- Two equal deposits both count. A deposit that is repeated after an [unknown outcome](operations.md#outcomes-of-proposals) counts once,
   and so do all deposits with one `--id`, such as a payment's reference. Repeat a deposit that had `--id` with that ID: without it,
   the command is a new deposit.
 - `local --http` creates the account `local`, with its key in `DIR/api-key`.
@@ -33,32 +22,15 @@ The founders can delegate deposits to a **billing key**, such as a payment serve
 accounts, which it names by the `account_id` in a founder's `usage --json`, up to its allowance. An allowance of 0 revokes it.
 All billing keys share one set of `--id` values, which is separate from that of `propose`.
 
-```sh
-shapeshift propose billing-key PUBLIC_KEY --allowance 1000000 --data-dir run
-shapeshift top-up --billing-key billing.key --account ACCOUNT_ID --deposit 5000 --id transfer-2292 --data-dir run
-```
-
 A **treasurer** creates accounts, revokes any single API key, and reads `usage` and `statement` with its `--key`. It changes no
 balance, and adds keys only to accounts that a treasurer has created, up to `--quota`. `--remove` or a replacement of a founder ends its appointment.
 
-```sh
-shapeshift propose treasurer PUBLIC_KEY --data-dir run
-shapeshift treasury account bob --api-key-file bob.key --key treasurer.key --data-dir run    # prints the IDs of the account and its keys
-shapeshift treasury revoke-key KEY_ID --key treasurer.key --data-dir run
-```
-
 Its reports show an account by ID until it has run `treasury account NAME` once. It can test a guessed name, even after its removal.
-
-The ledger holds up to 4,096 accounts and 16,384 API keys.
 
 ## Volunteers' credit and revenue
 
 Each charge is divided when it commits, by the revenue split of that time. Revenue goes to a machine's
-[operator](operators.md), stays when the machine leaves, and never decreases.
-
-```sh
-shapeshift propose revenue-split --training 50 --serving 25 --holding 25 --data-dir run    # the default, in percent
-```
+[operator](../../docs/reference/operations.md#operators), stays when the machine leaves, and never decreases.
 
 | Part | Recipients | Divided by |
 | --- | --- | --- |
@@ -84,17 +56,11 @@ recipients is added to `training`. A run that a release up to 0.4.0 created keep
 | Holding | While the ledger lists the replica as available | The replica's reports to the coordinator. It need not have computed an answer |
 
 The ledger keeps replaced revisions of plans until their steps are saved, up to 64 times the stage count. Without that revision, the present plan counts.
-A [verdict](verification.md#verdicts) on one of its machines cancels as much of the operator's past work as the stage does in 100 steps,
+A [verdict](verified-work.md#verdicts) on one of its machines cancels as much of the operator's past work as the stage does in 100 steps,
 and its third verdict all of it. The machine's work in steps that are saved after the verdict is cancelled too.
 Cancelled work shares in no further revenue.
 
 ## Statements and payouts
-
-```sh
-shapeshift propose close-period --data-dir run
-shapeshift statement --period 1 --json --data-dir run > period-1.json
-shapeshift propose payout PUBLIC_KEY=1200 OTHER_PUBLIC_KEY=800 --data-dir run
-```
 
 Period 1 starts with the run. `close-period` ends the open period when it commits, and labels it with the time at which it
 was proposed, which may be at most 10 minutes ahead of the coordinator's clock. A closed period's statement never changes. Without `--period`, `statement` shows the open period.
@@ -108,11 +74,6 @@ was proposed, which may be at most 10 minutes ahead of the coordinator's clock. 
 
 Mistakes and refunds are reversed in the open period, so its `deposited_amount` or `paid_amount` can be negative. A
 deposit can be reversed as far as it is neither spent nor reserved.
-
-```sh
-shapeshift propose reverse-deposit alice 4500 --data-dir run
-shapeshift propose reverse-payout PUBLIC_KEY=1200 --data-dir run
-```
 
 No statement is deleted. A closing stores one row for each account and volunteer that has changed in its period, and is refused
 beyond 4,194,304 rows in all. Statements that a release up to 0.4.0 has deleted stay unavailable.

@@ -1,13 +1,13 @@
-# Monitoring
+# Details of monitoring
+
+The exact rules and measurements behind [monitoring](../../docs/reference/monitoring.md), as of 0.5.0. Measurements are of earlier builds.
 
 A node that runs with `--http ADDR` serves the dashboard at `/`, its data at `/overview.json`, and Prometheus metrics
 at `/metrics`. They need no API key, and show no network addresses, account names, prompts or secrets. Identities are
 pseudonyms that start with `~` and change when the node restarts. To see public keys, enter an API key in the prompt form,
 or send it to `/overview.json` as a bearer token. The page is built into the binary and loads nothing from other hosts.
 
-![The dashboard](dashboard.png)
-
-The screenshot is of `shapeshift local` with 32 stages of 20 replicas, at width 32 on the built-in sample.
+The manual's screenshot is of `shapeshift local` with 32 stages of 20 replicas, at width 32 on the built-in sample.
 
 | Panel | Shows |
 | --- | --- |
@@ -16,7 +16,7 @@ The screenshot is of `shapeshift local` with 32 stages of 20 replicas, at width 
 | Tokens per second | A 10-second average that includes stalls, and starts again after a pause, a change of the batch or a wait in which it fell to zero. The time estimate is to the last step or, on the page of `local --http`, to an earlier `--time-limit`. |
 | Stages and replicas | One column a stage, one cell a member, and the number of available replicas. An outlined cell is an open member, which has no vote. A column's tooltip has its votes and gradient norm. A red column has too few votes for a save. An amber one has no spare replica. Without a coordinator no failure is recorded, so every state is unknown, as in `shapeshift status`. |
 | Volunteer | An identity's whole key, stage, state and credit, and why it gets no training work. For the last 1,000 members that left, it says whether they can return. It shows this node until you search for a key's prefix, or select a cell or a table's key. |
-| Bottleneck | Stage 0 if no coordinator is reachable, or else the most depleted stage that cannot save, or else the stage and the resource that take the longest part of a step: `compute`, `uplink`, `downlink`, `disk` or `latency`. Replicas measure these over 3 s or one step ([journal](../journal/bottleneck.md)). `status` shows the same. |
+| Bottleneck | Stage 0 if no coordinator is reachable, or else the most depleted stage that cannot save, or else the stage and the resource that take the longest part of a step: `compute`, `uplink`, `downlink`, `disk` or `latency`. Replicas measure these over 3 s or one step ([journal](../bottleneck.md)). `status` shows the same. |
 | Join queue | Identities that wait for their stage, next first. |
 | Credit | Tokens trained and served, for the top 1,000 identities. A founder's `shapeshift usage` lists all of them. |
 | Prompt | Streams an answer through the [API](api.md). The key is not stored. Only a replica of stage 0 offers the form. |
@@ -24,16 +24,6 @@ The screenshot is of `shapeshift local` with 32 stages of 20 replicas, at width 
 The grid and each table are one Tab stop; the arrow keys move within them.
 
 ## Metrics
-
-Each name starts with `shapeshift_`.
-
-| Scope | Metrics |
-| --- | --- |
-| Training | `saved_step`, `total_steps`, `saved_tokens_total`, `saved_tokens_per_second`, `training_loss`, `validation_loss{tokens}`, `learning_rate{group}`, `stage_gradient_norm{stage}`, `stage_step_progress{stage, pass}`, `bottleneck{stage, resource}`, `paused`, `wait_reasons` |
-| Rotation | `epoch`, `epoch_age_seconds`, `rotations_total`, `rotation_in_progress` |
-| Membership | `stage_members{stage, state}` with state `available`, `unavailable` or `learner`; `stage_quorum_size{stage}`; `stage_available_quorum_replicas{stage}`; `join_queue_length` |
-| This node | `uplink_bytes_total`, `downlink_bytes_total`, `peer_connections`, `rejected_messages_total`, `peak_memory_bytes` |
-| This gateway | `api_responses_total{status}`, `interrupted_answers_total`, `requests_in_progress`, and the histograms `first_token_seconds` and `next_token_seconds` |
 
 | Metric | Meaning |
 | --- | --- |
@@ -44,26 +34,6 @@ Each name starts with `shapeshift_`.
 
 A node of stage 0 fetches norms and progress from the coordinator once a second, and any other node every 10 s. They
 rest on the word of each stage's lead.
-
-To alert on a run that has stopped, use `shapeshift_wait_reasons > 0` on a node of stage 0; it also counts that node's
-own faults. To alert on a stage that one more failure would stop:
-
-```
-shapeshift_stage_available_quorum_replicas <= shapeshift_stage_quorum_size
-```
-
-## Grafana
-
-Have Prometheus scrape a node's `--http` address, and import
-[packaging/grafana-dashboard.json](../packaging/grafana-dashboard.json) in Grafana. Its two variables select the data
-source and the node.
-
-```yaml
-scrape_configs:
-  - job_name: shapeshift
-    scrape_interval: 15s
-    static_configs: [{ targets: ["127.0.0.1:8080"] }]
-```
 
 ## TensorBoard
 

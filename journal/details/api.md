@@ -1,25 +1,6 @@
-# HTTP API
+# Details of the HTTP API
 
-A node of stage 0 that runs with `--http ADDR` serves an OpenAI-compatible API, and the [dashboard and
-metrics](dashboard.md). It speaks plain HTTP/1.1; put a [TLS proxy](#tls) in front of it before keys cross the internet.
-[billing.md](billing.md) covers API keys and prices, and [serving.md](serving.md) limits and speed.
-
-```sh
-shapeshift local --data-dir run --http 127.0.0.1:8080 --keep-running
-# In another terminal:
-curl http://127.0.0.1:8080/v1/completions -H "Authorization: Bearer $(cat run/api-key)" \
-    -d '{"prompt": "One morning,", "max_tokens": 40}'
-```
-
-```python
-from pathlib import Path
-from openai import OpenAI
-
-client = OpenAI(base_url="http://127.0.0.1:8080/v1", api_key=Path("run/api-key").read_text().strip())
-messages = [{"role": "user", "content": "Tell me a story."}]
-for chunk in client.chat.completions.create(model="shapeshift", messages=messages, stream=True):
-    print(chunk.choices[0].delta.content, end="", flush=True)
-```
+The exact rules and measurements behind the [API reference](../../docs/reference/api.md), as of 0.5.0. Measurements are of earlier builds.
 
 | Endpoint | Purpose |
 | --- | --- |
@@ -28,8 +9,6 @@ for chunk in client.chat.completions.create(model="shapeshift", messages=message
 | `GET /v1/models`, `/v1/models/NAME` | `shapeshift`, which follows training, and the [published models](serving.md#published-models), each with its `context_length`. |
 | `GET /v1/balance` | The account's `balance`, `reserved_amount`, `charged_amount`, `used_tokens`, `cached_tokens`, `token_quota` and `max_top_logprobs`, from the current ledger. It includes the gateway's finished answers. A 503 after 10 s without a commit of the gateway. |
 | `GET /health` | 200 if this gateway has a ready replica of every stage, else a 503 with the reason. It needs no key. |
-
-Every endpoint under `/v1` needs `Authorization: Bearer KEY`, and allows cross-origin requests.
 
 ## Parameters
 
@@ -49,10 +28,6 @@ Every endpoint under `/v1` needs `Authorization: Bearer KEY`, and allows cross-o
 | `stream_options.include_usage` | false | Adds a last chunk with `usage`. |
 | `logprobs` | off | `true` for a chat, with `top_logprobs` of 0 to 20; that number for a completion. Values are the model's, before temperature, `top_k` and penalties. |
 | `tools`, `tool_choice`, `parallel_tool_calls`, `response_format` | none | See [Tools and JSON](#tools-and-json). |
-
-`user`, `metadata`, `safety_identifier`, `prompt_cache_key`, `prompt_cache_retention` and `service_tier` are
-ignored. Any other parameter gets a 400 that names it, unless its value turns the feature off, such as `best_of: 1`,
-`repetition_penalty: 1` or `min_p: 0`. There are no images.
 
 Top log-probabilities make distillation cheaper, so an account needs `propose top-logprobs NAME --limit N`. The account of
 `local` has it. Without it they get a 403, except that a completion's `logprobs: 1` without `echo` reports only the chosen
@@ -115,15 +90,7 @@ cluster's; elsewhere it briefly appears under `reserved_tokens`.
 
 ## Evaluation
 
-The model cannot be exported, so lm-evaluation-harness evaluates it through the API. For scores of one step during training, name a
-[published model](serving.md#published-models).
-
-```sh
-OPENAI_API_KEY=$(cat run/api-key) lm_eval --model local-completions --tasks TASK --batch_size 16 --model_args \
-    base_url=http://127.0.0.1:8080/v1/completions,model=NAME,tokenizer=TOKENIZER_DIRECTORY,max_length=CONTEXT_LENGTH
-```
-
-`benchmarks/check_evaluation.py` compares it with `transformers` on three tasks of 40 documents. For an imported
+`benchmarks/check_evaluation.py` compares lm-evaluation-harness through the API with `transformers` on three tasks of 40 documents. For an imported
 SmolLM2-135M-Instruct the accuracies were equal, and perplexity and bits per byte agreed within 4e-6, relatively.
 
 ## Retries
@@ -153,24 +120,6 @@ A gateway that is cut off from the ledger therefore gives a 503 instead of a sto
 A gateway that is cut off together with a quorum of the validators still commits. If the founders recover without them and accept the loss, it
 answers for keys and funds as they were, until the partition heals.
 
-## TLS
-
-This nginx configuration is tested. The gateway's `X-Accel-Buffering` header turns off buffering for streams, and a
-client's disconnect still cancels its answer. Behind a proxy, all clients share the connection limit of one IP address.
-
-```nginx
-server {
-    listen 443 ssl;
-    ssl_certificate /etc/ssl/shapeshift/certificate.pem;
-    ssl_certificate_key /etc/ssl/shapeshift/key.pem;
-    location / {
-        proxy_pass http://127.0.0.1:8080;
-        proxy_http_version 1.1;
-        proxy_read_timeout 1h;   # An answer without `stream` sends nothing until it is complete.
-    }
-}
-```
-
 ## Errors
 
 The body is `{"error": {"message", "type", "param", "code"}}`. The `message` is for the customer; a 503 adds a
@@ -194,5 +143,5 @@ a key or a balance only after it has caught up with the ledger, so a new key or 
 
 A gateway holds at most 4,096 connections, and 2,048 from one IP address. If the hard `RLIMIT_NOFILE` is below 5,376, it
 lowers both and logs a warning, so that the rest of the node keeps 1,024 descriptors, or half of a limit below 2,048. It closes a connection that is idle, or
-that leaves its response unread, for 30 s. Headers are limited to 16 KiB. Bodies above 8 KiB are read only
+that leaves its response unread, for 30 s. Its `X-Accel-Buffering` header turns off a proxy's buffering for streams. Headers are limited to 16 KiB. Bodies above 8 KiB are read only
 while they total at most 4 MiB for one API key and 64 MiB in all; the others wait for up to 30 s.

@@ -1,11 +1,6 @@
-# Data
+# Details of datasets
 
-`shapeshift prepare` turns a corpus into a directory of hashed token shards. `local` and `reference` run the same code
-on their `--corpus`.
-
-```sh
-shapeshift prepare --corpus books/ --corpus web.jsonl.zst --tokenizer SmolLM2-135M/ --output dataset
-```
+The exact rules and measurements behind the [data reference](../../docs/reference/data.md), as of 0.5.0. Measurements are of earlier builds.
 
 | Option | Meaning |
 | --- | --- |
@@ -106,11 +101,7 @@ may continue. Only 32 KiB of text without such a position can have one token spl
 ## Conversations
 
 A corpus whose first JSON line has a list of `messages` instead of the text field becomes a dataset of conversations.
-`--text-field` can name another list. [`propose dataset`](founder.md#change-the-datasets) switches a run to it or mixes it with text.
-
-```json
-{"messages": [{"role": "user", "content": "Capital of Peru?"}, {"role": "assistant", "content": "Lima."}]}
-```
+`--text-field` can name another list. [`propose dataset`](../../docs/reference/operations.md#settings-and-datasets) switches a run to it or mixes it with text.
 
 - Messages have the roles and fields of the [chat API](api.md). What it refuses stops preparation: other fields, `tools`,
   and tool calls or names that the template ignores. `"weight": 0` excludes a reply from the loss. A conversation
@@ -146,18 +137,6 @@ length starts a new order.
 The holdout of release 0.3.0 cut conversations. In its datasets, a sequence has no targets from such a cut to the next
 start of a conversation.
 
-## The dataset directory
-
-| File | Contents |
-| --- | --- |
-| `manifest.json` | Format version, vocabulary size, tokenizer settings, and each shard's BLAKE3 hash and token count. Written last. |
-| `HASH.tokens` | A 12-byte header (`SSTK`, version, token width), then up to 8 MiB of little-endian tokens of 1, 2 or 4 bytes. Those of conversations have 4, with two flag bits, and their manifest has format version 3, or 2 if release 0.3.0 wrote it. |
-| `HASH.hashes` | The BLAKE3 subtree hash of each 16 KiB block of that shard. A node that lacks this file computes it from the whole shard. |
-| `tokenizer.json` | The Hugging Face tokenizer with the settings of its directory applied, if there is one. |
-| `template-time.txt` | The time of `strftime_now`, if the template of conversations uses it. Only `prepare` and `local` read it. |
-
-A manifest has at most 512 MiB, which describes about 35 TB of tokens.
-
 ## How nodes read a dataset
 
 The genesis records the manifest's digest, and only members of stage 0 receive the files. Every read is verified
@@ -171,7 +150,7 @@ against the manifest, and goes to the first of these sources that has the range 
 | Dataset | A node that lacks it |
 | --- | --- |
 | Up to 256 MiB | Copies it before it takes work |
-| Larger, without `--dataset-url` | Works at once. It copies the dataset in the background if that fits, with its other datasets, in `--max-disk` and half of the free disk. While all its peers run 0.2.0, it copies the dataset first |
+| Larger, without `--dataset-url` | Works at once. It copies the dataset in the background if that fits, with its other datasets, in `--max-disk` and half of the free disk |
 | Larger, with `--dataset-url` | Works at once, and stores only the manifest and the tokenizer. After each start it requests one byte of every shard there, 16 at a time, and then of 16 shards a minute. It is a source once the store has served them all. If the store answers without one, it copies the dataset as in the row above |
 
 No copy takes the last 16 MiB of the disk, plus 10 bytes for each parameter of stage 0. A dataset above 256 MiB also leaves a
@@ -194,25 +173,9 @@ into 64 MiB of memory, which all datasets share. A dataset that no other node ha
 A corrupt or deleted local file gives a `corruption_detected` event, and is fetched again. The replacement of a shard of `--dataset`
 has the disk limits of a copy; without space, the node reads that shard remotely. If no source has a file,
 training waits and the `status` of stage 0's nodes names the file. Repeating `prepare` with the same corpus repairs it.
-Rotation and serving [continue](control.md#quarantine) meanwhile: a joiner fetches the tokenizer of the first dataset or of the saved step's. A replica reports missing data after 5 s without tokens, and
+Rotation and serving [continue](failure-handling.md#quarantine) meanwhile: a joiner fetches the tokenizer of the first dataset or of the saved step's. A replica reports missing data after 5 s without tokens, and
 an HTTP range must arrive within 10 s plus a second for each 4 KiB. A peer's next chunk may take three times as long as its
 recent ones, from 10 to 130 s.
-
-To use an object store, upload the directory, and give at least the first voters its URL:
-
-```text
-shapeshift node --data-dir voter --dataset-url https://example.org/dataset
-shapeshift node --data-dir voter --dataset-url s3://BUCKET/PREFIX --s3-config s3.toml
-```
-
-```toml
-endpoint = "https://s3.eu-west-1.amazonaws.com"
-region = "eu-west-1"
-access_key_id = "KEY_ID"       # Needs only s3:GetObject. Omit both keys for a public bucket.
-secret_access_key = "SECRET"
-# session_token = "TOKEN"
-# virtual_hosted_style = true  # Addresses the bucket as a subdomain of the endpoint.
-```
 
 An HTTP server must support range requests; a query string or a password in its URL is sent with every request. S3
 requests are signed with Signature Version 4. `PREFIX` is percent-decoded, so write a literal `%` as `%25`.
@@ -229,7 +192,7 @@ With a manifest of 5 TB, a new replica of stage 0 contributed to a saved step th
 
 The command is `pytest -s tests/python/test_large_dataset.py`: a dev build on two cores of a loaded AMD EPYC, and a link of
 100 Mbit/s without added delay. The manifest repeats three shards. It has 74 MB, which take 6 s on that link.
-The [memory budget](volunteer.md#memory) counts 640 bytes for each shard, which is 382 MB here.
+The [memory budget](node.md#memory) counts 640 bytes for each shard, which is 382 MB here.
 
 ## Speed
 

@@ -1,9 +1,6 @@
-# Verified work
+# Details of verified work
 
-Replicas recompute samples of each other's training results. A replica whose results are wrong, through a fault or on
-purpose, is removed without the founders. No step waits for a check. `training.verify_work = false` turns this off in a
-new run. [serving.md](serving.md#verified-answers) covers inference, and [security.md](security.md#limits) lists what is not
-caught.
+The exact rules and measurements behind the [security design](../../docs/design/security.md#verified-work), as of 0.5.0. Measurements are of earlier builds.
 
 ## A check
 
@@ -50,7 +47,7 @@ Notice: replica 5f0c… of stage 7 was removed, because it sent wrong input grad
 ```
 
 That is the earliest step with a confirmed wrong result. The fault may have begun about 50 steps before, so a
-[rollback](checkpoints.md) should go back that far.
+[rollback](../../docs/reference/operations.md#checkpoints) should go back that far.
 
 ## Withheld work
 
@@ -58,7 +55,7 @@ Nobody can prove that a message was not sent, so these cases cost a role and rem
 
 | Evidence | Response |
 | --- | --- |
-| The attempt is [aborted](architecture.md#rotation) for lack of progress, and the earliest result that any replica awaits is due from a minority of its stage | The link between receiver and sender counts as [broken](control.md#broken-links), so the end with more such links is quarantined. That lasts 150 s, and about four times as long after each recurrence, up to a day. A new coordinator starts again at 150 s |
+| The attempt is [aborted](protocol.md#rotation) for lack of progress, and the earliest result that any replica awaits is due from a minority of its stage | The link between receiver and sender counts as [broken](failure-handling.md#broken-links), so the end with more such links is quarantined. That lasts 150 s, and about four times as long after each recurrence, up to a day. A new coordinator starts again at 150 s |
 | A receiver's unanswered challenges reach a score of 8, or a producer's unanswered requests for a signature one of 4. An answer lowers the score by 0.25, or more in a small stage. While fewer than two other operators of the producer's stage have work, only challenges of weight gradients and sums count, because one silent checker could fail all others | The same |
 | At such an abort, a stage has no version certificate while at least half of the stages do | The ledger ranks its lead lower, so that another replica leads |
 | A vetted replica has been ready for 20 s, but the ledger does not have it as live | The same |
@@ -84,4 +81,4 @@ verdicts after 1 to 34 saved steps. The other three were faulty in a result that
 one, and the validation loss was within 0.3% of the reference.
 
 In 110,560 checks among f32, bf16 and a software GPU driver in f16, the largest error of an honest result was half of the
-limit ([method](../journal/verified-work.md#limits)). Those models were at most 128 wide.
+limit ([method](../verified-work.md#limits)). Those models were at most 128 wide.

@@ -1,20 +1,8 @@
-# Formats and upgrades
+# Details of the stored formats
 
-A run outlives the build that created it. Every build opens the data of all earlier releases. A release has one **protocol
-version**, which `status --json` shows as `protocol_version`, and its nodes connect to no other.
+The exact rules and measurements behind the [formats](../../docs/reference/formats.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## Upgrading a run
-
-1. Run `propose pause`, if you can. A run that has crashed or was killed upgrades too.
-2. Stop all nodes, and replace every binary. Copy a node's directory first if you may want to go back: an earlier release
-   cannot open a directory in which this one has run.
-3. Start the nodes with the same commands, in any order. They wait for the founders.
-4. Once a majority of every stage runs, sign the upgrade [like any proposal](founder.md), and run `propose resume`. `local` signs it
-   by itself.
-
-   ```sh
-   shapeshift propose upgrade --data-dir node --key my.key
-   ```
 
 The run ID, saved step, checkpoints, accounts, statements, keys, invitations and signed proposals stay valid, except
 [account proposals of 0.1.0](billing.md#runs-created-by-010), which would publish a name. Unsaved steps are repeated, and epoch numbers
@@ -53,7 +41,7 @@ The **handshake** exchanges the run ID and the protocol version. Peers that diff
 connection. Each side also says how many [parity](network.md#congestion-control) stripes it can read.
 
 Control messages and entries are compressed by zstd with a fixed dictionary of field names, which offsets the cost of
-the tags ([journal](../journal/evolving-formats.md#sizes-on-the-wire)). Tensors and seeds are not.
+the tags ([journal](../evolving-formats.md#sizes-on-the-wire)). Tensors and seeds are not.
 
 ## Changing a format
 
@@ -80,3 +68,43 @@ Never rename or retype a stored field, and never change a `version1.rs` or `comp
 | `cli/tests/cluster/released_data.rs` | Every stored file: it runs the clusters in `tests/fixtures`. Add a release's with `tests/fixtures/create.sh` |
 | `simulator/tests/golden.rs` | The bytes of entries and snapshots. Before a release, add its new ones with `cargo run --example extend_golden_file` |
 | `scripts/check-upgrade.sh` | The upgrade of a training run whose nodes, real processes of the previous release, were killed. Run it before a release |
+
+## Logs
+
+A `Store` owns one directory (mode 0700, files 0600, locked with `flock`). Files are replaced by writing `NAME.partial`, syncing it, renaming it and syncing the directory.
+
+A checksum is the first 8 bytes of BLAKE3 over the file offset and the data. Reading stops at the first invalid record, and the next append removes the remainder. After a failed sync the log is rewritten, because the kernel may have dropped the dirty pages.
+
+`votes.log` holds the last block, the inputs of the next height, and the entries that `ledger.log` has not synced. A block costs a
+validator two syncs, on a thread of their own. The log is replaced after 1 MiB.
+
+## Stage files
+
+Snapshots and `export-stage` use safetensors. An export has its boundary bases multiplied into the matrices, so the
+exports of one epoch fit together as they are. The table describes it; in a snapshot of a rounded state, each matrix and each
+`optimizer.momentum.NAME` is U8, in the format of `crates/model/src/rounding`. A node's own snapshots hold the interior and name the bases in
+`basis_digest`. The metadata has `format_version`, `stage_index`, `step`, `epoch`,
+`update_count`, and `rope_theta` if a proposal has changed it.
+
+| Tensor | Type | Shape |
+| --- | --- | --- |
+| `embedding`, `head` | F32 | `vocabulary_size x width` |
+| `blocks.N.query`, `.key`, `.value`, `.attention_output`, `.gate`, `.up`, `.down`; `entry`, `token_entry`, `exit` | F32 | inputs x outputs |
+| `optimizer.momentum` | BF16 | All trained matrices, flat; absent before the first update |
+| `optimizer.second_moments` | F32 | One value for each row of the embedding and the head |
+| `whitening.directions`, `whitening.eigenvalues` | F32 | Those of all trained matrices, flat; only after a whitened update |
+| `data_seed` | U8 | 32 |
+
+`N` counts blocks over the whole model. A stopped run with a protocol version up to 11 stores its matrices as F64.
+
+## The dataset directory
+
+| File | Contents |
+| --- | --- |
+| `manifest.json` | Format version, vocabulary size, tokenizer settings, and each shard's BLAKE3 hash and token count. Written last. |
+| `HASH.tokens` | A 12-byte header (`SSTK`, version, token width), then up to 8 MiB of little-endian tokens of 1, 2 or 4 bytes. Those of conversations have 4, with two flag bits, and their manifest has format version 3, or 2 if release 0.3.0 wrote it. |
+| `HASH.hashes` | The BLAKE3 subtree hash of each 16 KiB block of that shard. A node that lacks this file computes it from the whole shard. |
+| `tokenizer.json` | The Hugging Face tokenizer with the settings of its directory applied, if there is one. |
+| `template-time.txt` | The time of `strftime_now`, if the template of conversations uses it. Only `prepare` and `local` read it. |
+
+A manifest has at most 512 MiB, which describes about 35 TB of tokens.

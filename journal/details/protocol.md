@@ -1,58 +1,19 @@
-# Architecture
+# Details of the protocol
 
-Shapeshift cuts one language model into a pipeline of **stages**, each a few consecutive layers. Several volunteers'
-nodes hold identical copies of a stage, its **replicas**, and no identity receives a second stage, within the
-[limits](security.md#limits) on dishonest validators. Whoever [imports](serving.md#imported-models) a model has all of its initial weights.
-
-Activations cross the **boundary** between two stages in a secret basis. Every 30 s, or at every step if that is
-longer, a **rotation** gives each boundary a new random one. Both sides **fold** the change into the matrix between
-their private interior and the boundary: they multiply it by an orthogonal transform, so the model computes the same
-function, but the stage no longer fits a neighbor's old copy. The period between two rotations is an **epoch**.
-
-```mermaid
-flowchart LR
-    founders([Founders]) -- signed proposals --> ledger[(Ledger)]
-    clients([API clients]) <-- prompts, answers --> first
-    subgraph pipeline [Each stage has several replicas]
-        first["Stage 0<br>corpus, embedding, blocks"]
-        middle["Stages 1 to N-2<br>blocks"]
-        last["Stage N-1<br>blocks, head, loss"]
-        first <-- "boundary: activations, gradients" --> middle
-        middle <-- boundary --> last
-        first <-. targets, sampled tokens .-> last
-    end
-    first -- orders by consensus --> ledger
-    ledger -. copied to every node .-> pipeline
-```
+The exact rules and measurements behind the [architecture](../../docs/design/architecture.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## Terms
 
+The [glossary](../../docs/glossary.md) has the common terms. The code and these entries also use the following.
+
 | Term | Meaning |
 | --- | --- |
-| run, genesis | One model's training and serving; the file with its initial settings, founders and voters |
-| founder | A key that signs invitations and, in a majority, changes to the run |
-| member | An Ed25519 identity that has been assigned a stage. It is *vetted* if it is a machine of an operator, and otherwise *open* |
-| operator, vetter | A key that a majority of founders or a vetter has invited by name, with one stage and one vote for all its machines; a key that may vet operators for some stages ([operators.md](operators.md)) |
-| guarded stage | A stage that only vetted members receive |
-| replica, learner | A member in its stage's committed replica set; a member that is not yet. Majorities count one replica of each operator |
-| live, available | A replica that is reachable and follows the saved version; a live one that is not [quarantined](control.md#quarantine). Only available ones get training work |
-| ledger | The replicated log of members, plans, saves and accounts. It holds no weights or seeds |
-| validator | An operator's voting replica in one of the first four stages, which [orders the ledger](consensus.md) |
-| voter, coordinator | A validator of stage 0; the one that proposes the entries |
-| stage lead | The replica that reports for its stage to the coordinator |
-| gateway | A node of stage 0 that accepts prompts |
-| step, microbatch | One optimizer update; the sequences of its batch that travel in one message |
-| seed | The 32 secret bytes from which both sides of a boundary derive its transform |
-| position, version | A step and an epoch; a position and the digest of a stage's weights and optimizer state |
-| saved version | The newest position that a majority of every stage holds on disk, as the ledger records |
-| checkpoint | An earlier saved version that vetted members [retain](checkpoints.md) |
-| verdict | A stage's finding, in the ledger, that a member has sent a wrong training result or disputed a correct one ([verification.md](verification.md#verdicts)) |
-| attempt | A counter that rises with every *abort*, which discards all unsaved work |
-| incarnation | One process of an identity. Registering a new one fences the old one and withdraws its votes |
+| live | A replica that is reachable and follows the saved version. It is available unless it is quarantined |
+| position | A step and an epoch. A version is a position and the digest of a stage's state |
 | stage certificate, version certificate | An identity's invitation and its ratified stage; a quorum's signed acknowledgements of one version |
-| work credit, send credit | The tokens for which a volunteer earns revenue; the bytes that a node may queue for one peer |
+| send credit | The bytes that a node may queue for one peer |
 | residual stream, quantization residual | The activations that run through all blocks; the rounding errors that a replica adds to its next gradient |
-| quantization step, decoding step | The spacing of a codec's values; one traversal of the pipeline for an answer. An unqualified *step* is an optimizer update |
+| quantization step, decoding step | The spacing of a codec's values; one traversal of the pipeline for an answer |
 
 ## Control plane
 
@@ -67,21 +28,21 @@ as much memory. The large collections are encoded and hashed in cached segments,
 changes. A node copies a ledger above 1 MiB in chunks, from one source unless that stalls or takes over 30 s.
 
 Members send heartbeats to their stage lead, which condenses them into one report for the coordinator and relays entries
-back. [control.md](control.md) describes that exchange, and how failed, slow and cut-off nodes are handled.
+back. [failure-handling.md](failure-handling.md) describes that exchange, and how failed, slow and cut-off nodes are handled.
 
 ## A step
 
 1. The **plan** in the ledger gives each microbatch an owner in every stage, and divides each stage's gradient into
    shards with owners. `protocol/src/planning` derives it from measured compute speeds, uplinks and round trips.
    With several steps in flight, work follows each replica's capacity, and routes prefer short links
-   ([journal](../journal/planning-overlap.md)).
+   ([journal](../planning-overlap.md)).
 2. Activations go directly from owner to owner, and gradients return the same way. Stage 0 alone reads the corpus and
    sends targets to the last stage. A replica sends the input gradient before it computes the weight gradient.
    While activations fill its link, the last stage holds its gradients back, unless steps are partly stale.
 3. Each replica sends the shards of its gradient sum to their owners, who add them and broadcast the result. Every
    replica applies the same bytes, so replicas stay bit-identical. A gradient above 2 MiB travels in stripes: a
    matrix's weight gradient is computed when its first stripe is due, and its update when its last one has arrived.
-   An owner that contributes late signs its sums and has earlier replicas broadcast them ([journal](../journal/step-skew.md)).
+   An owner that contributes late signs its sums and has earlier replicas broadcast them ([journal](../step-skew.md)).
 4. A replica appends the update to its log, syncs, and signs an acknowledgement of the version.
 5. The coordinator commits a save once every stage has acknowledgements from a majority, and at least two. The validators
    verify those [signatures](security.md#evidence). Stage 0 has started the next step by then; at most `training.max_unsaved_steps` run ahead.
@@ -90,11 +51,11 @@ Every step message carries its position and attempt. `replica/training/checked_m
 only it can construct the type that the rest of the replica accepts. A message from a sender with a newer ledger waits
 up to 5 s for that ledger. Any other mismatch is rejected and counted, and the receiver requests the data again.
 
-Receivers have samples of all results [recomputed](verification.md) by other operators, outside the critical path.
+Receivers have samples of all results [recomputed](verified-work.md) by other operators, outside the critical path.
 
 ### Overlapped steps
 
-With `training.overlap_steps`, several steps are in flight ([journal](../journal/pipeline-depth.md)). The ledger names their
+With `training.overlap_steps`, several steps are in flight ([journal](../pipeline-depth.md)). The ledger names their
 number, the **depth**. At depth `n`, stage 0 runs the passes of step `t` on version `t - n`. This **lag** falls linearly to
 none at the last stage, and a stage with a lag is **stale**. Every reduction and update waits for version `t - 1`.
 `ledger/src/overlap.rs` derives each stage's version from the ledger alone, so every update can be recomputed.
@@ -103,7 +64,7 @@ none at the last stage, and a stage with a lag is **stale**. Every reduction and
   smallest depth that keeps the bottleneck busy. A change applies from the first step that no replica can have started.
 - With `training.stale_microbatch_fraction`, only the first microbatches of a stale stage lag. They fill the time in which it
   waits for its last gradients, and the others run on version `t - 1`. A fixed hash of its index gives each microbatch its
-  position, so its backward pass, repair and check use its forward pass's version ([journal](../journal/partial-staleness.md)).
+  position, so its backward pass, repair and check use its forward pass's version ([journal](../partial-staleness.md)).
 - A stale stage extrapolates its version along that version's last update, in proportion to its lag.
 - It also applies every later fold to it, with the same seeds. The pipeline stays full during a rotation, and every tensor
   of a step belongs to the step's epoch.
@@ -118,7 +79,7 @@ Every node then computes the same new owners by rendezvous hashing, weighted by 
 until the step is saved, and send it again to the new owners, who redo only those microbatches.
 
 In overlapped steps whose shares take at least 5 s to upload, each replica has at least three neighbors on each side, so that no single uplink
-resends a whole share. A replica that falls behind its inputs gets a smaller share ([journal](../journal/interleaved-shares.md)).
+resends a whole share. A replica that falls behind its inputs gets a smaller share ([journal](../interleaved-shares.md)).
 
 A revision is the reduction's manifest, and an owner adds only parts of one revision, so each microbatch counts
 exactly once. If a replica has already finished under the old revision, the others adopt its update; an open replica
@@ -126,7 +87,7 @@ whose update no vetted one has gives up its share instead. If replicas
 still diverge, the digests differ: the majority's version is saved and the others fetch it, or, without a majority,
 the attempt is aborted. It is also aborted if tensors of the losing version have entered a later step. Each tensor carries
 a checksum of the versions that produced it, and the coordinator saves a step only if all stages' checksums are equal
-([journal](../journal/replaced-versions.md)).
+([journal](../replaced-versions.md)).
 
 ## Rotation
 
@@ -141,7 +102,7 @@ within one stage.
    and acknowledges the version. The
    next step starts in the new epoch at once.
 5. One save commits the epoch for all stages. Replicas then zeroize the seeds, unless a learner has pinned an earlier
-   version, and delete the old bases once the save is confirmed.
+   version, and delete the old bases once the save is durable in their ledger.
 
 With overlapped steps, a rotation can begin while earlier ones are unsaved, so that a fold can follow every step.
 
@@ -182,31 +143,9 @@ with their endorsements.
 Every node syncs an entry that changes a validator or its address, because it needs those after a power loss. It deletes
 a segment, a basis file or an archive only once the ledger that supersedes it is durable. On a disk that is too full for the
 ledger, the commit suffices: at once for a checkpoint, and after 2 s for a segment.
-[consensus.md](consensus.md) describes the log format and validators with empty or old disks.
+[consensus.md](consensus.md) describes validators with empty or old disks.
 
 ## Crates
-
-One workspace builds one binary, `shapeshift`. A crate depends only on crates below it in this table.
-
-| Crate | Job |
-| --- | --- |
-| `cli` | Commands and display |
-| `testbed` | The local cluster, its scenarios and the history checker |
-| `audit` | Builds the best copy of a model from what a coalition has recorded |
-| `simulator` | Seeded simulation of a whole cluster, with one checker per promise; scripted protocol tests on the same machines |
-| `node` | Drives the protocol on sockets, disks and threads |
-| `gateway` | HTTP API, metrics and dashboard, against a backend trait |
-| `protocol` | The roles of a node, as one state machine: inputs and time in, outputs out |
-| `ledger` | All replicated state and its rules: settings, genesis, members, plans, admission, leases and metering |
-| `formats` | Identities, versioned encodings, the protocol version ([formats.md](formats.md)) |
-| `migration` | Converts the logs and ledgers of earlier releases. Only `node` imports it |
-| `network`, `storage` | QUIC and the link emulator; logs and atomic files. They handle opaque bytes |
-| `bft` | Tendermint without I/O, with its own simulator |
-| `import`, `data` | Hugging Face models; corpora, shards and tokenizers |
-| `backend-gpu` | A GPU as a `Device`, with the CPU as its fallback ([kernels.md](kernels.md)) |
-| `model` | One stage's passes, optimizer, transforms and codecs; jobs, handles and the `Backend` and `Device` traits; the CPU as a `Device` |
-| `platform` | What differs between Unix and Windows |
-| `kernels` | Deterministic SIMD kernels |
 
 A driver calls `Node::handle(now, input)` and carries out the outputs: send a message, run a job, write to disk,
 propose to consensus. `node` and `simulator` are the two drivers.
@@ -224,4 +163,4 @@ outside the event loop.
 `crates/simulator` runs the production state machine, the production storage code and a model of width 8 on simulated
 time. A seed determines 2 to 4 stages of 2 to 5 replicas, the delays, and the faults, some of them triggered by
 protocol events. One job in a thousand meets a failed or lost device.
-Consensus is the real engine, with real signatures. [guarantees.md](guarantees.md) lists the checkers.
+Consensus is the real engine, with real signatures. [promise-tests.md](promise-tests.md) lists the checkers.

@@ -1,7 +1,6 @@
-# Model
+# Details of the model
 
-`crates/model` holds everything that one [stage](architecture.md) computes. [configuration.md](configuration.md) lists
-the settings named here.
+The exact rules and measurements behind the [model's design](../../docs/design/model.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## Architecture
 
@@ -24,7 +23,7 @@ and the last stage then need a block.
 | `qkv_bias`, `qk_gain` | Frozen biases of queries, keys and values, and an RMSNorm with frozen gains on query and key heads before RoPE. An import of Qwen2 or Qwen3 sets them |
 | `document_separator = ID` | In training and validation, this token starts a document, which attention and the shifts do not leave. A request is always one document. Every stage learns the token's positions, at a bit a token. Choose a token that occurs only between documents: many chat templates put the end-of-text token after each message |
 
-With any of them, small stages lose the [fused CPU kernels](kernels.md).
+With any of them, small stages lose the [fused CPU kernels](devices.md).
 
 ### Narrow boundaries
 
@@ -42,7 +41,7 @@ head included, and a larger `ffn_width` restores the parameter count.
 
 A narrow boundary costs loss, so use one only when links limit the run. In short runs at width 512, a quarter of the width
 needed about 1.3 times the steps for equal loss, and an eighth 1.7 times or more, or 1.3 with token features
-([performance.md](performance.md#time-to-equal-loss)).
+([measurements.md](measurements.md#time-to-equal-loss)).
 
 ## Stage state
 
@@ -80,7 +79,7 @@ linearly over the last `decay_fraction`. Momentum is stored in bf16. A new run d
 A stage's matrices and optimizer state, its *interior*, stay in a private random basis. Two orthogonal *boundary bases*
 map the interior's rows to the incoming and the outgoing boundary, and the passes apply them. A fold multiplies both
 bases of a boundary by the same transform, so its cost depends only on the boundary's width
-([journal](../journal/boundary-folds.md)).
+([journal](../boundary-folds.md)).
 
 - A run's first rotation creates the private basis, by one fold of every matrix and of the optimizer state. A
   [rounded](#rounded-state) stage with random initial weights has it from the start.
@@ -119,7 +118,7 @@ A new run whose boundaries have 2,048 values or more has this coding by default,
 | More | 8, 7 | Not measured |
 
 Encoding and decoding take 9 to 22 ns a value on one core, which is less than the time saved on a 100 Mbit/s link at 5
-bits. On much faster links, set `row_coding = "fixed"`, which also restores 8 bits ([journal](../journal/row-codec.md)).
+bits. On much faster links, set `row_coding = "fixed"`, which also restores 8 bits ([journal](../row-codec.md)).
 
 ### Whitened reduction
 
@@ -151,7 +150,7 @@ staleness and rounding together cost 1.8% to 1.9% of loss at 0.6, about 2.5% at 
 A stage with more trained values than `codec.state_rounding_threshold` (2²⁴) takes under 2 bytes a parameter instead of 6.
 Each update rounds its results stochastically, from a hash of the stage, the step and the index, so replicas stay
 bit-identical. Versions hold the entropy-coded matrices, which are also their snapshots
-([journal](../journal/compact-stage.md)).
+([journal](../compact-stage.md)).
 
 | Values | Spacing | Bits |
 | --- | --- | --- |
@@ -165,30 +164,11 @@ copies in 44 s at 100 Mbit/s, and its replicas peaked at 6.0 GB of memory with e
 A weight without an update keeps its value, and an import is not rounded before its first update. Runs created by 0.4.0 or
 earlier are not rounded, unless the founders set the threshold with `propose configure`.
 
-## Stage files
-
-Snapshots and `export-stage` use safetensors. An export has its boundary bases multiplied into the matrices, so the
-exports of one epoch fit together as they are. The table describes it; in a snapshot of a rounded state, each matrix and each
-`optimizer.momentum.NAME` is U8, in the format of `crates/model/src/rounding`. A node's own snapshots hold the interior and name the bases in
-`basis_digest`. The metadata has `format_version`, `stage_index`, `step`, `epoch`,
-`update_count`, and `rope_theta` if a proposal has changed it.
-
-| Tensor | Type | Shape |
-| --- | --- | --- |
-| `embedding`, `head` | F32 | `vocabulary_size x width` |
-| `blocks.N.query`, `.key`, `.value`, `.attention_output`, `.gate`, `.up`, `.down`; `entry`, `token_entry`, `exit` | F32 | inputs x outputs |
-| `optimizer.momentum` | BF16 | All trained matrices, flat; absent before the first update |
-| `optimizer.second_moments` | F32 | One value for each row of the embedding and the head |
-| `whitening.directions`, `whitening.eigenvalues` | F32 | Those of all trained matrices, flat; only after a whitened update |
-| `data_seed` | U8 | 32 |
-
-`N` counts blocks over the whole model. A stopped run with a protocol version up to 11 stores its matrices as F64.
-
 ## Jobs and backends
 
 The protocol submits *jobs*: structs of wire bytes, numbers and reference-counted *handles* to states, tapes, gradient
 sums and caches. Dropping a handle's last clone releases its resource. `model::compute::Executor` runs the jobs, with the
-codecs, containment checks and sampling, on a `Device`: `CpuDevice` or [`backend-gpu`](kernels.md).
+codecs, containment checks and sampling, on a `Device`: `CpuDevice` or [`backend-gpu`](devices.md).
 
 A state always has a copy in host memory, from which its digest and its snapshots come. Everything else may exist only
 on the device, and a failure costs time:
@@ -250,6 +230,6 @@ These losses are with all microbatches stale, at the default rates of 1,000 step
 | With `first_shifted_stage = 0` | 500 | 3.326, 3.335, 3.293 |
 | Without the two shifts, and with `ffn_width = 232` | 1,000 | 3.423, 3.427, 3.416 |
 
-A real cluster of four replicas a stage, with churn and rotation, ended 0.75% above its emulation ([journal](../journal/recipe-small.md#against-a-real-cluster)).
-The shifts save less in longer runs, and a fifth to a third of the tokens on a dictionary ([journal](../journal/recipe.md)).
+A real cluster of four replicas a stage, with churn and rotation, ended 0.75% above its emulation ([journal](../recipe-small.md#against-a-real-cluster)).
+The shifts save less in longer runs, and a fifth to a third of the tokens on a dictionary ([journal](../recipe.md)).
 Compare settings on at least three seeds.

@@ -1,16 +1,11 @@
-# Guarantees
+# The tests of each promise
 
-What Shapeshift promises, what each promise assumes, and which tests check it. [architecture.md](architecture.md#terms)
-defines the terms.
+The exact rules and measurements behind the [guarantees](../../docs/design/guarantees.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## Fault model
 
-The promises hold under any mix of these faults: crashes, power loss, pauses, partitions, lost or delayed messages,
-wrong clocks, cloned identities, and disks that are full, empty, old or corrupt, within the bounds that each promise states.
-Safety never depends on a timeout. The README lists the [known issues](../README.md#known-issues).
-
 P3 also holds against members with modified code; [security.md](security.md) gives its bounds. A Byzantine member cannot
-crash a node or forge an acknowledgement or a registration. Up to [`f` validators](consensus.md#the-bound) cannot forge the ledger either. Other
+crash a node or forge an acknowledgement or a registration. Up to [`f` validators](../../docs/design/consensus.md#the-bound) cannot forge the ledger either. Other
 forgeries can break P1, P2, P4 and P5:
 
 | Byzantine fault | Possible source | Effect |
@@ -20,9 +15,9 @@ forgeries can break P1, P2, P4 and P5:
 | Entries without saves | The coordinator | Training stalls until the validators [replace](consensus.md#objections) it, after about 13 minutes. |
 | Withheld entries or reports | A stage lead | Its stage follows another lead after 12 s. |
 | A false checksum of a tensor's versions | Any replica | Every step is repeated once, without overlap, until the founders remove the replica. Nothing names it. |
-| False health or dropped acknowledgements in a report; work that is never done | A vetted member; any replica | Training stalls for about 30 s. The lead then [loses its role](verification.md#withheld-work), or the replica its work. |
+| False health or dropped acknowledgements in a report; work that is never done | A vetted member; any replica | Training stalls for about 30 s. The lead then [loses its role](verified-work.md#withheld-work), or the replica its work. |
 | A false offer of a fold, an update or a snapshot | An open replica | None. Only a vetted replica's offers are adopted, and only with the ledger's seeds and learning rate. |
-| A false gradient within the norm limits | Any replica | Up to about 50 steps are poisoned, until a [verdict](verification.md) removes a persistent source. |
+| A false gradient within the norm limits | Any replica | Up to about 50 steps are poisoned, until a [verdict](verified-work.md) removes a persistent source. |
 
 ## Promises
 
@@ -37,12 +32,12 @@ epoch. [Open members](security.md#open-members) count toward no majority on this
 After any crashes, training resumes from it and probes give the same outputs.
 
 It assumes that a sync is durable and that one holder's disk survives in each stage. If every copy of a stage is gone,
-the run names that stage and stops until the founders [roll back](checkpoints.md#roll-back). Within the bounds of the next paragraph, only a
+the run names that stage and stops until the founders [roll back](../../docs/reference/operations.md#checkpoints). Within the bounds of the next paragraph, only a
 rollback lowers a saved step. It takes a new epoch, so no position is reused. The ledger needs a quorum of the validators' disks, or else a
-[founders' recovery](founder.md#recover-from-lost-majorities).
+[founders' recovery](../../docs/reference/operations.md#recovery).
 
 With up to `f` old disks among the validators, no committed save, deposit or charge is ever lost;
-[consensus.md](consensus.md#the-bound) has the argument. Beyond that, nodes that see a [fork](consensus.md#forks) stop until the founders
+[consensus.md](../../docs/design/consensus.md#the-bound) has the argument. Beyond that, nodes that see a [fork](consensus.md#forks) stop until the founders
 choose a history. A recovery that cannot rule out a loss is refused unless the founders sign `--accept-loss`.
 
 | Real processes | Simulator |
@@ -54,7 +49,7 @@ choose a history. A recovery that cannot rule out a loss is refused unless the f
 No activation, gradient or weight of one epoch is applied in another. Every tensor carries its step, epoch and attempt,
 and every fetched state is checked against its digest. A mismatch is rejected, counted in `rejected_message_count` and
 requested again. An aborted epoch number is never reused. A step that has used an unsaved version which a
-[repair](architecture.md#local-repair) has replaced is repeated, so every pass of a saved step ran on a saved version.
+[repair](protocol.md#local-repair) has replaced is repeated, so every pass of a saved step ran on a saved version.
 
 | Real processes | Simulator |
 | --- | --- |
@@ -72,9 +67,6 @@ validators, within the [limits](security.md#limits).
 
 ### P4: an answer comes from one version
 
-A request pins one saved version on its whole route, and [two operators](serving.md#verified-answers) compute each stage.
-During a rotation, an outage or an unsettled disagreement it is delayed or refused.
-
 | Real processes | Simulator |
 | --- | --- |
 | The probes in `training::*` and `disks::restores_copies_while_training_is_stopped`, and the API tests in `tests/python` | `inference` recomputes every answer from the version that it names. A third of the seeds have a wrong replica in every stage. Planted bug: a wrong label. |
@@ -83,7 +75,7 @@ During a rotation, an outage or an unsettled disagreement it is delayed or refus
 
 Rotation finishes whenever a majority of each stage's replicas, and at least two, are reachable and have working disks.
 It does not wait for an eviction. Without a majority the run waits, and `status` names the stage, until replicas return or the stage
-[shrinks](control.md#failures). That also holds after a restart of the whole cluster.
+[shrinks](failure-handling.md#failures). That also holds after a restart of the whole cluster.
 
 | Real processes | Simulator |
 | --- | --- |
@@ -94,13 +86,13 @@ It does not wait for an eviction. Without a majority the run waits, and `status`
 | Fault | Response | Test |
 | --- | --- | --- |
 | A replica crashes or straggles | Its peers redo its microbatches within the same step. | `outages::moves_the_work_*` |
-| The coordinator is cut off from a stage | Another voter [relays](control.md#broken-links) for it. The simulator also leaves minorities running behind arbitrary cut links. | `reachability::saves_and_rotates_*` |
+| The coordinator is cut off from a stage | Another voter [relays](failure-handling.md#broken-links) for it. The simulator also leaves minorities running behind arbitrary cut links. | `reachability::saves_and_rotates_*` |
 | Peers cannot connect to a node | It votes without work, and its `status` says why. | `reachability::tells_a_volunteer_*` |
 | A member dies while the run forms | A spare volunteer receives its stage. | `addresses::spare_volunteer_*` |
 | A partition heals | Its nodes get work as soon as they have caught up. | `outages::quarantines_nobody_for_links_that_a_healed_partition_had_cut` |
 | A node gets SIGINT or SIGTERM | It exits with 0 once a quorum of other reachable vetted replicas holds the saved version, others hold its checkpoints, and consensus can continue without it. Otherwise it exits with 1 after 30 s. | `outages::hands_over_*`, `quorums::last_holders_*`, `quorums::holder_*`, `holders::*`, `departures::*` |
 | Stage 0 loses its majority | The other stages' validators keep the ledger, and newcomers fetch the stage from a survivor. | `validators::run_replaces_*` (simulator) |
-| The validators lose their quorum for good | The founders [recover](founder.md#recover-from-lost-majorities) from the survivors. | `quorums::recovery_*` |
+| The validators lose their quorum for good | The founders [recover](../../docs/reference/operations.md#recovery) from the survivors. | `quorums::recovery_*` |
 | A node's address changes | It registers the new one. | `outages::follows_nodes_to_new_addresses` |
 | An identity runs twice | Only the newer process counts. The older one exits when it sees the ledger entry, or 5 s after two peers have said that they prefer the newer one. | `outages::fences_the_older_process_of_a_cloned_identity` |
 | A disk is old or corrupt | The node trusts only what the ledger names, and fetches the rest. | `disks::recovers_from_*` |
@@ -140,7 +132,7 @@ SHAPESHIFT_BINARY=target/release/shapeshift benchmarks/promise_round.sh out
 ```
 
 The faults include whole-cluster restarts with old disks, open majorities that vanish, and SIGTERM to a whole stage.
-[On separate machines](../scripts/machines/README.md#checking-the-promises), `benchmarks/check_machines.py` checks a similar record.
+[On separate machines](../../scripts/machines/README.md#checking-the-promises), `benchmarks/check_machines.py` checks a similar record.
 Its last round had real power loss, old disks, partial and one-way partitions, pauses, joins, mid-run changes, rollbacks and a recovery.
 Both ran before release 0.3.0, and found no broken promise under these random faults:
 
@@ -154,14 +146,11 @@ Both ran before release 0.3.0, and found no broken promise under these random fa
 | Honest training results that were disputed | 0 | 0 of 12,706 |
 
 Neither covers Byzantine members or replaced versions. The gradient check needs a tiny learning rate, and can miss a microbatch that is lost
-from only one shard. The [journal](../journal/promise-check.md) has each round's results, the checks' own false reports, and the bugs that they found.
+from only one shard. The [journal](../promise-check.md) has each round's results, the checks' own false reports, and the bugs that they found.
 
-Random faults rarely reach the places where two features meet, such as a recovery and a crash. Independent testing of such cases has found the bugs in
-[journal/bugs](../journal/bugs), some of which lost confirmed data, and its latest round still found new ones.
-
-The [latest independent record](../journal/promise-check.md#release-040) of clients' requests had 11,261 complete answers under 80 faults and 14 recoveries.
+The [latest independent record](../promise-check.md#release-040) of clients' requests had 11,261 complete answers under 80 faults and 14 recoveries.
 It showed no wrong answer, overcharge or lost confirmed entry. 17 requests paid too little, within the [exceptions for lost gateways](serving.md#lost-gateways).
-It had no rollbacks, full disks or wrong clocks. The README lists the [known issues](../README.md#known-issues).
+It had no rollbacks, full disks or wrong clocks.
 
 ## Invalid input
 
@@ -183,8 +172,8 @@ private formats themselves; libFuzzer does not reach the stream formats.
 ## Measuring what faults cost
 
 Each script in `benchmarks/` takes `--output-directory DIR`, and uses `$SHAPESHIFT_BINARY` or the release build.
-[performance.md](performance.md) has the current save intervals under failures. The journal has the results of earlier releases for
-[faults](../journal/fault-tests.md#what-faults-cost-in-010) and [joins](../journal/state-transfer.md).
+[measurements.md](measurements.md) has the current save intervals under failures. The journal has the results of earlier releases for
+[faults](../fault-tests.md#what-faults-cost-in-010) and [joins](../state-transfer.md).
 
 | Script | Workload |
 | --- | --- |

@@ -1,10 +1,6 @@
-# Scenarios
+# Details of scenarios
 
-A scenario makes a local cluster uneven and unreliable:
-
-```sh
-shapeshift local --stages 4 --rotation-interval 2s --scenario scenarios/rotation-crashes.toml
-```
+The exact rules and measurements behind [scenarios](../../docs/reference/scenarios.md), as of 0.5.0. Measurements are of earlier builds.
 
 | File in `scenarios/` | What it does |
 | --- | --- |
@@ -18,41 +14,6 @@ shapeshift local --stages 4 --rotation-interval 2s --scenario scenarios/rotation
 | `power-loss.toml` | Kills everything at a save, and later wipes one disk in each stage. The page cache survives, unlike in a real power loss. |
 
 ## Nodes
-
-```toml
-seed = 0                      # for class assignment, churn and target selection
-replicas = [5, 3, 3, 4]       # or one number for all stages; --replicas overrides it
-pinned_draw = false           # see below
-
-[regions]                     # without names there is one
-names = ["europe", "asia", "africa"]
-weights = [3, 2, 1]           # each region's share of the nodes; default: equal
-round_trip_within = "20ms"
-round_trip_between = "120ms"
-pairs = [{ names = ["europe", "africa"], round_trip = "90ms" }]
-
-[[links]]
-weight = 2                    # this class's share of the nodes; default 1
-uplink = "30mbit"             # default: unlimited
-downlink = "200mbit"
-loss = 0.002                  # for each datagram sent
-jitter = "2ms"
-buffer = "100ms"              # the queue of each direction, as transmission time
-coalescing_delay = "0ms"      # delivers datagrams in batches: less CPU for the emulator, more latency
-
-[[compute]]
-slowdown = 4                  # each job takes this many times as long
-threads = 1                   # default: the cores divided by the nodes, at least 1
-gigaflops = 100               # one thread's speed in the passes; only `estimate` reads it
-# gpu = { teraflops = 30, memory = "24GB" }    # for `estimate` and rehearsals
-# fault = { kind = "noise", result = "activation", first_step = 20 }    # wrong results, to test their detection
-#   kind: zeros, noise, sign_flip, scale, stale, skip, false_accusation or false_approval
-#   result: activation, input_gradient, weight_gradient or shard_sum; default: all
-
-[[disks]]
-write_per_second = "50MB"
-sync_latency = "10ms"
-```
 
 Each of `links`, `compute` and `disks` is a list of classes. The nodes are divided among a list's classes by weight, in a
 seeded random order that is independent for each list.
@@ -69,34 +30,11 @@ a replacement its predecessor's stage. It sets `placement.allow_stage_requests`,
 
 ## Churn
 
-```toml
-[churn]
-hourly_rate = 0.15            # departures per hour, as a fraction of the nodes
-tail_index = 2.0              # above 1; smaller gives more very short and very long sessions
-graceful_fraction = 0.0       # departures by SIGTERM; the others are SIGKILL
-return_fraction = 0.5         # arrivals that are the same identity with its disk
-downtime = "20s"              # from a departure to its arrival
-```
-
 Session lengths follow a Lomax distribution with a mean of `1 / hourly_rate` hours. Every departure is followed by one
 arrival. An arrival that is not a return is a new identity with a new vetted invitation, on its
 predecessor's emulated machine. The ledger draws its stage.
 
 ## Faults
-
-```toml
-[[faults]]
-action = "pause"
-at = "30s"                    # after the session's first step begins
-duration = "10s"
-target = { region = "asia" }
-
-[[faults]]
-action = "restart"
-after_fault = 0               # only once fault 0 has fired; `at` would count from then
-on = { event = "save_proposed", is_rotation = true }
-target = { role = "emitter" }
-```
 
 Each fault fires once, either `at` a time or `on` an event. `local` prints the faults that fire, warns about those that
 never did, and lists them in the report.
@@ -144,8 +82,8 @@ the fault. If the target selects no node, the fault waits for the next match. Ev
 | `rotation_delayed` | A rotation has been due for another 5 s although every stage has a majority. |
 | `aborted`, `rolled_back` | The unsaved work was discarded; a checkpoint has become the saved version. |
 | `availability_changed` | A replica of the node's stage has become available or unavailable. |
-| `quarantined` | The coordinator [quarantines](control.md#quarantine) a replica. |
-| `work_disputed`, `verdict_recorded` | A node's recomputation contradicts a training result; the ledger has a [verdict](verification.md#verdicts) in its stage. |
+| `quarantined` | The coordinator [quarantines](failure-handling.md#quarantine) a replica. |
+| `work_disputed`, `verdict_recorded` | A node's recomputation contradicts a training result; the ledger has a [verdict](verified-work.md#verdicts) in its stage. |
 | `wrong_result` | At a gateway, two operators have contradicted a replica's inference result. |
 | `fork_detected`, `history_set_aside` | A node has stopped at a [fork](consensus.md#forks); has replaced a ledger whose last entries a recovery has given up. |
 | `download_started`, `caught_up`, `state_sent` | A node fetches its stage; has finished; has sent state to a peer. |

@@ -1,35 +1,13 @@
-# Security
+# Details of the defenses
 
-Shapeshift keeps any participant, and any group of fake identities, from collecting every stage of the model. This page
-gives the threat model, the defenses, their limits and the tests behind them. [architecture.md](architecture.md#terms) defines
-the terms, [founder.md](founder.md) has the commands,
-and [configuration.md](configuration.md) the `[placement]` and `[containment]` settings.
-
-## Threat model
-
-An attacker may run any number of nodes with modified code, keep everything they receive, and join, leave and restart
-at will. One of its identities may be a founder, a validator, the coordinator, a stage lead, a gateway or the relay.
-
-The guarantees assume that:
-
-- a majority of founders is honest, and vets volunteers (see [Limits](#limits));
-- at most [`f` validators](consensus.md#the-bound) are Byzantine. One stage for life holds up to a third of them;
-- honest nodes keep their directories private. Key files, state and control sockets are accessible only to their
-  owner, and a key file that others can read is refused.
-
-## What rotation does and does not stop
-
-A rotation makes stages from different epochs incompatible, so connecting them directly gives nothing useful. It does
-not stop an attacker that aligns them: one least-squares fit per boundary recovers the transform from two copies of a
-stage, or from the activations of a known prompt. So the system assumes that **whoever has ever held a stage has it for
-good**, and limits who ever holds what.
+The exact rules and measurements behind the [security design](../../docs/design/security.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## The four layers
 
 | Layer | Rule | Bounds |
 | --- | --- | --- |
 | Invitations | Joining spends a signed, single-use invitation that expires. An open one needs one founder. A vetted one names its invitee and needs a majority of founders, or a vetter that they have confined to some stages. A machine's needs its operator. | The number of identities, and who is vetted |
-| One stage for life | The validators draw the stage of an [operator](operators.md) or an open identity after its invitation is spent. It never changes, and all the operator's machines inherit it. | A coalition holds at most one stage per operator or open identity |
+| One stage for life | The validators draw the stage of an [operator](../../docs/reference/operations.md#operators) or an open identity after its invitation is spent. It never changes, and all the operator's machines inherit it. | A coalition holds at most one stage per operator or open identity |
 | Guarded stages | Every stage goes only to vetted identities, unless the founders list it in `placement.unguarded_stages`. `init` opens none by default. `local` and `audit` open stage 1 of three or more, as does an older genesis that lacks the setting. | A full copy needs at least one operator per guarded stage |
 | Pacing | In one epoch, new and returning members receive at most a quarter of the stages. The others wait, which triggers a rotation. | Identities that download and leave |
 
@@ -55,12 +33,12 @@ gradients, activations, targets or seeds, it asks the peer for its certificate, 
 
 1. the invitation belongs to this peer, and its signatures lead to the founders, through its operator and vetter if any;
 2. the invitation is vetted if the stage is guarded, and the founders have appointed its vetter for that stage;
-3. more than two thirds of the validators have [ratified](consensus.md#ratifications) the stage, which is its operator's;
+3. more than two thirds of the validators have [ratified](../../docs/design/consensus.md#ratifications) the stage, which is its operator's;
 4. the certified stage may receive this kind of data from the sender's own.
 
 | Data | Goes only to |
 | --- | --- |
-| Weights, optimizer state, weight gradients, initial seeds, the claims and sketches of a [check](verification.md#a-check) | The sender's stage |
+| Weights, optimizer state, weight gradients, initial seeds, the claims and sketches of a [check](verified-work.md#a-check) | The sender's stage |
 | Activations | The next stage |
 | Activation gradients | The previous stage |
 | Targets | The last stage, from stage 0 |
@@ -75,7 +53,7 @@ identity and invitation.
 
 The coordinator proposes each entry together with evidence. Every validator checks it against the ledger, and votes
 against an entry with false evidence, which replaces the coordinator. Its `status` then has a warning with the entry and the reason.
-Other nodes receive no evidence, and no ledger stores it ([journal](../journal/command-evidence.md)).
+Other nodes receive no evidence, and no ledger stores it ([journal](../command-evidence.md)).
 
 | Command | Evidence | Without it, a coordinator could |
 | --- | --- | --- |
@@ -84,7 +62,7 @@ Other nodes receive no evidence, and no ledger stores it ([journal](../journal/c
 | A registration | The member's signature | Fence a node, or redirect its traffic |
 | An admission | The invitation | Create vetted members, which count toward quorums |
 | A lease update, final charges | The gateway's signature | Charge, or release a pinned version, in another gateway's name |
-| A lease's expiry, a contradiction, the [check](checkpoints.md) of a version | The signature of a member of stage 0 | Nothing more, as long as it is such a member |
+| A lease's expiry, a contradiction, the [check](../../docs/reference/operations.md#checkpoints) of a version | The signature of a member of stage 0 | Nothing more, as long as it is such a member |
 | A report of checkpoints, datasets or an invalid tensor; a request for access | The member's signature, at most 1,024 ledger indices old | Have the last copy of a checkpoint or a dataset leave, or evict members on invented reports |
 | A verdict, a founders' proposal, a vote of the draw, a ratification | Signatures within the command, which every node verifies | |
 | Plans, depths, availability, rotations, seed commitments, aborts, penalties of leads | None | Stall the run, choose who gets work, or change the pace of rotations |
@@ -114,8 +92,8 @@ forces one new draw and is excluded from it.
 | Otherwise, for a vetted identity | The better of two uniform samples |
 | Otherwise, for an open identity | Any unguarded stage; the most depleted is three times as likely as the fullest |
 
-The better stage is the one that the joiner's region does not [dominate](../journal/lost-regions.md), and then the one that lacks more members and capacity. Joiners *claim* their
-speed, region and memory, and nobody verifies that ([journal](../journal/placement-by-capacity.md)):
+The better stage is the one that the joiner's region does not [dominate](../lost-regions.md), and then the one that lacks more members and capacity. Joiners *claim* their
+speed, region and memory, and nobody verifies that ([journal](../placement-by-capacity.md)):
 
 - A claim of speed or region, with any timing, makes a stage at most twice as likely as a uniform draw does. While the run forms, a
   region also excludes the stages in which it has reached its limit.
@@ -132,18 +110,18 @@ A receiver refuses a tensor that is malformed, not finite, or above a norm limit
 moves the sender's microbatches to the other replicas of its stage. After three reports, each within 100 steps of the
 last, the sender is evicted for 16 epochs, and each further suspension is twice as long. An eviction never takes a
 stage below its quorum, and each member can be the only reporter in one eviction at most.
-Refusals of several vetted senders in one step [pause the run](checkpoints.md#divergence) instead.
+Refusals of several vetted senders in one step [pause the run](../../docs/reference/operations.md#divergence) instead.
 With overlapped steps, a stage's reports of the last 100 steps are compared too. While they name two or more voting
 replicas, an eviction takes 12 reports. They are discarded once they name a quorum and, for each sender, two other
 operators have reported the remaining senders. One member's false reports can therefore only delay an eviction.
 
-Results that pass these limits are [recomputed in samples](verification.md).
+Results that pass these limits are [recomputed in samples](verified-work.md).
 
 ### The exposure record
 
 `shapeshift exposure --data-dir DIR` lists every identity that was ever admitted, its stage, operator and vetter, and
 the epochs of which it was allowed to receive that stage. For a vetted member they include those of the retained
-[checkpoints](checkpoints.md), which can predate its admission. Any member can query it.
+[checkpoints](../../docs/reference/operations.md#checkpoints), which can predate its admission. Any member can query it.
 
 ## Limits
 
@@ -163,17 +141,17 @@ the epochs of which it was allowed to receive that stage. For a vetted member th
   joiner. None of this gives an identity a second stage or an open identity a guarded one.
 - **Some commands have no proof.** A gateway's signature shows who has charged an account, not that a customer has asked, and
   one gateway's check decides whether a version is served.
-- **Former validators** can [mislead](consensus.md#limits) a node whose ledger predates their departure. A node without a ledger
+- **Former validators** can [mislead](../../docs/design/consensus.md#limits) a node whose ledger predates their departure. A node without a ledger
   takes a peer that dials it as a source only after its contacts have failed for 10 s.
 - **Withheld work cannot be proved.** A replica that withholds results or proofs is only
-  [quarantined](verification.md#withheld-work), keeps its credit, and can stall the run again after each quarantine. By
+  [quarantined](verified-work.md#withheld-work), keeps its credit, and can stall the run again after each quarantine. By
   false reports it can keep one honest peer from working. A claim of a long job delays the quarantine by up to 10 minutes.
   A lead can report its members as slow, or as absent for under 20 s at a time.
-- **A forged [version checksum](architecture.md#local-repair) is not attributed.** Any replica can make every step run twice, the
+- **A forged [version checksum](protocol.md#local-repair) is not attributed.** Any replica can make every step run twice, the
   second time without overlap, and nothing identifies it.
 - **A recovery with `--accept-loss` can give up an admission.** Its invitation becomes void, but the run no longer knows
   which stage that identity has held. A new invitation for the same person can draw a second stage.
-- **[Verified work](verification.md) finds persistent errors, after they have been applied.** Saved steps are not undone.
+- **[Verified work](verified-work.md) finds persistent errors, after they have been applied.** Saved steps are not undone.
   Not caught:
   - errors within the limits, which are about 6% of a tensor's norm with 8-bit codecs, and the reported training loss;
   - rare errors, which the sample misses. A producer signs only when it is challenged, so modified code can decline to
@@ -184,13 +162,13 @@ the epochs of which it was allowed to receive that stage. For a vetted member th
     quantization residual. A larger difference from the sketches gives a quarantine, and no verdict. A shard owner's own
     contribution is not checked;
   - a whole update that a vetted replica offers to peers that lack a shard sum.
-- **Containment's limits are absolute,** so a run that outgrows them [pauses](checkpoints.md#divergence). A tensor just under
+- **Containment's limits are absolute,** so a run that outgrows them [pauses](../../docs/reference/operations.md#divergence). A tensor just under
   a limit can get the next stage reported.
 - **Verified answers tolerate one wrong operator a stage.** Not caught: two operators of one stage that return the same
   wrong bits, by collusion or through a common bug; a gateway that alters the prompt or the answer of its own clients;
   and weights that training has poisoned. A Byzantine replica can also make requests
   fail, by dropping chunks or altering others' attestations, and its gateway may then suspect a correct replica for two
-  minutes. Only that gateway avoids a replica with a wrong inference result, and nobody is removed.
+  minutes. A replica with a wrong inference result is [excluded from serving](serving.md#verified-answers), but not removed.
 - **Distillation** from paid answers is limited only by their price, and by the founders' grant of top log-probabilities.
   With `echo`, any account gets the probability of a chosen token at the price of a prompt token. The
   [audit](audit.md#results) measures both.
@@ -200,4 +178,6 @@ the epochs of which it was allowed to receive that stage. For a vetted member th
 `cargo test -p shapeshift-simulator --test scripted` runs whole nodes in one process against coalitions, forged ledgers
 and certificates, equivocating validators, replayed invitations, bad tensors and wrong results. On real processes, `founders.rs`,
 `quorums.rs`, `verdicts.rs` and `secrets.rs` in `crates/cli/tests/cluster` check proposals, open members, verdicts, and that no file holds a seed
-or, [checkpoints](checkpoints.md#limits) aside, an earlier epoch. The [journal](../journal/placement.md#which-test-checks-which-claim) names the test of each claim.
+or, [checkpoints](checkpoints.md#limits) aside, an earlier epoch. The [journal](../placement.md#which-test-checks-which-claim) names the test of each claim.
+
+Key files, state and control sockets are accessible only to their owner, and a key file that others can read is refused.

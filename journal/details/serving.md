@@ -1,22 +1,13 @@
-# Serving
+# Details of serving
 
-A running cluster answers prompts during and after training, while rotation continues. Every node of stage 0 can be a
-*gateway*: it accepts requests, and with `--http` it serves the [HTTP API](api.md).
-
-```sh
-shapeshift local --data-dir run --http 127.0.0.1:8000 --keep-running &
-shapeshift generate --data-dir run "The "
-curl http://127.0.0.1:8000/v1/completions -H "Authorization: Bearer $(cat run/api-key)" \
-    -d '{"model": "shapeshift", "prompt": "The ", "max_tokens": 40}'
-shapeshift usage --data-dir run
-```
+The exact rules and measurements behind the [served models](../../docs/reference/serving.md), as of 0.5.0. Measurements are of earlier builds.
 
 ## Commands
 
 | Command | Purpose |
 | --- | --- |
 | `generate PROMPT` | Streams a continuation. Takes `--model`, `--chat`, `--max-tokens`, `--temperature`, `--top-p`, `--seed`, `--draft-tokens` and `--json`. It runs through the control socket of a stage-0 node, needs no API key and is not metered. |
-| `probe` | Scores 64 fixed tokens with the newest saved version, or with the best checkpoint after a [divergence](checkpoints.md#divergence). It works in any node's directory. |
+| `probe` | Scores 64 fixed tokens with the newest saved version, or with the best checkpoint after a [divergence](../../docs/reference/operations.md#divergence). It works in any node's directory. |
 | `probe --validation-sequences N` | Scores validation data and records the loss in the ledger. Stage 0 only. |
 | `usage`, `statement`, `propose account` | See [billing.md](billing.md). |
 | `import MODEL` | See [Imported models](#imported-models). |
@@ -25,15 +16,6 @@ During training the coordinator scores `serving.validation_tokens` every `servin
 `serving.validation` in `status --json`. A mixture's datasets share the tokens by weight, with at least a sequence each, and `dataset_losses` lists their losses. [configuration.md](configuration.md) lists the `[serving]` settings.
 
 ## Published models
-
-The model `shapeshift` follows training. A published model is a [checkpoint](checkpoints.md) that answers under a name of
-its own while training goes on.
-
-```sh
-shapeshift propose publish dorado-chat --step 2000 --context-length 4096 --data-dir run
-shapeshift generate --model dorado-chat --data-dir run "The "
-shapeshift propose unpublish dorado-chat --data-dir run
-```
 
 - `--step` is a checkpoint's or the saved one. Publishing pins that checkpoint, so up to four can be published, under up to 16 names.
   Publishing a name again moves it, and answers in progress finish. The context defaults to the checkpoint's sequence length.
@@ -50,7 +32,7 @@ one step, log-probabilities differ by rounding only, which can change a token on
 
 - **Versions.** The ledger pins the newest [checked version](checkpoints.md#checked-versions) for an answer, and every stage
   computes with that version or refuses. At most two versions are pinned for answers; when both are in use, a new answer takes the newer. Probes and
-  validation have two pins of their own, and get the newest [saved version](architecture.md#terms). A pin ends with its last request or [prefix cache](#prefix-caches).
+  validation have two pins of their own, and get the newest [saved version](../../docs/glossary.md). A pin ends with its last request or [prefix cache](#prefix-caches).
   Superseded versions are held in memory, so a restarted replica has only the saved one.
 - **Routes.** Each node chooses the next hop of a new sequence by round-trip time and reported load, and avoids replicas
   that are silent, have refused, or could not pass the sequence on before. It computes all waiting rows of one version in one batch,
@@ -93,7 +75,7 @@ only if two operators attest the same bits in every stage.
 
 | Situation | Result |
 | --- | --- |
-| The lanes differ in a stage | The gateway repeats the sequence with a third lane. The replica that the two others contradict earns no work credit for the answer. The ledger excludes it from the answers of all gateways until it restarts, and every node's `status` names it (`serving.wrong_replicas`). It still trains and votes. If fewer than two or than half of the stage's operators would remain, only this gateway avoids it. The founders can [remove](founder.md#change-a-run) it. |
+| The lanes differ in a stage | The gateway repeats the sequence with a third lane. The replica that the two others contradict earns no work credit for the answer. The ledger excludes it from the answers of all gateways until it restarts, and every node's `status` names it (`serving.wrong_replicas`). It still trains and votes. If fewer than two or than half of the stage's operators would remain, only this gateway avoids it. The founders can [remove](../../docs/reference/operations.md#proposals) it. |
 | No two operators of a stage agree | The request fails after `serving.progress_timeout`, free of charge. |
 | A replica is removed or evicted while its result is in flight | The gateway discards the result and repeats the sequence on other replicas, also with `verify_answers = false`. |
 | A stage has one available operator | Its quarantined replicas serve too. Without any, 503, although that replica holds the version. |
@@ -105,7 +87,7 @@ replica of stage 0 needs the tokens. With few stages that hop weighs more. `serv
 `python benchmarks/verified_answers.py --output-directory DIR --rounds 3` measures the default model in 32 stages of 3
 replicas at 100 Mbit/s and 80 ms. These are medians from three alternating runs of each setting on an idle 32-core AMD
 EPYC, divided by the gateway's role, because a request first waits for the coordinator
-([journal](../journal/verified-answers.md#latency)).
+([journal](../verified-answers.md#latency)).
 
 | Seconds | Unverified | Verified | Cost |
 | --- | --- | --- | --- |
@@ -226,11 +208,6 @@ Answers that the cluster fails to complete are not counted, nor are the choices 
 
 ## Imported models
 
-```sh
-shapeshift local --data-dir smol --import HuggingFaceTB/SmolLM2-135M-Instruct --keep-running &
-shapeshift generate --data-dir smol --chat "What is the capital of France?"
-```
-
 `MODEL` is a Llama, Mistral, Qwen2, Qwen2.5 or Qwen3 model with safetensors weights: its name on Hugging Face, or its directory. Its
 [tokenizer and chat template](data.md#tokenizers) are used. `--context-length`, or `model.sequence_length`, bounds prompt
 plus answer. It defaults to 512, and cannot exceed the model's `max_position_embeddings`, nor can a proposal raise it
@@ -252,20 +229,8 @@ The run only serves unless `--steps` or `training.steps` is given. Then it fine-
 [learning rates for a trained model](model.md#fine-tuning) wherever `--config` sets none. Pass a `--corpus` that
 resembles the expected answers in either case, because the drafter learns from it.
 
-For a real collective:
-
-```sh
-shapeshift import HuggingFaceTB/SmolLM2-135M-Instruct --stages 32 --output stages
-shapeshift prepare --tokenizer stages --corpus corpus.txt --output dataset
-shapeshift init --config stages/config.toml --dataset dataset ...
-shapeshift node --genesis genesis.json --dataset dataset --import stages ...   # at least one first voter
-```
-
 The genesis names each stage's digest, and `node --import` refuses one that does not. The importing voter sends each member only the stage in that member's
 stage certificate, and stops once the initial version is saved. The directory can be deleted after that.
-
-**The importer is outside the secrecy guarantee,** because it has the whole initial model. **So is a public base
-model:** anyone can download it, so only what later training adds can be protected.
 
 ## Speed
 
@@ -277,7 +242,7 @@ python benchmarks/serving_load.py --data-dir run --url http://127.0.0.1:8000 --p
 ```
 
 A traversal of these 32 stages takes at least 1.28 s. These runs had `verify_answers = false`. The cluster got only 3 to 9 cores of a shared machine, which
-dominates the figures for 1,000 clients. Ranges span the runs ([journal](../journal/first-release-measurements.md#serving)).
+dominates the figures for 1,000 clients. Ranges span the runs ([journal](../first-release-measurements.md#serving)).
 
 | Model and load | Runs | First token, p50 | Later tokens, p50 | p99 |
 | --- | --- | --- | --- | --- |

@@ -1,4 +1,6 @@
-# Failure handling
+# Details of failure handling
+
+The exact rules and measurements behind the [architecture](../../docs/design/architecture.md#failures), as of 0.5.0. Measurements are of earlier builds.
 
 ## Heartbeats and reports
 
@@ -18,7 +20,7 @@ that a successor cannot rebuild from the next reports.
 
 | Silent node | Timeout | Then |
 | --- | --- | --- |
-| Replica | The longest of 850 ms, 600 ms plus the round trip, and twice the largest recent gap | One entry moves its work ([local repair](architecture.md#local-repair)) |
+| Replica | The longest of 850 ms, 600 ms plus the round trip, and twice the largest recent gap | One entry moves its work ([local repair](protocol.md#local-repair)) |
 | Lead | The same, or 600 ms once another replica has taken over | The next replica in rank leads |
 | Coordinator | 2 s after the last block, plus the round trip | The next [block](consensus.md#blocks) names another voter. Leads already report to the two that come first |
 
@@ -35,7 +37,7 @@ holds the saved version. A validator stays while its [votes arrive](consensus.md
 dead replica at once, and a member that never registered after 10 s.
 
 A stage that has lost its majority **shrinks** to its survivors after a quarter of that timeout, and at least 10 s. Two vetted operators and a
-majority of the new set must have signed that they hold the saved version, and the entry aborts the attempt ([journal](../journal/lost-regions.md)).
+majority of the new set must have signed that they hold the saved version, and the entry aborts the attempt ([journal](../lost-regions.md)).
 
 ## Departures and removals
 
@@ -52,7 +54,7 @@ had a coordinator for 5 s, so that the ledger has the failures of an earlier out
 | A leaver has a checkpoint's last reachable copy | It stays a replica until another member has downloaded it |
 | A leaver or the target of a revocation is a dataset's last source | It stays a replica until another member has a whole copy or a URL that serves it. The last source of a further dataset, or one leaver with a partial copy, stays only if the other voters are a majority. A removal by the founders does not wait |
 | A removal or revocation would leave the validators that vote without a quorum | The coordinator withholds it, and `status` on the coordinator and on the submitting node says so |
-| Several validators are removed | Each waits up to 10 s for the [ratification](consensus.md#ratifications) of the previous removal |
+| Several validators are removed | Each waits up to 10 s for the [ratification](../../docs/design/consensus.md#ratifications) of the previous removal |
 | A stage has no available replica | Its vetted learners are sources too, such as a member that returns with the saved version or a backup |
 
 ## Broken links
@@ -80,9 +82,9 @@ cause. `status` on that node explains it, and `status --json` lists it as the me
 | `straggler` | For 1 s and at least a quarter of a step, its round trip exceeds 750 ms or its outages a quarter of the time, and that is three times the stage's median | 5 s |
 | `straggler` | Its oldest job is older than 2 s and than all steps in flight, while half of its stage is prompt | 30 s |
 | `unreachable_member`, `unreachable_peers` | A link to it, or from it, is broken | 30 s |
-| `withholding` | Its [results or their proofs](verification.md#withheld-work) do not arrive | 150 s, and about four times as long after each recurrence, up to a day |
+| `withholding` | Its [results or their proofs](verified-work.md#withheld-work) do not arrive | 150 s, and about four times as long after each recurrence, up to a day |
 | `missing_input` | It lacks the training data or the memory for a microbatch, and another vetted replica does not. Such a learner still becomes a replica | At once |
-| `verdict` | Its stage has [contradicted](verification.md#verdicts) a result | Never; it is removed |
+| `verdict` | Its stage has [contradicted](verified-work.md#verdicts) a result | Never; it is removed |
 
 For stragglers and broken links, each recurrence doubles that time, up to 160 s. With steps above 15 s, that limit and the 30 s after a late job grow in
 proportion. A straggler keeps its work if the remaining replicas would be no quorum,

@@ -1,0 +1,60 @@
+"""Checks the links of all Markdown files."""
+
+import re
+from collections import Counter
+from functools import cache
+from itertools import pairwise
+from pathlib import Path
+from urllib.parse import unquote, urlsplit
+
+from markdown_it import MarkdownIt
+from markdown_it.token import Token
+from running_cluster import ROOT
+
+SOURCE_DIRECTORIES = ["benchmarks", "configs", "crates", "docs", "journal", "packaging", "scenarios", "scripts"]
+
+
+@cache
+def parse_markdown(path: Path) -> list[Token]:
+    return MarkdownIt().enable("table").parse(path.read_text())
+
+
+def list_anchors(path: Path) -> set[str]:
+    """Returns the IDs that GitHub gives to the headings of `path`."""
+    tokens, counts, anchors = parse_markdown(path), Counter[str](), set()
+    for opening, heading in pairwise(tokens):
+        if opening.type == "heading_open":
+            text = "".join(child.content for child in heading.children or [])
+            slug = re.sub(r"[^\w -]", "", text.lower()).replace(" ", "-")
+            anchors.add(f"{slug}-{counts[slug]}" if counts[slug] else slug)
+            counts[slug] += 1
+    return anchors
+
+
+def list_broken_links(path: Path) -> list[str]:
+    """Returns the relative links and images of `path` whose file or heading does not exist."""
+    children = [child for token in parse_markdown(path) for child in token.children or []]
+    broken_links = []
+    for link in [str(child.attrs[name]) for child in children for name in ["href", "src"] if name in child.attrs]:
+        url = urlsplit(link)
+        if url.scheme:
+            continue
+        target = (path.parent / unquote(url.path)).resolve() if url.path else path
+        if not target.exists() or (url.fragment and unquote(url.fragment) not in list_anchors(target)):
+            broken_links.append(link)
+    return broken_links
+
+
+def test_missing_files_and_headings_are_reported(tmp_path: Path) -> None:
+    (tmp_path / "target.md").write_text("# The `f` bound\n\n## Limits\n\n## Limits\n\n```sh\n# Comment\n```\n")
+    valid_links = ["target.md", "target.md#the-f-bound", "target.md#limits-1", "#source", "https://example.org/#a"]
+    broken_links = ["missing.md", "target.md#comment", "target.md#limits-2", "#limits"]
+    rows = "".join(f"| [text]({link}) |\n" for link in valid_links + broken_links)
+    (tmp_path / "source.md").write_text(f"# Source\n\n| Link |\n| --- |\n{rows}\n![image](missing.png)\n")
+    assert list_broken_links(tmp_path / "source.md") == [*broken_links, "missing.png"]
+
+
+def test_relative_links_resolve() -> None:
+    paths = [*ROOT.glob("*.md"), *(path for name in SOURCE_DIRECTORIES for path in (ROOT / name).rglob("*.md"))]
+    assert ROOT / "docs/design/consensus.md" in paths
+    assert [f"{path.relative_to(ROOT)}: {link}" for path in paths for link in list_broken_links(path)] == []
