@@ -1,6 +1,7 @@
-"""Checks the links of all Markdown files."""
+"""Checks the links of all Markdown files, and that the configuration reference lists every setting."""
 
 import re
+import tomllib
 from collections import Counter
 from functools import cache
 from itertools import pairwise
@@ -9,9 +10,11 @@ from urllib.parse import unquote, urlsplit
 
 from markdown_it import MarkdownIt
 from markdown_it.token import Token
-from running_cluster import ROOT
+from running_cluster import ROOT, run_command, try_command
 
 SOURCE_DIRECTORIES = ["benchmarks", "configs", "crates", "docs", "journal", "packaging", "scenarios", "scripts"]
+# Only `shapeshift import` writes these.
+GENERATED_SECTIONS = {"imported_digests", "imported_model"}
 
 
 @cache
@@ -58,3 +61,23 @@ def test_relative_links_resolve() -> None:
     paths = [*ROOT.glob("*.md"), *(path for name in SOURCE_DIRECTORIES for path in (ROOT / name).rglob("*.md"))]
     assert ROOT / "docs/design/consensus.md" in paths
     assert [f"{path.relative_to(ROOT)}: {link}" for path in paths for link in list_broken_links(path)] == []
+
+
+def list_accepted_keys(config_path: Path, header: str) -> set[str]:
+    """Returns the keys that the error for an unknown key under the TOML table `header` lists."""
+    config_path.write_text(f"{header}\nunknown = 1\n")
+    message = try_command("estimate", "--config", config_path).stderr
+    return set(re.findall(r"`(\w+)`", message.split("unknown field `unknown`, expected")[1]))
+
+
+def test_configuration_reference_lists_every_setting(tmp_path: Path) -> None:
+    tokens = parse_markdown(ROOT / "docs/reference/configuration.md")
+    [text] = [token.content for token in tokens if token.info == "toml"]
+    config_path = tmp_path / "run.toml"
+    config_path.write_text(text)
+    run_command("estimate", "--config", config_path)
+
+    sections = tomllib.loads(re.sub(r"^# ", "", text, flags=re.MULTILINE))
+    assert set(sections) == list_accepted_keys(config_path, "") - GENERATED_SECTIONS
+    for name, settings in sections.items():
+        assert set(settings) == list_accepted_keys(config_path, f"[{name}]"), name

@@ -197,6 +197,14 @@ pub mod tests {
     }
 
     #[test]
+    fn explicit_default_values_equal_omitted_ones() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = "model = { qk_norm = false, token_shift_count = 0 }\nplacement.allow_stage_requests = false";
+        std::fs::write(&file, text).unwrap();
+        assert_eq!(create_options(file.path()).build_config().unwrap(), RunOptions::default().build_config().unwrap());
+    }
+
+    #[test]
     fn defaults_follow_the_length_of_a_new_run_only() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let build_config = |settings: &str| {

@@ -73,13 +73,17 @@ fn replace_settings(config: &RunConfig, selection: &Value, source: &Value) -> an
 }
 
 fn copy_selected_values(selection: &Value, source: &Value, target: &mut Value) {
-    match selection {
-        Value::Object(fields) if target.is_object() => {
+    match (selection, target) {
+        (Value::Object(fields), Value::Object(target_fields)) => {
             for (key, field) in fields {
-                copy_selected_values(field, &source[key], &mut target[key]);
+                match source.get(key) {
+                    Some(value) => copy_selected_values(field, value, target_fields.entry(key).or_insert(Value::Null)),
+                    // A serialized configuration omits some parameters that have their default value.
+                    None => _ = target_fields.remove(key),
+                }
             }
         }
-        _ => target.clone_from(source),
+        (_, target) => target.clone_from(source),
     }
 }
 
