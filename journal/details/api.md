@@ -2,32 +2,15 @@
 
 The exact rules and measurements behind the [API reference](../../docs/reference/api.md), as of 0.5.0. Measurements are of earlier builds.
 
-| Endpoint | Purpose |
-| --- | --- |
-| `POST /v1/completions` | Continues `prompt`: a string, an array of token IDs, or an array of either. |
-| `POST /v1/chat/completions` | Answers `messages`: roles `system`, `developer`, `user`, `assistant` and `tool`, text only. |
-| `GET /v1/models`, `/v1/models/NAME` | `shapeshift`, which follows training, and the [published models](serving.md#published-models), each with its `context_length`. |
-| `GET /v1/balance` | The account's `balance`, `reserved_amount`, `charged_amount`, `used_tokens`, `cached_tokens`, `token_quota` and `max_top_logprobs`, from the current ledger. It includes the gateway's finished answers. A 503 after 10 s without a commit of the gateway. |
-| `GET /health` | 200 if this gateway has a ready replica of every stage, else a 503 with the reason. It needs no key. |
+`/v1/balance` includes the gateway's finished answers, and gives a 503 after 10 s without a commit of the gateway. `/health` needs no key.
 
 ## Parameters
 
-| Parameter | Default | Values |
-| --- | --- | --- |
-| `model` | `shapeshift` | A name in `/v1/models`. Until the run has published a model, any name selects the default. |
-| `max_tokens`, `max_completion_tokens` | 16; for a chat, the rest of the context | With the prompt, at most the model's `context_length`. |
-| `temperature` | 1 | 0 to 2. Zero is greedy. |
-| `top_p` | 1 | 0 to 1. It applies after `top_k`. |
-| `top_k` | off | Samples among this many most probable tokens. 0 and -1 turn it off. |
-| `frequency_penalty`, `presence_penalty` | 0 | -2 to 2, subtracted from the logits of the answer's earlier tokens: for each occurrence, and once. |
-| `n` | 1 | Choices for each prompt, with consecutive seeds; at most 128 in a request. |
-| `echo` | false | A completion starts with its prompt, and `logprobs` covers it. A string is repeated verbatim; token IDs are decoded with their special tokens. The last stage then sees the prompt. |
-| `seed` | random | A 64-bit integer. The same prompt, parameters, step and epoch give the same answer. |
-| `stop` | none | A string, or up to 16, of at most 256 bytes each. The answer excludes it. It may contain special tokens, although an answer's text omits them. |
-| `stream` | false | Server-sent events, one for each token. |
-| `stream_options.include_usage` | false | Adds a last chunk with `usage`. |
-| `logprobs` | off | `true` for a chat, with `top_logprobs` of 0 to 20; that number for a completion. Values are the model's, before temperature, `top_k` and penalties. |
-| `tools`, `tool_choice`, `parallel_tool_calls`, `response_format` | none | See [Tools and JSON](#tools-and-json). |
+- The `n` choices of a prompt have consecutive seeds. `seed` is a 64-bit integer.
+- The penalties are subtracted from the logits: `frequency_penalty` for each occurrence, and `presence_penalty` once.
+- With `echo`, a string is repeated verbatim, and token IDs are decoded with their special tokens. The last stage then sees the prompt.
+- An answer excludes its `stop` string, which may contain special tokens although an answer's text omits them.
+- A stream has one event for each token.
 
 Top log-probabilities make distillation cheaper, so an account needs `propose top-logprobs NAME --limit N`. The account of
 `local` has it. Without it they get a 403, except that a completion's `logprobs: 1` without `echo` reports only the chosen
@@ -127,19 +110,10 @@ The body is `{"error": {"message", "type", "param", "code"}}`. The `message` is 
 for a stream, and is free. An error that a retry cannot fix has the header `x-should-retry: false`. A gateway refuses
 a key or a balance only after it has caught up with the ledger, so a new key or deposit works everywhere at once.
 
-| Status | `code` | Cause |
-| --- | --- | --- |
-| 400 | `invalid_json`, `invalid_value`, `missing_required_parameter`, `unsupported_parameter`, `context_length_exceeded` | The request. `param` names the parameter. |
-| 400 | `invalid_request` | The choices exceed an account's share of the gateway even when it is idle. |
-| 401 | `invalid_api_key` | The key is missing, unknown or revoked. For the last two, a 503 replaces it if the ledger cannot be synchronized within 10 s. |
-| 403 | `permission_denied` | More top log-probabilities than the account is granted. |
-| 404 | `model_not_found` | `model` is not in `/v1/models`. |
-| 408 | `request_timeout` | The body took longer than 30 s. |
-| 409 | `idempotency_conflict` | The `Idempotency-Key` belongs to another request, or has had answers from eight steps. |
-| 413 | `request_too_large` | The body exceeds 512 KiB. |
-| 429 | `rate_limit_exceeded` | The account has too many requests in progress and in the [queue](serving.md#limits), they held the funds that this one needs for 30 s, or it has caused too much [unpaid work](serving.md#unpaid-work). Has `Retry-After`. |
-| 429 | `insufficient_quota` | The balance or quota does not cover the prompts and `max_tokens`, or 256 tokens if that is less, of all choices. |
-| 503 | `service_unavailable` | Overload, a missing stage, or no [progress](serving.md) within `serving.progress_timeout` (30 s) plus at most 1 s. Has `Retry-After`. |
+A 401 for an unknown or revoked key becomes a 503 if the ledger cannot be synchronized within 10 s. `insufficient_quota` means that the
+funds do not cover the prompts and `max_tokens`, or 256 tokens if that is less, of all choices. `rate_limit_exceeded` also follows if
+the account's other requests hold the funds for 30 s, or after too much [unpaid work](serving.md#unpaid-work). A 503 for lack of progress
+comes within `serving.progress_timeout` plus 1 s.
 
 A gateway holds at most 4,096 connections, and 2,048 from one IP address. If the hard `RLIMIT_NOFILE` is below 5,376, it
 lowers both and logs a warning, so that the rest of the node keeps 1,024 descriptors, or half of a limit below 2,048. It closes a connection that is idle, or

@@ -4,14 +4,8 @@ The exact rules and measurements behind the [configuration](../../docs/reference
 
 ## Defaults by length
 
-A new run from random weights derives these defaults from `steps` and stores them in its genesis. Between the columns,
-they are linear in the logarithm of `steps`. Resuming or extending a run changes none of them.
-
-| Setting | Up to 100 steps | From 1,000 steps |
-| --- | --- | --- |
-| `muon_learning_rate`, `muon_momentum` | 0.06, 0.8 | 0.03, 0.92 |
-| `embedding_learning_rate`, `head_learning_rate` | 0.15, 3 | 0.05, 1 |
-| `warmup_fraction`, `decay_fraction` | 0.02, 0.2 | 0.05, 0.8 |
+A new run from random weights derives these defaults from `steps` and stores them in its genesis. Between 100 and 1,000 steps,
+the rates and fractions are linear in the logarithm of `steps`. Resuming or extending a run changes none of them.
 
 From 1,000 steps and 8 stages, `overlap_steps` is on. Where latency is the bottleneck, the steps a second grow with the steps
 in flight. So does the loss, by less in a longer run, and `max_steps_in_flight` aims to keep that within 2%
@@ -39,23 +33,9 @@ Set it if links or processors limit the step, and compare `estimate` with and wi
 
 ## `local` and `reference`
 
-| Option | Meaning |
-| --- | --- |
-| `--data-dir DIR` | All state of `local`, by default `shapeshift-data`. It must be empty, missing or a local cluster's. `reference` keeps only temporary shards there. |
-| `--config FILE` | The run's settings. |
-| `--corpus PATH`, `--validation-corpus PATH` | See [data.md](data.md). The defaults are a built-in sample and blocks held out from the corpus. |
-| `--stages N`, `--replicas N` | Stage 0 gets at least three replicas, because they are the ledger's voters. |
-| `--steps N`, `--batch-tokens N`, `--rotation-interval D` | Override the configuration file. |
-| `--seed N` | Fixes initial weights and data order, never transforms or keys. |
-| `--report FILE` | Writes the report below at the end of training. |
-| `--link RATE,RTT` | Uniform emulated links, such as `100mbit,80ms`. `reference` ignores it. |
-| `--scenario FILE` | `local` only. See [scenarios.md](scenarios.md). |
-| `--time-limit D` | `local` only. Ends training after this much training time. A run without `--steps`, `--config`, `--scenario` and `--corpus` has 2,000 steps and a limit of 95 s, which spans three rotations; others have no limit. |
-| `--http ADDR` | `local` only. Node 0 serves the [API](api.md) and the [dashboard](monitoring.md), and `DIR/api-key` holds a key. |
-| `--draft-model MODEL` | `local` only. Node 0 drafts from this [small model](serving.md#draft-models). |
-| `--tensorboard DIR` | `local` only. Node 0 writes [TensorBoard](monitoring.md#tensorboard) event files there. |
-| `--import MODEL`, `--context-length N` | Starts from a Hugging Face model, with other defaults for steps and learning rates. See [serving.md](serving.md#imported-models). |
-| `--keep-running` | `local` only. Stays up after the last step, rotating and serving, until SIGINT or SIGTERM. |
+`--data-dir` must be empty, missing or a local cluster's, and `reference` keeps only temporary shards there. Stage 0 gets at least three
+replicas, because they are the ledger's voters. `--seed` never fixes transforms or keys. `reference` ignores `--link`. The default run
+has 2,000 steps and a limit of 95 s, which spans three rotations. `--http`, `--draft-model` and `--tensorboard` apply to node 0.
 
 On a terminal both commands show a progress bar. Otherwise they print one line for each saved step:
 
@@ -93,18 +73,8 @@ appears in `nodes.json` and ends with `local`.
 
 ### The report
 
-| Field | Meaning |
-| --- | --- |
-| `saved_step`, `saved_tokens` | The run's totals. |
-| `training_seconds` | From the first step's start to the last save, with all stalls, summed over sessions. |
-| `saved_tokens_per_second` | `saved_tokens / training_seconds`. |
-| `validation_loss` | Nats per token on up to 65,536 validation tokens; the same tokens in both commands. |
-| `loss_curve` | The training loss of steps 1, 2, and so on. |
-| `rotation_count` | Committed rotations. |
-| `save_interval_seconds` | `p50`, `p99` and `max` of the time between saved steps. |
-| `uplink_bytes_per_saved_token` | Bytes that all nodes together sent in this session, with packet headers and retransmissions, per token saved in it. |
-| `rejected_message_count` | Messages that nodes refused in this session. |
-| `peak_node_memory_bytes` | The largest resident set of any node. |
+`training_seconds` is summed over sessions. `validation_loss` covers up to 65,536 tokens, the same in both commands.
+`uplink_bytes_per_saved_token` includes retransmissions; it and `rejected_message_count` cover only the present session.
 
 `local` adds `node_count`, `resumed_from_step`, `startup_seconds`, `max_connection_count` and
 `max_control_uplink_bytes_per_second` (both for the busiest node), `departure_count`, and `faults`, which gives each

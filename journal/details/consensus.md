@@ -77,3 +77,4 @@ of one generation halt a node. A node that the new ledger does not name exits wi
 
 - A first voter without files waits 6 s before it helps to form a run, so that an existing run can reach it.
 - Every validator holds the ledger twice, and every node receives `q` signatures with each batch of entries.
+- 80 validators have run only on one overloaded machine, where one short `dorado` run was 22% slower than with Raft.

@@ -2,17 +2,9 @@
 
 The exact rules and measurements behind the [data reference](../../docs/reference/data.md), as of 0.5.0. Measurements are of earlier builds.
 
-| Option | Meaning |
-| --- | --- |
-| `--corpus PATH` | A training file or directory, not a pipe. Repeatable. Default: the built-in sample. |
-| `--validation-corpus PATH` | The same for validation. Default: a part held out from the corpus. |
-| `--tokenizer PATH` | A Hugging Face `tokenizer.json` or its directory, or a dataset, whose tokenizer is taken unchanged. Default: byte tokens, vocabulary 256. |
-| `--chat-template FILE` | A Jinja template of up to 32 KiB, instead of the tokenizer's. The stop tokens stay. |
-| `--text-field NAME` | The JSON field or Parquet column that holds each document. Default: `text`. |
-| `--format FORMAT` | `text`, `jsonl` or `parquet`, for every file. Default: from each file's name and first lines. |
-| `--keep-blank-lines`, `--drop-blank-lines` | Whether text files keep their blank lines, such as paragraph breaks. Default: kept. |
-| `--output DIR` | Where the dataset is written. It must be outside the corpus. A different dataset, `manifest.json` or `tokenizer.json` there is never replaced; the same dataset is repaired, also if an earlier release prepared it. |
-| `--json` | Prints the token counts, vocabulary size and digest as JSON. |
+`--corpus` cannot be a pipe. `--chat-template` may have 32 KiB, and leaves the stop tokens unchanged. `--output` must be outside the corpus.
+A different dataset, `manifest.json` or `tokenizer.json` there is never replaced, and the same dataset is repaired, also if an earlier
+release prepared it.
 
 What was read and skipped is printed to standard error:
 

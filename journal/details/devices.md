@@ -41,6 +41,8 @@ route crosses. Only square matrix tiles are used, so Intel Arc trains in f32.
 Kernels go to a compute queue, in submissions of about 0.27 TFLOP in f32 or 0.55 in 16 bits, so that no watchdog resets
 the GPU.
 
+Attention spills registers on RDNA 3, and AMDVLK reports matrix units that a card lacks.
+
 ### GPU memory
 
 [`shapeshift estimate`](../../docs/guide/founder.md#plan-the-run) prints what a stage needs, and a node joins only stages that fit its card's free memory.

@@ -2,11 +2,8 @@
 
 The setups and complete tables behind the [performance figures](../../docs/reference/performance.md), as of 0.5.0. Measurements are of earlier builds.
 
-The score is **saved tokens per second**, stalls included, with default settings, a rotation every 30 s and every step
-durable. It counts only if the validation loss is within 2% of the synchronous, uncompressed `shapeshift reference` with
-the same seed. The corpus is Debian's `dict-gcide` as bytes. Links are 100 Mbit/s with an 80 ms round trip unless stated.
-Each figure is one run unless several are listed. The [journal](../benchmark-runs.md) has the goals, the misses
-and earlier runs.
+The [benchmark runs](../benchmark-runs.md) have the goals, the misses and earlier runs. Each figure is one run with default settings,
+unless several are listed.
 
 | Benchmark | Stages x replicas | Model | Batch tokens |
 | --- | --- | --- | --- |
@@ -27,8 +24,6 @@ python3 benchmarks/roofline.py CLUSTER_DIRECTORY --batch-tokens 32768 --microbat
 figures for passes, inference, the transport and recovery.
 
 ## On separate machines
-
-The valid scores are **20,058** for `peer` (1,000 steps, +1.1%) and **39,098** for `dorado` (100 steps, +0.1%), both of earlier builds.
 
 `scripts/machines/` founds a run and starts its nodes. Each rate covers the first steps of a run of 8,000, which keeps six
 steps in flight, and includes filling the pipeline. Each VM had two AMD EPYC vCPUs, which also ran a user-space tunnel
