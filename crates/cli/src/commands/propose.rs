@@ -205,11 +205,12 @@ enum Action {
         #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
         stages: Vec<usize>,
     },
-    /// Create or change a member's account for metered inference.
+    /// Create or change a customer's account for metered inference.
     Account(AccountOptions),
     /// Let an account request top log-probabilities. Evaluation needs them, but they make distillation cheaper.
     TopLogprobs {
         /// The account's name.
+        #[arg(value_name = "ACCOUNT")]
         member: String,
         /// The most alternatives a token. 0 ends the grant.
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_TOP_COUNT)))]
@@ -221,9 +222,10 @@ enum Action {
         #[arg(value_name = "PUBLIC_KEY=AMOUNT", required = true, value_parser = parse_payout)]
         payouts: Vec<(PublicKey, u64)>,
     },
-    /// Subtract a mistaken or refunded deposit from a member's balance.
+    /// Subtract a mistaken or refunded deposit from an account's balance.
     ReverseDeposit {
         /// The account's name.
+        #[arg(value_name = "ACCOUNT")]
         member: String,
         /// At most the part of the balance that no request has reserved.
         #[arg(value_parser = clap::value_parser!(u64).range(1..))]
@@ -267,6 +269,7 @@ enum Action {
 #[derive(clap::Args)]
 struct AccountOptions {
     /// The account's name, which only founders can read. A new name needs --api-key-file, without --revoke-keys.
+    #[arg(value_name = "ACCOUNT")]
     member: String,
     /// Add the API key in FILE. If FILE does not exist, a new key is written to it. The proposal holds only its hash.
     #[arg(long, value_name = "FILE")]
@@ -275,13 +278,13 @@ struct AccountOptions {
     /// account but the first needs it.
     #[arg(long, requires = "api_key_file", conflicts_with = "revoke_keys")]
     create: bool,
-    /// Revoke the member's existing API keys.
+    /// Revoke the account's existing API keys.
     #[arg(long)]
     revoke_keys: bool,
     /// Add this amount to the balance.
     #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
     deposit: u64,
-    /// Limit the member's total of prompt and generated tokens, past use included.
+    /// Limit the account's total of prompt and generated tokens, past use included.
     #[arg(long, value_name = "TOKENS")]
     quota: Option<u64>,
     /// Remove that limit.
