@@ -16,20 +16,8 @@ from machines import TIMEOUT_SECONDS, Guide, Machine
 from namespaces import create_internet
 from object_store import READER_KEY_ID, READER_SECRET, start_object_store
 
-CAPITALS = {"Peru": "Lima", "Norway": "Oslo", "Italy": "Rome", "Egypt": "Cairo"}
 GATEWAY = "voter-1"
 CRASHING_NODES = ["volunteer-1", "voter-2", "volunteer-2", "volunteer-3", "voter-3", "volunteer-4", "volunteer-5"]
-
-
-def write_corpora(directory: Path) -> None:
-    facts = list(CAPITALS.items()) * 300
-    (directory / "web.txt").write_text("".join(f"The capital of {country} is {city}.\n" for country, city in facts))
-    (directory / "code.txt").write_text("".join(f'capitals["{country}"] = "{city}"\n' for country, city in facts))
-    conversations = [
-        [{"role": "user", "content": f"Capital of {country}?"}, {"role": "assistant", "content": f"{city}."}]
-        for country, city in facts
-    ]
-    (directory / "chat.jsonl").write_text("\n".join(json.dumps({"messages": turns}) for turns in conversations))
 
 
 def kill_process(pid: int) -> None:
@@ -91,7 +79,6 @@ class Churn:
 def test_walkthrough_ends_with_a_chat_model_under_churn(tmp_path: Path) -> None:
     with ExitStack() as exit_stack:
         machine = Machine(create_internet(exit_stack), tmp_path / "home")
-        write_corpora(machine.home_directory)
         start_object_store(machine, "127.0.0.1")
         prelude = f"set -e; exec > output.txt; S3_KEY_ID={READER_KEY_ID} S3_SECRET={READER_SECRET}\n"
         epilogue = "\necho $good_step > good-step.txt"
