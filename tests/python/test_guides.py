@@ -236,8 +236,8 @@ def test_local_cluster_follows_the_tutorial(tmp_path: Path) -> None:
 
 
 def read_rust_sources(pattern: str) -> str:
-    """Return the concatenated files that match `pattern`, with continued string literals joined."""
-    return re.sub(r"\\\n\s*", "", "".join(path.read_text() for path in ROOT.glob(pattern)))
+    """Return the concatenated files that match `pattern`, without comment lines and with continued string literals joined."""
+    return re.sub(r"\\\n\s*|(?m:^ *//.*)", "", "".join(path.read_text() for path in ROOT.glob(pattern)))
 
 
 def test_troubleshooting_quotes_existing_messages() -> None:
