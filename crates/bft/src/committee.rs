@@ -38,9 +38,11 @@ impl Committee {
     }
 
     /// Uses `q = min(sum of save quorums, floor(2n / 3) + 1)`, so that a save quorum of each stage can commit.
+    /// The majority of a single stage may tolerate no old disk, so `q` is at least `(n + 2) / 2`, which gives `f >= 1`.
     pub fn from_stages(stages: &[Stage]) -> Result<Self, Error> {
         let validators: Vec<_> = stages.iter().flat_map(|stage| &stage.validators).copied().collect();
-        let quorum = stages.iter().map(|stage| stage.save_quorum).sum::<usize>().min(2 * validators.len() / 3 + 1);
+        let save_quorum_sum = stages.iter().map(|stage| stage.save_quorum).sum::<usize>();
+        let quorum = save_quorum_sum.max((validators.len() + 2).div_ceil(2)).min(2 * validators.len() / 3 + 1);
         Self::new(validators, quorum)
     }
 

@@ -4,19 +4,11 @@ use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_byzantine_memb
 
 /// The seeds of the two `known_issue_` tests, which show open bugs (`journal/bugs/failing-seeds-after-switch.md`).
 const SLOW_RECOVERY_SEED: u64 = 1172;
-const FORMATION_FORK_SEED: u64 = 58;
 
 #[test]
 #[should_panic(expected = "were not reached")]
 fn known_issue_recovery_from_sole_survivors_ends_in_time() {
     let (_, failures) = simulate_seeds(SLOW_RECOVERY_SEED..SLOW_RECOVERY_SEED + 1, Options::default());
-    assert_eq!(failures, []);
-}
-
-#[test]
-#[should_panic(expected = "has another entry")]
-fn known_issue_one_old_disk_does_not_fork_a_forming_run() {
-    let (_, failures) = simulate_byzantine_member(FORMATION_FORK_SEED..FORMATION_FORK_SEED + 1, Options::default());
     assert_eq!(failures, []);
 }
 
@@ -73,8 +65,7 @@ fn keep_every_promise_with_interleaved_shares() {
 
 #[test]
 fn keep_every_promise_with_a_byzantine_member() {
-    let (totals, mut failures) = simulate_byzantine_member(0..200, Options::default());
-    failures.retain(|(seed, _)| *seed != FORMATION_FORK_SEED);
+    let (totals, failures) = simulate_byzantine_member(0..200, Options::default());
     assert_eq!(failures, [], "replay with the example `simulate --byzantine-member --trace --first-seed N`");
     assert!(totals.invalid_message_count > 10_000, "too few forgeries were sent: {totals:?}");
 }

@@ -325,7 +325,8 @@ impl Applicant {
             }
             Progress::Unanswered => "joining: waiting for a voter to answer".to_owned(),
             Progress::Queued { position: None } => {
-                "joining: waiting for a majority of stage 0 to record the invitation".to_owned()
+                "joining: waiting for the validators to record the invitation; a voter's status names absent ones"
+                    .to_owned()
             }
             Progress::Queued { position: Some(position) } => {
                 format!(

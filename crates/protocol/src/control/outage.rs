@@ -36,8 +36,12 @@ pub(crate) fn describe_outage(status: &mut Status, ledger: &Ledger, duration: Du
     ));
 }
 
-/// Names the stages that lack a majority because of `silent_validators`, which the ledger cannot record without a quorum.
+/// Names `silent_validators` and the stages that they leave without a majority, which the ledger cannot record without a quorum.
 pub(crate) fn describe_silent_stages(status: &mut Status, ledger: &Ledger, silent_validators: &[MemberId]) {
+    if !silent_validators.is_empty() {
+        let keys = Vec::from_iter(silent_validators.iter().map(|id| ledger.members[id].public_key.to_string()));
+        status.wait_reasons.push(format!("these validators do not answer this one: {}", keys.join(", ")));
+    }
     for stage_index in 0..ledger.get_stage_count() {
         let (replicas, quorum_size) = (ledger.get_quorum_replicas(stage_index), ledger.get_quorum_size(stage_index));
         let replica_count = replicas.clone().count();

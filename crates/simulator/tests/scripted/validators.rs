@@ -152,7 +152,10 @@ fn first_members_wait_for_an_absent_one_of_three_first_voters() {
     cluster.stop_node(2);
     let joiners = [(); 6].map(|()| cluster.invite_node(true));
     let absent_key = cluster.nodes[2].identity.to_string();
-    cluster.wait_until(|cluster| cluster.get_status(joiners[0]).wait_reasons.concat().contains(&absent_key));
+    let reports =
+        |cluster: &TestCluster, index, text: &str| cluster.get_status(index).wait_reasons.concat().contains(text);
+    cluster.wait_until(|cluster| (0..2).all(|index| reports(cluster, index, &absent_key)));
+    assert!(joiners.iter().all(|index| reports(&cluster, *index, "a voter's status names absent ones")));
     cluster.restart_node(2);
     cluster.wait_until(|cluster| joiners.iter().all(|index| cluster.is_serving(*index)));
 }

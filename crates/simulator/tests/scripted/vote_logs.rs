@@ -10,7 +10,7 @@ use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::{Input, Message};
-use shapeshift_simulator::scripted::TestCluster;
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::recovery::{create_paused_cluster, submit_recovery};
 
@@ -60,6 +60,34 @@ fn restarted_validators_commit_the_entry_that_only_a_stopped_one_has_reported() 
         cluster.wait_until(|cluster| others.iter().all(|index| cluster.get_status(*index).is_registered));
         assert_eq!(is_extended(&cluster, others[0]), keeps_votes);
     }
+}
+
+#[test]
+fn one_old_disk_does_not_fork_a_forming_run() {
+    let mut cluster = TestCluster::start(create_config(2, 3));
+    cluster.wait_until(|cluster| (0..3).all(|index| cluster.is_serving(index)));
+    let committer = cluster.leader.unwrap();
+    let [restored, absent] = [1, 2].map(|offset| (committer + offset) % 3);
+    let propose_steps = |cluster: &mut TestCluster, index, total_steps| {
+        let proposal = cluster.run.create_proposal(FounderAction::Extend { total_steps }, 2);
+        cluster.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
+        cluster.run_for(Duration::from_secs(20));
+        cluster.get_status(index).total_steps == total_steps
+    };
+    cluster.stop_node(absent);
+    let old_disk = cluster.read_disk(restored);
+    let is_first_committed = propose_steps(&mut cluster, committer, EXTENDED_STEP_COUNT + 1);
+
+    [committer, restored].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.edit_disk(restored, |disk| *disk = old_disk);
+    [restored, absent].into_iter().for_each(|index| cluster.restart_node(index));
+    // After the first extension, the ledger refuses this smaller one.
+    let is_second_committed = propose_steps(&mut cluster, absent, EXTENDED_STEP_COUNT);
+    assert!(!(is_first_committed && is_second_committed), "both sides have committed an entry");
+
+    cluster.restart_node(committer);
+    cluster.complete_formation();
+    cluster.wait_for_steps(2);
 }
 
 #[test]
