@@ -11,6 +11,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [Benchmark runs, goals and misses](benchmark-runs.md)
 - [Runs on separate machines](separate-machines.md)
+- [Power losses under Tendermint](power-losses.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
 - [Headroom at 2,048 nodes](headroom.md)
 - [Where a step's time goes](step-latency.md)
