@@ -12,6 +12,7 @@ from tokenizers import ByteLevelBPETokenizer
 MAX_FILE_BYTES = 200_000
 VALIDATION_FILE_COUNT = 300
 TOKENIZER_FILE_COUNT = 1000
+EOS_TOKEN = "<|endoftext|>"
 
 
 def read_sources(archive_path: Path) -> list[str]:
@@ -43,7 +44,10 @@ def main() -> None:
         lines = (json.dumps({"text": text}) + "\n" for text in texts)
         (arguments.output_directory / f"{name}.jsonl").write_text("".join(lines))
     tokenizer = ByteLevelBPETokenizer()
-    tokenizer.train_from_iterator(training[:TOKENIZER_FILE_COUNT], arguments.vocabulary_size, show_progress=False)
+    tokenizer.train_from_iterator(
+        training[:TOKENIZER_FILE_COUNT], arguments.vocabulary_size, show_progress=False, special_tokens=[EOS_TOKEN]
+    )
+    (arguments.output_directory / "tokenizer_config.json").write_text(json.dumps({"eos_token": EOS_TOKEN}))
     tokenizer.save(str(arguments.output_directory / "tokenizer.json"))
 
 

@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shapeshift_data::{
-    CorpusSummary, DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, SkipReason, is_prepared_from,
-    prepare_dataset_with_progress,
+    CorpusSummary, DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, SkipReason, Tokenizer,
+    is_prepared_from, prepare_dataset_with_progress,
 };
 use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::ledger::serving::ServingConfig;
+
+use crate::run_config::RunOptions;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
 const VALIDATION_TOKEN_COUNT: usize = 1 << 16;
@@ -128,15 +130,35 @@ impl CorpusOptions {
         }
     }
 
-    /// Prepares and opens the dataset, and widens the model's vocabulary to the tokenizer's.
-    pub fn prepare_for_run(&self, config: &mut RunConfig, output_directory: &Path) -> anyhow::Result<Dataset> {
+    /// Prepares and opens the dataset, and fits the model's vocabulary and document separator to the tokenizer.
+    pub fn prepare_for_run(
+        &self,
+        run: &RunOptions,
+        config: &mut RunConfig,
+        output_directory: &Path,
+    ) -> anyhow::Result<Dataset> {
         shapeshift_node::create_private_directory(output_directory)?;
         let manifest = self.prepare_dataset(output_directory)?;
         fit_config_to_dataset(config, &manifest, &self.describe_paths())?;
         if self.corpus.is_empty() && !config.imported_digests.is_empty() && config.training.steps > 0 {
             eprintln!("warning: without --corpus, the imported model is fine-tuned on the built-in sample");
         }
-        Ok(Dataset::open(output_directory)?)
+        let dataset = Dataset::open(output_directory)?;
+        run.resolve_document_separator(config, &dataset.get_tokenizer())?;
+        warn_of_split_conversations(config, &manifest, output_directory);
+        Ok(dataset)
+    }
+}
+
+/// Warns if the dataset in `directory` has conversations whose messages `model.document_separator` hides from each other.
+pub fn warn_of_split_conversations(config: &RunConfig, manifest: &DatasetManifest, directory: &Path) {
+    if let Some(separator) = config.model.document_separator.filter(|_| manifest.has_conversations())
+        && Tokenizer::load_from_dataset(directory, manifest).is_ok_and(|it| it.splits_conversations(separator))
+    {
+        eprintln!(
+            "warning: the chat template writes model.document_separator = {separator} between messages, so a reply is \
+             trained without the messages before that token; use another --chat-template"
+        );
     }
 }
 

@@ -7,6 +7,7 @@ mod block_hashes;
 mod chat;
 mod conversation;
 mod dataset;
+mod document_separator;
 mod encoder;
 mod error;
 mod file_store;

@@ -205,7 +205,8 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
             "--config has imported_digests, but `local` takes a model from --import"
         );
     }
-    let dataset = options.get_corpus(directory).prepare_for_run(&mut config, &directory.get_dataset_path())?;
+    let dataset =
+        options.get_corpus(directory).prepare_for_run(&options.run, &mut config, &directory.get_dataset_path())?;
     check_dataset_tokenizer(&config, &dataset.get_tokenizer(), None)?;
     if options.trained_model.is_none() {
         options.run.derive_defaults(&mut config)?;

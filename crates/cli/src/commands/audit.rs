@@ -115,7 +115,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let dataset_path = directory.join("dataset");
     let _ = std::fs::remove_dir_all(&dataset_path);
-    let dataset = arguments.corpus.prepare_for_run(&mut config, &dataset_path)?;
+    let dataset = arguments.corpus.prepare_for_run(&arguments.run, &mut config, &dataset_path)?;
     let dataset_digest = dataset.get_manifest().context("the dataset has no manifest")?.get_digest();
     let benchmark = Benchmark::new(config.clone(), dataset, arguments.seed)?;
     let cache = ModelCache::new(&directory, &config, (dataset_digest, arguments.seed));

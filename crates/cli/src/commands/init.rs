@@ -9,7 +9,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
 
 use crate::address::parse_relay_url;
-use crate::corpus::{fit_config_to_dataset, print_dataset_use};
+use crate::corpus::{fit_config_to_dataset, print_dataset_use, warn_of_split_conversations};
 use crate::founder::{create_genesis, parse_contact};
 use crate::import::check_dataset_tokenizer;
 use crate::run_config::RunOptions;
@@ -49,9 +49,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // An unset value means stage 1 in stored runs, so the genesis states the default explicitly.
     config.placement.unguarded_stages.get_or_insert_default();
     fit_config_to_dataset(&mut config, &manifest, "--dataset")?;
-    if !config.imported_digests.is_empty() {
+    if !config.imported_digests.is_empty() || config.model.document_separator.is_some() {
         let tokenizer = Tokenizer::load_from_dataset(&dataset, &manifest)?;
         check_dataset_tokenizer(&config, &tokenizer, run.config.as_deref().and_then(Path::parent))?;
+        run.resolve_document_separator(&mut config, &tokenizer)?;
+        warn_of_split_conversations(&config, &manifest, &dataset);
     }
     run.derive_defaults(&mut config)?;
     let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;

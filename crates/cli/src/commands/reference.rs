@@ -97,7 +97,7 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     }
     let tokenizer_path = Some(import_directory.join("tokenizer.json")).filter(|path| path.exists());
     let corpus = arguments.corpus.with_default_tokenizer(tokenizer_path);
-    let dataset = corpus.prepare_for_run(&mut config, dataset_directory.path())?;
+    let dataset = corpus.prepare_for_run(&arguments.run, &mut config, dataset_directory.path())?;
     check_dataset_tokenizer(&config, &dataset.get_tokenizer(), None)?;
     // A cluster's loss is judged against the exact run, which must not share the cluster's default rounding to int8.
     if !arguments.emulate_cluster && !arguments.run.has_setting("model", "training_precision")? {

@@ -11,7 +11,7 @@ use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
 use shapeshift_protocol::version::Digest;
 
-use crate::corpus::fit_config_to_dataset;
+use crate::corpus::{fit_config_to_dataset, warn_of_split_conversations};
 
 pub const CHAT_TEMPLATE_SETTING: &str = "serving.chat_template";
 /// The sum of a mixture's weights in the ledger.
@@ -67,6 +67,7 @@ pub fn install_mixture(
         );
         templates.extend((manifest.has_conversations() || template != first_template).then_some(template));
         fit_config_to_dataset(&mut genesis.config.clone(), &manifest, &name)?;
+        warn_of_split_conversations(&genesis.config, &manifest, directory);
         let digest = Digest(manifest.get_digest());
         if digest.0 != genesis.dataset_digest && !is_uploaded {
             new_datasets.push((manifest, directory, digest));

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use shapeshift_data::Tokenizer;
 use shapeshift_model::{BlockLayout, ModelConfig};
 use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::genesis::Genesis;
@@ -84,6 +85,18 @@ impl RunOptions {
     /// Like [`Self::derive_defaults`], for an imported model whose digests are not yet known.
     pub fn derive_import_defaults(&self, config: &mut RunConfig) -> anyhow::Result<()> {
         defaults::derive_defaults(config, self.load_settings()?, InitialWeights::Imported)
+    }
+
+    /// Takes `model.document_separator` from `tokenizer` if the file sets it to "auto".
+    pub fn resolve_document_separator(&self, config: &mut RunConfig, tokenizer: &Tokenizer) -> anyhow::Result<()> {
+        if self.load_settings()?.has_auto_separator {
+            config.model.document_separator = Some(tokenizer.find_document_separator().context(
+                "model.document_separator is \"auto\", but the tokenizer has no token that occurs only between \
+                 documents. Use a --tokenizer whose tokenizer_config.json names an eos_token that the chat template \
+                 does not write after a message. Or set a token's ID, or remove the setting to train without masks",
+            )?);
+        }
+        Ok(())
     }
 
     /// Returns whether a flag or the file sets `key` in the table `section`.
