@@ -117,7 +117,9 @@ fn run_overlapped_steps(device: &GpuDevice, config: StageConfig, step_count: usi
 
 #[test]
 fn every_stage_of_the_8b_model_fits_its_estimate_and_a_12_gigabyte_card() {
-    let settings: toml::Table = toml::from_str(include_str!("../../../../configs/dorado-8b.toml")).unwrap();
+    // `init` replaces the automatic document separator with a token's ID.
+    let text = include_str!("../../../../configs/dorado-8b.toml").replace(r#""auto""#, "0");
+    let settings: toml::Table = toml::from_str(&text).unwrap();
     let model: &ModelConfig = &settings["model"].clone().try_into().unwrap();
     let (optimizer, codec, containment) = (&Default::default(), &CodecConfig::UNCOMPRESSED, &Default::default());
     for stage_index in [0, 1, model.stage_count - 1] {

@@ -66,5 +66,7 @@ fn init_refuses_runs_that_cannot_train_and_accepts_eight_billion_parameters() {
     workspace.write_file("config.toml", &format!("{large_model}\n{deployment}"));
     workspace.run_successfully(&command);
     workspace.write_file("config.toml", include_str!("../../../../configs/dorado-8b.toml"));
-    workspace.run_successfully(&format!("{command} --output dorado-8b.json"));
+    crate::document_masks::write_documents(&workspace, false);
+    workspace.run_successfully("prepare --corpus documents.jsonl --tokenizer tokenizer.json --output documents");
+    workspace.run_successfully(&command.replace("--dataset dataset", "--dataset documents --output dorado-8b.json"));
 }

@@ -12,6 +12,7 @@ mod corrupt_files;
 mod devices;
 mod disks;
 mod doctor;
+mod document_masks;
 mod emulation;
 mod epoch_mismatch;
 mod estimate;
