@@ -102,7 +102,7 @@ has `served_step`, and `served_step_reason` if that is not the saved step.
 | A change of datasets or of the sequence length | A gateway scores the served version on the new data, or a checked checkpoint after a rollback to an unchecked one. No later version passes before that baseline exists |
 
 A rise that stays below the limit of a spike passes these checks. If restarts lose the served version before its baseline is
-measured, the first training losses on the new data are the baseline.
+measured, a checked checkpoint gives it. Only without one are the first training losses on the new data the baseline.
 
 ## Backups
 

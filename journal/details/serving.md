@@ -18,7 +18,7 @@ During training the coordinator scores `serving.validation_tokens` every `servin
 ## Published models
 
 - `--step` is a checkpoint's or the saved one. Publishing pins that checkpoint, so up to four can be published, under up to 16 names.
-  Publishing a name again moves it, and answers in progress finish. The context defaults to the checkpoint's sequence length.
+  Publishing a name again moves it once the new checkpoint is complete and has passed its check, and answers in progress finish. A failed check cancels the publication. The context defaults to the checkpoint's sequence length.
 - The checkpoint's interior computes between the bases of the saved epoch, so it rotates with the run. A checkpoint from before the run's
   first rotation lacks the private basis for that. It is refused, and so is a rollback to it while a model is published.
 - It answers once it has passed its [check](checkpoints.md#checked-versions), and stays through rollbacks. It uses the run's present chat template.

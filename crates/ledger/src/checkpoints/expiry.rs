@@ -54,7 +54,7 @@ impl Ledger {
             self.checkpoints.retained.remove(index);
         }
         self.settle_pins();
-        self.checkpoints.withdraw_lost_publications();
+        self.checkpoints.settle_publications();
         self.add_missing_replaced_checkpoint();
     }
 

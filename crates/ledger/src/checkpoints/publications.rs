@@ -3,9 +3,11 @@
 //! A published model is a checkpoint's interior between the boundary bases of the saved epoch, so every rotation
 //! covers it. That requires the checkpoint and the saved version to share their private basis.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, CheckpointKind, CheckpointRefusal, CheckpointState, MAX_PINNED_COUNT};
+use super::{Cancellation, Checkpoint, CheckpointKind, CheckpointRefusal, CheckpointState, MAX_PINNED_COUNT};
 use crate::admission::Proposal;
 use crate::serving::get_cache_bytes;
 use crate::version::Position;
@@ -43,7 +45,10 @@ pub struct UnknownModel {
 /// The published models by name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Publications {
-    by_name: std::collections::BTreeMap<String, Publication>,
+    by_name: BTreeMap<String, Publication>,
+    /// The publications whose checkpoints are incomplete or unchecked, with their proposals' IDs. Until then, a name
+    /// keeps the checkpoint with which it answers.
+    pending: BTreeMap<String, (Publication, [u8; 16])>,
     /// Until the first publication, every name selects the default model.
     checks_names: bool,
 }
@@ -103,6 +108,10 @@ impl Checkpoint {
     pub(super) fn get_basis_epoch(&self) -> Option<u64> {
         self.publishing.map(|terms| terms.basis_epoch)
     }
+
+    pub(super) fn can_answer(&self) -> bool {
+        self.is_complete && !self.is_unchecked
+    }
 }
 
 impl CheckpointState {
@@ -113,14 +122,29 @@ impl CheckpointState {
 
     /// Whether the checkpoint at `position` may answer new requests.
     pub fn is_served_publication(&self, position: Position) -> bool {
-        let is_ready = |checkpoint: &Checkpoint| checkpoint.is_complete && !checkpoint.is_unchecked;
-        self.list_published().any(|checkpoint| checkpoint.saved.position == position && is_ready(checkpoint))
+        self.list_published().any(|checkpoint| checkpoint.saved.position == position && checkpoint.can_answer())
     }
 
-    /// Withdraws the names of checkpoints that a stage has lost before they were complete.
-    pub(super) fn withdraw_lost_publications(&mut self) {
-        let is_retained = |position| self.retained.iter().any(|checkpoint| checkpoint.saved.position == position);
-        self.publications.by_name.retain(|_, publication| is_retained(publication.checkpoint));
+    /// Whether the checkpoint of `step`, which may not exist yet, has passed a check or still can.
+    fn is_checkable(&self, step: u64, checkpoint: Option<&Checkpoint>) -> bool {
+        checkpoint.is_some_and(|it| !it.is_unchecked)
+            || (!checkpoint.is_some_and(|it| it.is_abandoned) && self.can_pass_check(step))
+    }
+
+    /// Completes each pending publication whose checkpoint can answer, and cancels those whose checkpoints never will.
+    pub(super) fn settle_publications(&mut self) {
+        for (name, (publication, proposal_id)) in std::mem::take(&mut self.publications.pending) {
+            let step = publication.checkpoint.step;
+            let pinned = self.find_checkpoint(publication.checkpoint).filter(|it| it.kind == CheckpointKind::Pinned);
+            if pinned.is_some_and(Checkpoint::can_answer) {
+                self.publications.by_name.insert(name, publication);
+            } else if pinned.is_some() && self.is_checkable(step, pinned) {
+                self.publications.pending.insert(name, (publication, proposal_id));
+            } else {
+                self.publications.by_name.retain(|other_name, other| (other_name, *other) != (&name, publication));
+                self.cancelled_proposals.entry(proposal_id).or_insert(Cancellation::from_publication(step));
+            }
+        }
     }
 
     pub(super) fn check_unpublished(&self, position: Position) -> Result<(), PublicationRefusal> {
@@ -162,10 +186,9 @@ impl Ledger {
         self.checkpoints.basis_epoch.map(|basis_epoch| PublishingTerms { basis_epoch, sequence_length })
     }
 
-    /// Whether the model `name` is published, but its checkpoint is incomplete or unchecked.
+    /// Whether the checkpoint that was last published as `name` is incomplete or unchecked.
     pub(super) fn awaits_publication(&self, name: &str) -> bool {
-        let publication = self.checkpoints.publications.by_name.get(name);
-        publication.is_some_and(|publication| !self.checkpoints.is_served_publication(publication.checkpoint))
+        self.checkpoints.publications.pending.contains_key(name)
     }
 
     /// Pins a checkpoint and makes `name` select it. `context_length` defaults to the checkpoint's sequence length.
@@ -196,7 +219,7 @@ impl Ledger {
             checkpoint.map_or(self.get_served_position() != self.get_saved_position(), |it| it.is_unchecked);
         if let Some(rollback) = &state.rollback {
             return Err(PublicationRefusal::PendingRollback { step: rollback.position.step }.into());
-        } else if is_unchecked && (checkpoint.is_some_and(|it| it.is_abandoned) || !state.can_pass_check(step)) {
+        } else if is_unchecked && !state.is_checkable(step, checkpoint) {
             return Err(PublicationRefusal::Unchecked { step }.into());
         } else if checkpoint.is_none_or(|it| it.kind != CheckpointKind::Pinned) && pinned_count >= MAX_PINNED_COUNT {
             return Err(CheckpointRefusal::TooManyPins);
@@ -215,9 +238,14 @@ impl Ledger {
         if !is_complete {
             self.record_pin(position, proposal, was_periodic);
         }
-        let publications = &mut self.checkpoints.publications;
-        publications.by_name.insert(name.to_owned(), Publication { checkpoint: position, context_length });
-        publications.checks_names = true;
+        let (state, publication) = (&mut self.checkpoints, Publication { checkpoint: position, context_length });
+        // Requests for a name that does not answer yet wait for its checkpoint.
+        if !state.publications.by_name.get(name).is_some_and(|it| state.is_served_publication(it.checkpoint)) {
+            state.publications.by_name.insert(name.to_owned(), publication);
+        }
+        state.publications.pending.insert(name.to_owned(), (publication, proposal.terms.id));
+        state.publications.checks_names = true;
+        state.settle_publications();
         Ok(())
     }
 
@@ -244,6 +272,7 @@ impl Ledger {
 
     /// The checkpoint stays pinned, and answers in progress finish.
     pub(crate) fn unpublish_model(&mut self, name: &str) -> Result<(), CheckpointRefusal> {
+        self.checkpoints.publications.pending.remove(name);
         let publication = self.checkpoints.publications.by_name.remove(name);
         publication.map(drop).ok_or_else(|| PublicationRefusal::UnknownName(name.to_owned()).into())
     }

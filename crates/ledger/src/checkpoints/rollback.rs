@@ -44,16 +44,26 @@ pub struct Cancellation {
     replacement_step: Option<u64>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     is_pin: bool,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    is_publication: bool,
 }
 
 impl Cancellation {
     pub(super) fn from_pin(step: u64, lost_stage_index: Option<usize>) -> Self {
-        Self { step, lost_stage_index, replacement_step: None, is_pin: true }
+        Self { step, lost_stage_index, replacement_step: None, is_pin: true, is_publication: false }
+    }
+
+    pub(super) fn from_publication(step: u64) -> Self {
+        Self { is_publication: true, ..Self::from_pin(step, None) }
     }
 }
 
 impl fmt::Display for Cancellation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_publication {
+            let cause = "its checkpoint can no longer pass a check, or is no longer pinned";
+            return write!(formatter, "the publication of step {} was cancelled, because {cause}", self.step);
+        }
         let subject = if self.is_pin { "the pin of" } else { "the rollback to" };
         write!(formatter, "{subject} step {} was cancelled", self.step)?;
         if self.is_pin && self.lost_stage_index.is_none() {
@@ -193,7 +203,13 @@ impl Ledger {
         replacement_step: Option<u64>,
     ) -> Option<Cancellation> {
         let Rollback { position, proposal_id, .. } = self.checkpoints.rollback.take()?;
-        let cancellation = Cancellation { step: position.step, lost_stage_index, replacement_step, is_pin: false };
+        let cancellation = Cancellation {
+            step: position.step,
+            lost_stage_index,
+            replacement_step,
+            is_pin: false,
+            is_publication: false,
+        };
         self.checkpoints.cancelled_proposals.extend(proposal_id.map(|id| (id, cancellation)));
         Some(cancellation)
     }

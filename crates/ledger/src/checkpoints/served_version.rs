@@ -27,7 +27,7 @@ pub(super) struct VersionChecks {
     /// Set from a change of datasets until a gateway has scored `passed` on the new ones. The training losses cannot
     /// give that baseline, because their versions may have diverged.
     awaits_baseline: bool,
-    /// The checkpoint that answers and gives that baseline, if no version has passed since a rollback.
+    /// The checkpoint that answers and gives that baseline, if no version has passed since a rollback, or it is lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub baseline_position: Option<Position>,
 }
@@ -155,21 +155,34 @@ impl Ledger {
         self.checkpoints.checks.failure_count = 0;
     }
 
+    fn find_baseline_checkpoint(&self) -> Option<Position> {
+        // Every checked ancestor of a pinned rollback target may have expired.
+        let checked = self.checkpoints.retained.iter().rfind(|checkpoint| checkpoint.can_answer());
+        self.find_best_checkpoint().or(checked.map(|checkpoint| checkpoint.saved.position))
+    }
+
+    /// Whether the checkpoint at `position` is on a disk of every stage, so that failed requests do not prove its loss.
+    pub fn is_checkpoint_held(&self, position: Position) -> bool {
+        let checkpoint = self.checkpoints.find_checkpoint(position);
+        checkpoint.is_some_and(|checkpoint| self.find_min_holder_count(checkpoint).0 > 0)
+    }
+
     /// Runs when the run is left without a loss on the present datasets.
     pub(super) fn request_baseline(&mut self) {
-        let (saved_step, best_position) = (self.get_saved_step(), self.find_best_checkpoint());
-        let state = &mut self.checkpoints;
-        // Every checked ancestor of a pinned rollback target may have expired.
-        let checked = state.retained.iter().rfind(|checkpoint| checkpoint.is_complete && !checkpoint.is_unchecked);
-        let position = best_position.or(checked.map(|checkpoint| checkpoint.saved.position));
-        let checks = &mut state.checks;
+        let (saved_step, position) = (self.get_saved_step(), self.find_baseline_checkpoint());
+        let checks = &mut self.checkpoints.checks;
         checks.baseline_position = position.filter(|_| checks.passed.is_none());
         checks.awaits_baseline = checks.baseline_position.is_some()
             || checks.passed.as_ref().is_some_and(|passed| passed.position.step < saved_step);
     }
 
     /// The served version's `loss` on the new datasets becomes the baseline, unless the training losses agree with it.
+    /// `MAX_LOSS` reports that version as lost. A checked checkpoint then takes its role.
     fn record_baseline(&mut self, loss: f32) {
+        if loss >= MAX_LOSS && self.find_baseline_checkpoint().is_some_and(|it| self.is_checkpoint_held(it)) {
+            self.checkpoints.checks.passed = None;
+            return self.request_baseline();
+        }
         let (config, state) = (&self.genesis.config, &mut self.checkpoints);
         (state.checks.awaits_baseline, state.checks.baseline_position) = (false, None);
         if loss < MAX_LOSS {

@@ -70,7 +70,10 @@ impl VersionChecker {
             self.activity_time = None;
             return;
         };
-        let lost_position = self.lost_position.filter(|_| ledger.checkpoints.awaits_baseline());
+        let is_checkpoint = ledger.checkpoints.get_served_checkpoint().is_some();
+        let lost_position = self.lost_position.filter(|position| {
+            ledger.checkpoints.awaits_baseline() && !(is_checkpoint && ledger.is_checkpoint_held(*position))
+        });
         if (is_scoring && lost_position.is_none()) || self.is_reading {
             self.activity_time = Some(now);
         }

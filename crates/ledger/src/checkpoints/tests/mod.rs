@@ -5,6 +5,7 @@ mod divergence;
 mod expiry;
 mod late_charges;
 mod model;
+mod publications;
 mod replaced_version;
 mod rollbacks;
 mod served_version;

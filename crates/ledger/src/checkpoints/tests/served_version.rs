@@ -175,12 +175,25 @@ fn change_of_datasets_does_not_hide_a_divergence() {
 
 #[test]
 fn harder_dataset_or_lost_baseline_version_is_no_divergence() {
-    for baseline_loss in [9.0, f32::MAX] {
+    for baseline_losses in [&[9.0][..], &[f32::MAX, 9.0]] {
         let mut run = change_dataset(9.0);
-        run.report_served_check(baseline_loss);
+        baseline_losses.iter().for_each(|loss| run.report_served_check(*loss));
         (0..5).for_each(|_| run.save_step(9.0));
         assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (21, false));
     }
+}
+
+#[test]
+fn loss_of_the_baseline_version_does_not_hide_a_divergence() {
+    let mut run = change_dataset(9.0);
+    for _ in 0..2 {
+        run.report_served_check(f32::MAX);
+        run.save_step(9.0);
+        assert_eq!(run.start_answer(MemberId(0)).unwrap().step, 8);
+    }
+    run.report_served_check(HEALTHY_LOSS);
+    (0..5).for_each(|_| run.save_step(9.0));
+    assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (8, true));
 }
 
 /// Returns a run that has paused at step 15, whose loss has been high since step 11.

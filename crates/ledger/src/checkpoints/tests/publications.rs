@@ -1,0 +1,41 @@
+//! A name moves only to a checkpoint that can answer.
+
+use super::*;
+
+impl TestRun {
+    fn publish_saved_step(&mut self) -> Proposal {
+        let (name, step) = ("production".to_owned(), self.ledger.get_saved_step());
+        let proposal =
+            self.execute_action(FounderAction::PublishModel { name, step, epoch: None, context_length: None });
+        self.report_files();
+        proposal.unwrap()
+    }
+
+    fn list_published_steps(&self) -> Vec<u64> {
+        self.ledger.checkpoints.publications.iter().map(|(_, publication)| publication.checkpoint.step).collect()
+    }
+}
+
+#[test]
+fn name_keeps_its_checkpoint_until_the_next_one_has_passed_its_check() {
+    for (has_predecessor, loss, expected_steps) in
+        [(true, 2.0, &[10][..]), (true, 9.0, &[5]), (false, 2.0, &[10]), (false, 9.0, &[])]
+    {
+        let mut run = TestRun::new(3);
+        run.train_until(3);
+        run.rotate_epoch();
+        run.train_until(5);
+        if has_predecessor {
+            run.publish_saved_step();
+        }
+        run.train_until(10);
+        let proposal = run.publish_saved_step();
+        assert_eq!(run.list_published_steps(), [if has_predecessor { 5 } else { 10 }]);
+        assert!(run.ledger.awaits_checkpoint(&proposal));
+
+        run.save_step(loss);
+        assert_eq!(run.list_published_steps(), expected_steps);
+        assert!(!run.ledger.awaits_checkpoint(&proposal));
+        assert_eq!(run.ledger.find_cancellation(&proposal).is_some(), loss == 9.0);
+    }
+}
