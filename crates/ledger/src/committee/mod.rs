@@ -125,6 +125,9 @@ impl Ledger {
             return (0..self.get_stage_count()).all(has_majority);
         }
         let (answer_count, quorum) = self.count_validator_votes(has_answered);
-        answer_count >= quorum
+        // A single stage's quorum exceeds its majority only to tolerate one faulty validator, for which a majority suffices.
+        let save_quorums =
+            (0..self.count_validator_stages()).map(|it| self.create_stage(it, &BTreeSet::new()).save_quorum);
+        answer_count >= quorum.min(save_quorums.sum::<usize>().max(self.list_validators().count() / 2 + 1))
     }
 }

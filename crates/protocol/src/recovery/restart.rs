@@ -260,7 +260,9 @@ impl Restart {
             return Some(format!("its voter {voter} has not answered"));
         }
         let answered_ids = BTreeSet::from_iter(self.list_answers().filter_map(|(peer, _)| base.find_member_id(peer)));
-        (1..base.get_stage_count()).find_map(|stage_index| {
+        // A forming run may have empty stages. With an accepted loss, such a base could be an old disk's.
+        let needs_answers = base.saved.is_some() || self.terms.accepts_loss || elapsed < MAJORITY_TIMEOUT;
+        (1..base.get_stage_count()).filter(|_| needs_answers).find_map(|stage_index| {
             let replica_count = base.get_quorum_replicas(stage_index).count();
             let is_witness =
                 |id: &MemberId| base.get_member_stage(*id) == Some(stage_index) && base.is_quorum_member(*id);

@@ -91,6 +91,19 @@ fn one_old_disk_does_not_fork_a_forming_run() {
 }
 
 #[test]
+fn forming_run_recovers_without_a_loss_from_two_of_three_first_voters() {
+    let mut cluster = TestCluster::start(create_config(2, 3));
+    cluster.wait_until(|cluster| (0..3).all(|index| cluster.is_serving(index)));
+    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
+    cluster.stop_node(2);
+    submit_recovery(&mut cluster, &[0, 1]);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.invite_node(true);
+    cluster.complete_formation();
+    assert!(is_extended(&cluster, 0) && is_extended(&cluster, 1));
+}
+
+#[test]
 fn recovery_without_a_loss_includes_the_entry_that_only_silent_validators_have_committed() {
     let mut cluster = create_paused_cluster(2, 3);
     let committers = [0, 1];
