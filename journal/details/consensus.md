@@ -49,7 +49,7 @@ loss of a third at once, training continues, but newcomers wait until enough val
 
 Beyond the bound, for example when every disk is restored from a backup, two histories can commit. The ledger records its
 *lineage*: the last 128 ranges of entries that one process has proposed, each with the history digest at its start. A node compares
-the lineage and the saved version of every snapshot with its own, and requests one when a peer's entries or last block do not fit.
+the lineage, the saved version and the last statements of every snapshot with its own, and requests one when a peer's entries or last block do not fit.
 
 A node that verifies a conflicting ledger stores it in `state/halt.log`, keeps its own ledger and stage, and stops, also across
 restarts. It shows both ledgers to its peers, which stop too. `status` says "the ledger has forked" and gives both saved steps. The

@@ -75,7 +75,9 @@ impl Ledger {
             return older.history_digest != newer.history_digest;
         }
         older.get_generation_number() == newer.get_generation_number()
-            && (newer.lineage.conflicts_with(&older.lineage) || newer.contradicts_save(older))
+            && (newer.lineage.conflicts_with(&older.lineage)
+                || newer.contradicts_save(older)
+                || newer.ratifications.contradicts_statements(&older.ratifications))
     }
 
     pub fn get_lineage(&self) -> &Lineage {

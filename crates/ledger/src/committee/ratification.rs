@@ -115,6 +115,24 @@ impl Ratifications {
         list_keys(&self.committee).enumerate().filter(move |(index, _)| is_missing(*index)).map(|(_, key)| key)
     }
 
+    fn get_last_ratified(&self) -> Option<&Statement> {
+        self.latest.as_ref().or(self.changes.last()).map(|signed| &signed.statement)
+    }
+
+    /// Returns the last ratified statement and the pending one.
+    fn list_last_statements(&self) -> impl Iterator<Item = &Statement> {
+        self.get_last_ratified().into_iter().chain(self.pending.as_ref().map(|signed| &signed.statement))
+    }
+
+    /// Whether these lack a statement of `older` without having ratified a later one. A validator that has signed that
+    /// statement would sign a second successor of its predecessor here.
+    pub(crate) fn contradicts_statements(&self, older: &Self) -> bool {
+        let ratified_index = self.get_last_ratified().map(|statement| statement.ledger_index);
+        older.list_last_statements().any(|statement| {
+            ratified_index <= Some(statement.ledger_index) && self.list_last_statements().all(|own| own != statement)
+        })
+    }
+
     /// Whether the pending or the next statement may need the signature of `identity`.
     pub fn awaits_signer(&self, identity: PublicKey) -> bool {
         let is_signer = self.committee.find_index(NodeId(identity.0)).is_some();
@@ -198,8 +216,8 @@ impl Ledger {
         };
         let mut statements = changes.iter().chain(&claimed.latest);
         let last = statements.try_fold(first, |previous, signed| signed.verify_signatures(run_id, &previous))?;
-        let has_ratified_members = match claimed.latest.as_ref().or(claimed.changes.last()) {
-            Some(SignedStatement { statement, .. }) => {
+        let has_ratified_members = match claimed.get_last_ratified() {
+            Some(statement) => {
                 statement.member_count == claimed.member_count
                     && statement.members_digest == self.compute_members_digest(statement.member_count)
             }

@@ -94,6 +94,26 @@ fn signature_does_not_count_on_another_fork() {
 }
 
 #[test]
+fn fork_with_another_statement_conflicts_beyond_the_lineage() {
+    let mut ledger = create_ledger(2, 3);
+    sign_statement(&mut ledger, 0..3);
+    let mut fork = ledger.clone();
+    ledger.add_member(create_key(MemberId(6)).get_public_key(), 0, Vec::new());
+    apply_commands(&mut ledger, &[]);
+    let truncate_lineage = |mut ledger: Ledger| {
+        (0..200).for_each(|_| drop(ledger.apply_entry(ledger.index + 2, &ledger.encode_entry(&[])).unwrap()));
+        ledger
+    };
+    fork.add_member(create_key(MemberId(6)).get_public_key(), 1, Vec::new());
+    let (fork, pending) = (truncate_lineage(fork), ledger.clone());
+    assert!(!pending.conflicts_with(&truncate_lineage(pending.clone())));
+    sign_statement(&mut ledger, 0..5);
+    for own in [&pending, &ledger] {
+        assert!(own.conflicts_with(&fork) && !own.conflicts_with(&truncate_lineage(ledger.clone())));
+    }
+}
+
+#[test]
 fn snapshot_cannot_claim_what_was_not_ratified() {
     let mut ledger = create_ledger(2, 3);
     let older = ledger.clone();

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shapeshift_protocol::Ledger;
+use shapeshift_protocol::message::ControlMessage;
+use shapeshift_protocol::{Ledger, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 /// A run of 20 validators with `q = 12` and `f = 3`, which needs 14 for a ratification.
@@ -18,9 +19,12 @@ struct SplitRun {
 }
 
 impl SplitRun {
-    /// Duplicates `faulty_count` validators, and puts `first_count` of the others on the first side.
     fn start(faulty_count: usize, first_count: usize) -> Self {
-        let mut cluster = TestCluster::form(create_config(4, 5));
+        Self::split_cluster(TestCluster::form(create_config(4, 5)), faulty_count, first_count)
+    }
+
+    /// Duplicates `faulty_count` validators, and puts `first_count` of the others on the first side.
+    fn split_cluster(mut cluster: TestCluster, faulty_count: usize, first_count: usize) -> Self {
         cluster.run_for(Duration::from_secs(2));
         let replicas = [0, 1, 2, 3].map(|stage_index| cluster.list_replicas(stage_index));
         let validators = Vec::from_iter((0..5).flat_map(|rank| replicas.iter().map(move |stage| stage[rank])));
@@ -100,4 +104,41 @@ fn nodes_that_see_both_histories_halt_and_keep_their_ledgers() {
         .wait_until(|cluster| observers.iter().all(|index| cluster.get_status(*index).activity.contains("has forked")));
     observers.into_iter().for_each(|index| run.cluster.restart_node(index));
     assert!(run.get_ledger(0).conflicts_with(run.get_ledger(1)));
+}
+
+/// A dishonest coordinator can begin a range of the lineage with every entry, which hides the index of the fork.
+#[test]
+fn validators_that_have_ratified_a_joiner_do_not_follow_a_fork_with_a_truncated_lineage() {
+    // Without evictions, and while the joiner stays a learner, no ratification changes the committee.
+    let mut config = create_config(4, 5);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut run = SplitRun::split_cluster(TestCluster::form(config), 6, 8);
+    let joiners = run.joiners;
+    run.cluster.interceptor = Box::new(move |sender, _, message| {
+        if let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message {
+            heartbeat.report.health.is_current &= !joiners.contains(&sender);
+        }
+        true
+    });
+    run.cluster.wait_until(|cluster| joiners.iter().all(|index| cluster.nodes[*index].stage_index.is_some()));
+    assert_eq!(run.list_exposures(), [true, false]);
+    let first_side = Vec::from_iter((0..21).filter(|index| !run.cluster.partition.contains(index)));
+    first_side.iter().for_each(|index| run.cluster.stop_node(*index));
+    run.cluster.run_for(Duration::from_secs(30));
+
+    let mut fork = run.get_ledger(1).clone();
+    (0..200).for_each(|_| drop(run.cluster.create_batch(&mut fork, &[])));
+    let cluster = &mut run.cluster;
+    for index in std::mem::take(&mut cluster.partition) {
+        cluster.install_ledger(index, &fork);
+    }
+    let twin_keys = Vec::from_iter(cluster.nodes[21..].iter().map(|node| node.identity));
+    for index in first_side {
+        if !twin_keys.contains(&cluster.nodes[index].identity) {
+            cluster.restart_node(index);
+        }
+    }
+    cluster.run_for(Duration::from_secs(30));
+    let stages = joiners.map(|index| cluster.nodes[index].stage_index);
+    assert_eq!(run.list_exposures(), [true, false], "the joiner has received both of the stages {stages:?}");
 }
