@@ -8,7 +8,7 @@ use shapeshift_simulator::{GOLDEN_FILE_PATH, Sample, SampleKind};
 
 const LAST_RAFT_PROTOCOL_VERSION: u32 = 37;
 
-/// Sorts the fields of each struct, whose order has no meaning.
+/// Sorts the fields of each struct.
 fn sort_fields(value: &mut Value) {
     match value {
         Value::Array(items) => items.iter_mut().for_each(sort_fields),
@@ -20,13 +20,23 @@ fn sort_fields(value: &mut Value) {
     }
 }
 
+fn sort_record(record: &[u8]) -> Vec<u8> {
+    let (mut value, mut sorted) = (rmpv::decode::read_value(&mut &record[1..]).unwrap(), record[..1].to_vec());
+    sort_fields(&mut value);
+    rmpv::encode::write_value(&mut sorted, &value).unwrap();
+    sorted
+}
+
 /// Returns the sample's record after a decoding and an encoding, and the expected one. Returns `None` for an entry with a
 /// command that only the migration reads.
 fn transcode_sample(sample: &Sample) -> Result<Option<[Vec<u8>; 2]>, DecodeError> {
     if sample.kind == SampleKind::Snapshot {
-        let is_released = Ledger::read_protocol_version(&sample.bytes)? <= LAST_RAFT_PROTOCOL_VERSION;
-        let expected = if is_released { replace_removed_fields(&sample.bytes)? } else { sample.bytes.clone() };
-        return Ok(Some([decode_versioned::<Ledger>(&expected)?.to_bytes(), expected]));
+        // A certificate covers the bytes of a later snapshot, so the order of its fields must not change.
+        if Ledger::read_protocol_version(&sample.bytes)? > LAST_RAFT_PROTOCOL_VERSION {
+            return Ok(Some([decode_versioned::<Ledger>(&sample.bytes)?.to_bytes(), sample.get_record()]));
+        }
+        let expected = replace_removed_fields(&sample.bytes)?;
+        return Ok(Some([decode_versioned::<Ledger>(&expected)?.to_bytes(), expected].map(|it| sort_record(&it))));
     }
     let entry = ReleasedEntry::decode(&sample.bytes)?;
     Ok((!entry.has_removed_command).then(|| [encode_versioned(&entry.commands), sample.get_record()]))
@@ -40,11 +50,7 @@ fn golden_samples_decode_and_encode_to_the_same_records() {
         let sample: Sample = serde_json::from_str(line).unwrap();
         let transcoded = transcode_sample(&sample).unwrap_or_else(|error| panic!("line {line_number}: {error}"));
         let Some(transcoded) = transcoded else { continue };
-        let [record, expected] = transcoded.map(|record| {
-            let mut value = rmpv::decode::read_value(&mut &record[1..]).unwrap();
-            sort_fields(&mut value);
-            value
-        });
+        let [record, expected] = transcoded.map(|record| record.escape_ascii().to_string());
         assert_eq!(record, expected, "line {line_number} has changed; see docs/reference/formats.md");
     }
 }

@@ -1,7 +1,10 @@
 //! A replica deletes a superseded file only once the superseding entry is committed and on its disk.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 use shapeshift_protocol::ledger::checkpoints::CheckpointKind;
 use shapeshift_protocol::ledger::disk_budget::LOG_BYTES_PER_PARAMETER;
@@ -47,12 +50,19 @@ fn superseded_bases_and_segments_are_deleted_after_the_commit() {
             true => FounderAction::SetRotationInterval(Duration::from_secs(5)),
             false => FounderAction::Resume,
         };
+        let has_withheld_save = Rc::new(Cell::new(false));
+        let recorded_flag = has_withheld_save.clone();
+        cluster.proposal_filter = Some(Box::new(move |_, submissions| {
+            let save_count = submissions.extract_if(.., |it| matches!(it.command, Command::Save(_))).count();
+            recorded_flag.set(recorded_flag.get() || save_count > 0);
+        }));
         cluster.execute_action(0, action);
-        cluster.wait_until(|cluster| {
-            let holder_count = count_holders(cluster, &previous);
-            assert!(holder_count == 6 || cluster.ledger.get_saved_position() > previous.get_saved_position());
-            holder_count == 0
-        });
+        cluster.wait_until(|_| has_withheld_save.get());
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(count_holders(&cluster, &previous), 6, "is_rotation={is_rotation}");
+
+        cluster.proposal_filter = None;
+        cluster.wait_until(|cluster| count_holders(cluster, &previous) == 0);
     }
 }
 
@@ -80,8 +90,17 @@ fn form_cluster_with_checkpoints() -> (TestCluster, FounderAction) {
 #[test]
 fn checkpoint_is_deleted_after_the_commit() {
     let (mut cluster, release) = form_cluster_with_checkpoints();
+    cluster.is_consensus_stopped = true;
+    let proposal = cluster.run.create_proposal(release, 2);
+    let submit_release = |cluster: &mut TestCluster| {
+        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
+        cluster.run_for(Duration::from_secs(5));
+    };
+    submit_release(&mut cluster);
     assert_eq!(count_archives(&cluster), [2; 6]);
-    cluster.execute_action(0, release);
+
+    cluster.is_consensus_stopped = false;
+    (0..3).for_each(|_| submit_release(&mut cluster));
     cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
 }
 

@@ -93,6 +93,24 @@ fn admit_all_choices_or_none_and_count_replays() {
 }
 
 #[test]
+fn queue_all_choices_until_every_one_has_a_slot() {
+    let mut cluster = Cluster::new(ServingConfig { max_request_count: 16, ..ServingConfig::default() });
+    cluster.add_account("alice", None);
+    let replay = ServingRequest::Replay { key_hash: KeyHash::from_api_key("alice"), token_count: 14 };
+    let replay_id = cluster.submit_request(0, replay);
+    let request_ids = cluster.submit_paid_choices(0, 12);
+    cluster.run_for(Duration::from_secs(3));
+    let mut responses = request_ids.iter().flat_map(|request_id| &cluster.responses[request_id]);
+    assert!(responses.all(|response| *response == ServingResponse::Progress), "{:?}", cluster.responses);
+    assert_eq!(cluster.find_busy_nodes(1), [0; 0]);
+
+    cluster.finish_request(0, replay_id, 0);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    request_ids.iter().for_each(|request_id| drop(cluster.finish_request(0, *request_id, 10)));
+    assert_eq!(cluster.ledger.metering.create_report().members[0].completion_tokens, 12 * 10);
+}
+
+#[test]
 fn charge_stopped_answer_without_computing_further_tokens() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);

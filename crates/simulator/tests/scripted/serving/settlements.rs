@@ -91,6 +91,28 @@ fn delivered_answer_is_charged_after_loss_of_gateway() {
     }
 }
 
+/// The other validators may have revoked the key meanwhile.
+#[test]
+fn gateway_without_a_quorum_does_not_answer() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let complete_request = |cluster: &mut Cluster| {
+        let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
+        cluster.wait_for_answer(request_id);
+        cluster.finish_request(1, request_id, 10);
+    };
+    complete_request(&mut cluster);
+    cluster.is_consensus_stopped = true;
+    cluster.run_for(Duration::from_secs(10));
+    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
+    cluster.wait_for_last_response(request_id);
+    let expected = ServingError::PinTimeout { timeout: ServingConfig::default().progress_timeout };
+    assert_eq!(cluster.responses[&request_id], [ServingResponse::Failed(expected)]);
+    cluster.is_consensus_stopped = false;
+    complete_request(&mut cluster);
+    assert_eq!(cluster.get_token_counts(), (20, 0));
+}
+
 #[test]
 fn delivered_answer_is_charged_after_a_crash_that_precedes_its_finish() {
     let mut cluster = Cluster::new(ServingConfig::default());
