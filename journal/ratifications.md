@@ -50,7 +50,7 @@ commit is final, so they could go. [consensus.md](../docs/design/consensus.md) h
 
 The sources of `protocol`, `ledger`, `node`, `consensus` and `bft` lost 7,884 lines and gained 3,231. That excludes the engine's
 2,500 lines, which were already in the tree. Fourteen expected failures became ordinary tests; that of a delay above the largest
-margin passes only because nothing commits.
+margin passed only because nothing commits, and [is one again](switch-tests.md#second-review).
 
 Of 2,110 seeds on several builds of the switch, in all of the simulator's modes, one failed. In seed 104009, a second recovery lacked the first
 ledger of a generation that had committed nothing, which the checker now allows. That diagnosis rests on the violation's index; later builds

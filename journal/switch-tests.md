@@ -3,7 +3,7 @@
 An independent review compared all test names and assertion counts, and read the changes to the seeded simulation and its checkers. It did not read the bodies
 of the ported scripted tests. By name, every deleted test is of a deleted mechanism or has a successor. It also found these, which the lists below lack:
 
-- Three checkers had become weaker across generations. They were restored, which the review has not confirmed.
+- Three checkers had become weaker across generations. They were restored, which the [second review](#second-review) has confirmed.
 - The successor of `recovery_of_the_confirmed_history_needs_no_ledger_of_the_other` accepts a loss.
 - `admit_all_choices_or_none_and_count_replays` runs without the gateway's queue, which is not the default.
 - The seeded simulation sends no request with a prefix cache, a published model or a grammar.
@@ -29,7 +29,7 @@ of the ported scripted tests. By name, every deleted test is of a deleted mechan
 | `forged_membership_and_a_restart_give_no_second_stage`, `lasting_forged_membership_gives_no_second_stage` | `forged_membership_gives_no_stage_even_after_a_restart_or_ten_minutes` |
 | `bare_majorities_resume_...`, `sole_survivors_resume_...`, `coordinator_cannot_evict_reachable_replicas`, `joiner_is_admitted_after_...` (2) | same names |
 | `survivors_of_an_evicted_majority_confirm_...`, `run_confirms_after_a_restart_and_the_removal_...` | validators.rs `..._commit_...`, `run_commits_...` |
-| `delay_above_the_largest_margin_causes_no_false_failure` | same name. **It passes only because nothing commits at that delay** |
+| `delay_above_the_largest_margin_causes_no_false_failure` | It passed only because nothing commits at that delay, and is an expected failure again |
 
 ### Ported with a changed expectation
 
@@ -103,3 +103,50 @@ A recovery without `--accept-loss` now needs answers of a quorum of the validato
 
 `check_reported_save`, `check_resumption` and `check_ledger_copies` again compare earlier generations with their recorded saves.
 `check_lost_entries` now lets a recovery skip a generation that has committed nothing and accepted no loss (seed 104009).
+
+## Second review
+
+A second reviewer, a model that wrote none of this code, read the changed bodies of the scripted and cluster tests (`git diff 68afbbf3 fdf997dd`), the
+checkers, and the safety argument against the code. It did not read the placement and bottleneck tests, the Python tests or Malachite's driver, and it ran no cluster test.
+
+### Gaps between the safety argument and the code
+
+| Claim | Gap | Result |
+| --- | --- | --- |
+| Without `--accept-loss`, each committed entry is among the reports | A restart shrinks the committee, so a quorum of generation 0 need not meet one of generation 1. A second restart skipped generation 1 and lost its entry, with no faulty disk. With the usual committee, one old disk sufficed | **Lost data.** Two scripted tests, `restart_without_a_loss_does_not_skip_a_generation_*`, show it |
+| A correct validator signs one successor of each ratified statement | It installed another fork's snapshot once that had 128 further ranges, which a coordinator can begin at will. With 6 of 20 validators faulty, one identity received stages 3 and 1. Only ratifications that changed the committee were compared | **A second stage.** `Ledger::conflicts_with` now compares the last ratified and the pending statement, so those nodes halt. `validators_that_have_ratified_a_joiner_do_not_follow_a_fork_with_a_truncated_lineage` failed without that |
+| An old disk stops counting once its node has caught up | A node can catch up with a quorum while a height at which it had voted is undecided | The claim was too strong. The page now counts the disk until those heights are decided. By reading; no test |
+| 4 x 20 tolerates 7 | True, but an even stage adds to `f`, and 4 x 21 tolerates 3 | The page now shows both |
+
+The first two attempts at the second test passed: an eviction, and then the joiner's promotion, changed the committee, which the snapshot's check did cover.
+
+### Tests
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| `delay_above_the_largest_margin_...` | **The bug was not fixed.** The false failures commit when the delay ends | An expected failure again. It also asserts that training resumes |
+| `gateway_without_a_recent_confirmation_does_not_answer` | Deleted, although a gateway must still not answer from an outdated ledger | Ported as `gateway_without_a_quorum_does_not_answer`; passes |
+| deletions.rs `*_after_the_commit` (2) | They no longer held the commit back, so they could hardly see an early deletion | They withhold the save, or stop consensus; both pass |
+| `golden` | It ignored the order of fields in every record, and the format byte. Certificates cover a snapshot's bytes | Exact again, except for the order in snapshots up to protocol 37. It skips 3 of 52 samples, which have a removed command. **The file has no sample of protocol 38 yet** |
+| `admit_all_choices_or_none_and_count_replays` | Not the switch: the queue (2838e4f3) made it turn that off, to keep testing the refusal | `queue_all_choices_until_every_one_has_a_slot` covers the default; passes |
+| surge.rs `few_replicas_of_a_stage_report_...` | 16 members of one stage try a seventh lead in their last round of heartbeats; the other stages try six. Why that stage is earlier was not traced | The limit is 456 pairs instead of 504. It was 432, and 436 connect |
+
+The other ports are as strict as their promises, given the bound of `f` old disks. Two more changed without an entry above:
+`name_a_late_coordinator_instead_of_missing_voters` observes after 4 s instead of 20, since such a coordinator is now replaced, and
+`forged_ledger_does_not_give_a_member_or_the_coordinator_another_stage` expects the refusal of the snapshot instead of that of the certificate.
+
+### Checkers
+
+All by reading.
+
+- `check_reported_save` and `check_resumption` accept an abandoned save only from a node of an earlier generation. `check_ledger_copies` exempts only a sealed first ledger.
+- `check_lost_entries` compares with the skipped generation's base, so that exception hides no committed entry.
+- The sums of seed 63 are now masked in fewer cases, so that checker became stricter.
+- `check_lost_entries` would report the first gap, so the seeds seem not to reach it.
+
+### The quorum of a forming run
+
+"Let every committee tolerate one old disk" gives `f >= 1` for every committee of two or more, and changes no quorum while two stages have validators.
+`first_members_wait_for_an_absent_one_of_three_first_voters` still requires the absent key, but now in the voters' status instead of the joiner's.
+The review missed that a recovery from two of the three voters then needed `--accept-loss`. "Recover a forming run from two of its three voters" accepts
+a majority of answers there. That is safe with one faulty validator, although `2q - n - 1` is 2 for such a committee.

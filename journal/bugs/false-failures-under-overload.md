@@ -14,7 +14,8 @@
 **Not fixed,** and no attempt was made. A higher limit only moves the threshold. It would also let one overloaded or dishonest lead delay its stage's failover for that long,
 because a stage shares its lead's margin.
 
-**Test.** `control_timing::delay_above_the_largest_margin_causes_no_false_failure` was an expected failure. With Tendermint it passes, but only because nothing commits at that delay.
+**Test.** `control_timing::known_issue_delay_above_the_largest_margin_causes_no_false_failure`. With Tendermint nothing commits at that delay, so the test passed for a
+while. The false failures commit once the delay ends, which it now waits for. Training resumes afterwards.
 
 The other waits that were reported with this one are a [distant learner's promotion](distant-learner-without-reason.md), the
 [quarantines of the rehearsal](../quarantine.md#long-steps), and two recoveries of 23 and 28 s that [fit the 30 s quarantine](../promise-check.md) and were not traced.
