@@ -11,6 +11,17 @@ use crate::recoveries::Recovery;
 use crate::world::World;
 
 impl World {
+    /// Returns the stage's vetted replicas in a random order that begins with a holder of the saved version, if one exists.
+    pub(crate) fn shuffle_replicas_after_holder(&mut self, stage_index: usize) -> Option<Vec<MachineIndex>> {
+        let version = self.consensus.ledger.get_saved_version(stage_index)?;
+        let mut replicas = self.list_vetted_replicas(stage_index);
+        replicas.shuffle(&mut self.rng);
+        let holder_index =
+            replicas.iter().position(|index| self.restore_after_power_loss(*index, version).is_some())?;
+        replicas.swap(0, holder_index);
+        Some(replicas)
+    }
+
     /// Returns the machines to destroy, which exclude one holder of the saved version in each stage. Returns `None`
     /// while the voters are changing.
     pub(crate) fn select_lost_majorities(&mut self) -> Option<BTreeSet<MachineIndex>> {
@@ -19,12 +30,7 @@ impl World {
         }
         let (mut lost_machines, mut survivors) = (BTreeSet::new(), Vec::new());
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
-            let version = self.consensus.ledger.get_saved_version(stage_index)?;
-            let mut replicas = self.list_vetted_replicas(stage_index);
-            replicas.shuffle(&mut self.rng);
-            let holder_index =
-                replicas.iter().position(|index| self.restore_after_power_loss(*index, version).is_some())?;
-            replicas.swap(0, holder_index);
+            let mut replicas = self.shuffle_replicas_after_holder(stage_index)?;
             if stage_index == 0 || (!self.options.crashes_recovery_voters && self.rng.random_bool(0.7)) {
                 lost_machines.extend(replicas.split_off(self.rng.random_range(1..=replicas.len() / 2)));
             }

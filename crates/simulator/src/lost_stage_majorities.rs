@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
 use shapeshift_protocol::Genesis;
 
 use crate::machine::MachineIndex;
@@ -29,12 +28,7 @@ impl World {
     pub(crate) fn select_lost_stage_majorities(&mut self) -> Option<BTreeSet<MachineIndex>> {
         let mut lost_machines = BTreeSet::new();
         for stage_index in (0..self.consensus.ledger.get_stage_count()).rev() {
-            let version = self.consensus.ledger.get_saved_version(stage_index)?;
-            let mut replicas = self.list_vetted_replicas(stage_index);
-            replicas.shuffle(&mut self.rng);
-            let holder_index =
-                replicas.iter().position(|index| self.restore_after_power_loss(*index, version).is_some())?;
-            replicas.swap(0, holder_index);
+            let replicas = self.shuffle_replicas_after_holder(stage_index)?;
             let extended = &lost_machines | &BTreeSet::from_iter(replicas.into_iter().skip(SURVIVOR_COUNT));
             let ledger = &self.consensus.ledger;
             let (vote_count, quorum_size) = ledger.count_validator_votes(|member_id| {
