@@ -2,20 +2,9 @@
 
 use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_byzantine_member, simulate_seed, simulate_seeds};
 
-/// The seeds of the two `known_issue_` tests, which show open bugs (`journal/bugs/failing-seeds-after-switch.md`).
-const SLOW_RECOVERY_SEED: u64 = 1172;
-
-#[test]
-#[should_panic(expected = "were not reached")]
-fn known_issue_recovery_from_sole_survivors_ends_in_time() {
-    let (_, failures) = simulate_seeds(SLOW_RECOVERY_SEED..SLOW_RECOVERY_SEED + 1, Options::default());
-    assert_eq!(failures, []);
-}
-
 #[test]
 fn keep_every_promise_on_a_thousand_seeds() {
-    let (totals, mut failures) = simulate_seeds(0..2100, Options::default());
-    failures.retain(|(seed, _)| *seed != SLOW_RECOVERY_SEED);
+    let (totals, failures) = simulate_seeds(0..2100, Options::default());
     assert_eq!(
         failures,
         [],

@@ -187,12 +187,8 @@ impl RecoveryRole {
             return context.environment.send_public_message(peer, RecoveryMessage::Refused(refusal.clone()));
         }
         let proposal_id = proposal.terms.id;
-        // A later proposal may correct one that names a voter which never answers.
-        let get_order = |proposal: &Proposal| (proposal.get_recovery_generation(), proposal.terms.expires_at);
-        let is_replaceable =
-            |running: &Proposal| running.terms.id != proposal.terms.id && get_order(running) <= get_order(&proposal);
         if proposal.get_recovery_generation() > Some(context.ledger.get_generation_number())
-            && self.restart.as_ref().is_none_or(|restart| is_replaceable(restart.get_proposal()))
+            && self.restart.as_ref().is_none_or(|restart| restart.is_replaceable_by(&proposal))
         {
             let archived = self.superseded.get_archived_ledger().map(|archived| &archived.ledger);
             self.restart = Restart::start(context, proposal, archived).or(self.restart.take());

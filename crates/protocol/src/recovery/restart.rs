@@ -4,6 +4,7 @@
 //! the restart there, and the run resumes. In the second round they promise to end every earlier generation, and the
 //! conditions are checked again with only the members that have promised.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -82,6 +83,20 @@ impl Restart {
 
     pub fn get_proposal(&self) -> &Proposal {
         &self.document.proposal
+    }
+
+    /// A later proposal may correct one that names a voter which never answers. Once promises are requested, that takes a
+    /// higher generation, because the members that have promised help no other restart of this one.
+    pub fn is_replaceable_by(&self, other: &Proposal) -> bool {
+        let own = self.get_proposal();
+        match other.get_recovery_generation().cmp(&own.get_recovery_generation()) {
+            Ordering::Equal => {
+                self.promise_round.is_none()
+                    && own.terms.id != other.terms.id
+                    && own.terms.expires_at <= other.terms.expires_at
+            }
+            order => order.is_gt(),
+        }
     }
 
     pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {

@@ -65,7 +65,7 @@ fn recover_run(cluster: &mut TestCluster, voter: usize) {
     cluster.execute_action(voter, FounderAction::Recover { generation: 1, voters });
 }
 
-fn recover_accepting_loss(cluster: &mut TestCluster, voter: usize) {
+pub fn recover_accepting_loss(cluster: &mut TestCluster, voter: usize) {
     let voters = vec![cluster.nodes[voter].identity];
     cluster.execute_action(voter, FounderAction::create_recovery(1, voters, true));
 }

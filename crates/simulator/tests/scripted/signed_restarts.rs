@@ -310,6 +310,21 @@ fn founders_return_to_the_history_that_a_restart_without_holders_has_replaced() 
     }
 }
 
+/// The members that have promised the first proposal would refuse the second, and the run would stay stopped.
+#[test]
+fn restart_that_has_requested_promises_is_not_replaced_by_another_of_its_generation() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let [survivor, lost @ ..]: [usize; 3] = cluster.list_replicas(1).try_into().unwrap();
+    lost.iter().chain(&[0, 1]).for_each(|index| cluster.stop_node(*index));
+    let action = create_restart(&cluster, (1, &[RECOVERY_VOTER]), None, true);
+    submit_action(&mut cluster, RECOVERY_VOTER, action.clone());
+    cluster.wait_until(|cluster| cluster.read_disk(survivor).logs.contains_key("promise.log"));
+    assert_eq!(get_generation_number(&cluster, RECOVERY_VOTER), 0);
+
+    submit_action(&mut cluster, RECOVERY_VOTER, action);
+    cluster.wait_until(|cluster| get_generation_number(cluster, survivor) == 1);
+}
+
 /// The first voter has no archive, because generation 1 contains its previous ledger, and no other voter in its own.
 #[test]
 fn sole_voter_of_a_restart_verifies_the_signed_ledger_of_the_previous_generation() {

@@ -8,11 +8,14 @@ use std::time::Duration;
 use shapeshift_bft::{self as bft, VoteKind};
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
 use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::{ControlMessage, RecoveryMessage};
+use shapeshift_protocol::validator::decode_entry;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::recovery::{create_paused_cluster, submit_recovery};
+use super::recovery::{create_paused_cluster, holds_saved_version, recover_accepting_loss, submit_recovery};
 
 const EXTENDED_STEP_COUNT: u64 = 20_000;
 
@@ -181,4 +184,51 @@ fn vote_log_of_an_idle_run_is_bounded() {
         cluster.read_disk(0).logs[VOTE_LOG_NAME].iter().map(|record| record.len()).sum::<usize>()
     }));
     assert!(!byte_counts.is_sorted() && byte_counts.iter().all(|count| *count < 2 << 20), "{byte_counts:?}");
+}
+
+#[test]
+fn recovery_that_accepts_a_loss_drops_a_locked_save_whose_holders_are_lost() {
+    const SURVIVOR: usize = 2;
+    let mut cluster = create_paused_cluster(2, 3);
+    let parent_position = cluster.ledger.get_saved_position();
+    let [is_locked, is_reported] = [(); 2].map(|()| Rc::new(Cell::new(false)));
+    let (ledger, mut save_digests) = (cluster.ledger.clone(), BTreeSet::new());
+    let (lock_flag, report_flag) = (is_locked.clone(), is_reported.clone());
+    // `SURVIVOR` votes but computes no step, and no precommit of a save arrives.
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        match message {
+            Message::Control(ControlMessage::Heartbeat(heartbeat)) if !lock_flag.get() => {
+                heartbeat.report.health.is_current &= sender != SURVIVOR
+            }
+            Message::Step(_) | Message::Transfer(_) => return lock_flag.get() || recipient != SURVIVOR,
+            Message::Consensus(bft::Message::Proposal(proposal)) if !lock_flag.get() => {
+                let commands = decode_entry(&proposal.block.commands).map(|it| ledger.decode_entry(&it.bytes).unwrap());
+                if commands.iter().flatten().any(|command| matches!(command, Command::Save(_))) {
+                    save_digests.insert(proposal.block.header.compute_digest());
+                }
+            }
+            Message::Consensus(bft::Message::Votes(set))
+                if set.subject.kind == VoteKind::Precommit
+                    && set.subject.block_digest.is_some_and(|digest| save_digests.contains(&digest)) =>
+            {
+                lock_flag.set(lock_flag.get() || sender == SURVIVOR);
+                return false;
+            }
+            Message::Recovery(RecoveryMessage::Report(report)) if report.locked_entry.is_some() => {
+                report_flag.set(true)
+            }
+            _ => {}
+        }
+        true
+    });
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_until(|_| is_locked.get());
+    [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
+
+    recover_accepting_loss(&mut cluster, SURVIVOR);
+    assert!(is_reported.get());
+    assert_eq!(cluster.ledger.get_saved_position(), parent_position);
+    assert!(holds_saved_version(&cluster, SURVIVOR));
+    cluster.invite_node(true);
+    cluster.wait_for_steps(2);
 }
