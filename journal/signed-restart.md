@@ -20,13 +20,33 @@ it. The options below were reasoned, not measured.
 | Invitations carry their time of issue | Rejected: safety would depend on clocks. They carry a generation, and only a restart that accepts a loss voids them, so no procedure of release 0.4.0 gains a step without that option |
 
 **Costs.** A recovery with `--accept-loss` that its first voter had hidden by a crash stops a healthy run when that voter
-returns. Its saved version then replaces the later one as soon as every stage can save, unless the founders have signed
-a higher generation first. Two recoveries of one generation always need the founders, even if no user saw one of them.
+returns. Two recoveries of one generation always need the founders, even if no user saw one of them.
+
+**The bound on an accepted loss.** At first every node followed such a hidden recovery, whose saved version then replaced days of
+later work. The seal now states its time, the index of its base, and a digest of the base's saved position, proposal count and
+charges. A node of an earlier generation stops, and keeps its ledger and its stage, if its last entry is later and its digest
+differs. It derives that from its stored document and ledger, so it needs no further record. A restart that accepts no loss
+inherits the bound. All but one of these options were only reasoned.
+
+| Option | Verdict |
+| --- | --- |
+| The proposal's expiry is the bound | Rejected. It leaves the founders time to sign, and all work until then would be lost |
+| A restarted first voter checks its conditions again | Rejected. A partition hides a recovery as well as a crash does, and other voters may have the ledger |
+| Nodes wait until the new generation has saved | Rejected. With two survivors a stage, it saves seconds after the first voter returns |
+| A member that has promised the restart follows, whatever the clocks show | Built and removed. On real processes, the queued requests for promises arrived when the partition healed, and every node followed |
+| Every entry that the base lacks stops a node | Rejected. The loss of those before the seal is what the founders have signed |
+| Every entry after the seal stops a node | Rejected. Lost validators that return together commit their registrations before they hear of the recovery |
+| A save, proposal or charge, and an entry after the seal | **Chosen** |
+
+The cost is a second recovery after a partition whose other side has kept a quorum and has trained. The bound compares the first
+voter's clock with the median of the validators'. A first voter whose clock is ahead loses that much more work. One whose clock
+is behind can stop a node needlessly, unless that holds an ancestor of the base in the same
+generation. A history with a lost save from before the seal, and only registrations after it, stops its nodes too.
 
 **With Tendermint.** A restart also starts a new chain: see [the switch](tendermint-switch.md). The first voter is trusted to include
 the entries after the signed ledger.
 
-**Tests.** `signed_restarts::*`, `recovery::*` and `forks::*` in the scripted tests; `forks::*` and `lost_deposits::*`
+**Tests.** `signed_restarts::*`, `accepted_loss::*`, `recovery::*` and `forks::*` in the scripted tests; `forks::*` and `lost_deposits::*`
 on real processes; and `simulate --recovery-crashes`, whose founders query, name a ledger and supersede a crashed restart.
 
 **Found by the simulator.** In one of 150 seeds, the sole voter of a crashed restart could not verify the previous

@@ -195,14 +195,16 @@ A refusal ends the command with its reason, and the run resumes if it can.
 | A named voter, the signed ledger, or a holder of some stage's saved version is missing | 50 s | Start it. After 40 s without a fork, a holder of a checkpoint suffices; the run then stays stopped until a holder returns or the founders roll back |
 
 If the outcome is unknown, for example because the first voter has failed, start it again or recover with other voters.
-Of two concurrent recoveries of one generation, the one that expires later continues.
+Of two concurrent recoveries of one generation, the one that expires later continues, unless the other has requested promises.
 
 After `--accept-loss`:
 
-- **Every node follows as soon as it hears of the recovery,** even if its own side of a partition has trained on for days.
-  It keeps its ledger and its weights until the new generation has saved a version. Until then `--dry-run` lists that
-  history as archived, and a further recovery with its `--ledger` returns to it. To abandon a recovery whose first
-  voter has crashed, remove that voter or sign a later recovery before it returns.
+- **A node follows unless its history has continued after the recovery's seal.** A follower keeps its ledger and its weights
+  until the new generation has saved a version. Until then `--dry-run` lists that history as archived, and a further
+  recovery with its `--ledger` returns to it.
+- **A node stops and keeps its ledger and its weights** if its last entry is later than the seal, and its history has a save, a
+  proposal or a charge that the recovery lacks. The nodes of the new generation warn of it, and `--dry-run` lists both
+  histories. Only a further recovery with `--accept-loss`, from either history, ends that.
 - **A node that returns with lost entries lists the IDs of the lost deposits** and other proposals in its `status`, also
   after a restart. Each is the `--id` that its `propose` or `top-up` has printed, and is equivalent to the text that was
   passed. Repeat that command with it, which applies it at most once.

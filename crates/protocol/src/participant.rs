@@ -314,6 +314,7 @@ impl Participant {
         }
         match message {
             _ if self.fork.is_some() => self.handle_message_after_fork(environment, (peer, sender), message),
+            _ if self.recovery.exceeds_accepted_loss() => {}
             Message::Consensus(message) => {
                 self.validator.handle_message(environment, &self.process.feed, peer, message)
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
-use shapeshift_protocol::ledger::recovery::RestartTerms;
+use shapeshift_protocol::ledger::recovery::{LedgerSummary, RestartTerms};
 use shapeshift_protocol::status::LedgerQueryResult;
 use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Input, Ledger, read_stored_ledger};
@@ -33,6 +33,8 @@ pub(crate) struct Recovery {
     submission_count: u32,
     /// The founders accept a loss only after a node has reported that it cannot be ruled out.
     accepts_loss: bool,
+    /// Nodes of an ended generation have saved after the seal, so the founders must choose the current history again.
+    confirms_history: bool,
     founder_time: Duration,
     /// The machine that queries the ledgers for the founders.
     query_index: Option<MachineIndex>,
@@ -66,12 +68,15 @@ impl World {
             self.faults.voter_crash = self.draw_voter_crash();
         }
         let signed_generation = recovery.proposal.as_ref().and_then(Proposal::get_recovery_generation).unwrap_or(1);
-        let is_recovered = self.consensus.ledger.get_generation_number() >= signed_generation;
+        let mut is_recovered = self.consensus.ledger.get_generation_number() >= signed_generation;
+        if is_recovered && self.has_warning("has continued after the last recovery") {
+            (recovery.confirms_history, recovery.proposal, is_recovered) = (true, None, false);
+        }
         let running = Vec::from_iter((0..self.machines.len()).filter(|index| self.get_node_ledger(*index).is_some()));
         let submitter = running.into_iter().choose(&mut self.rng).filter(|_| !is_recovered);
         if let Some(index) = submitter {
             self.update_ledger_query(&mut recovery, index);
-            let is_refused = !recovery.accepts_loss && self.has_loss_refusal();
+            let is_refused = !recovery.accepts_loss && self.has_warning("--accept-loss");
             recovery.accepts_loss |= is_refused;
             if is_refused || recovery.proposal.is_none() || recovery.submission_count.is_multiple_of(SUBMISSION_COUNT) {
                 recovery.proposal = Some(self.draw_recovery_proposal(&recovery));
@@ -112,22 +117,24 @@ impl World {
         let histories = recovery.query_result.iter().flat_map(|result| &result.histories);
         let ledgers = histories.map(|history| &history.newest_ledger);
         let ledger = ledgers.choose(&mut self.rng);
-        let ledger = ledger.filter(|_| self.rng.random_bool(0.7)).cloned();
+        let mut ledger = ledger.filter(|_| self.rng.random_bool(0.7)).cloned();
+        let mut generation = recovery.query_result.as_ref().map_or(1, |result| result.next_generation);
+        if recovery.confirms_history {
+            ledger = Some(LedgerSummary::from_ledger(&self.consensus.ledger).id);
+            generation = generation.max(self.consensus.ledger.get_generation_number() + 1);
+        }
         self.trace(
             0,
             format_args!("the founders name the voters {voters:?} and {ledger:?}, accepts_loss={accepts_loss}"),
         );
         let voters = voters.iter().map(|index| self.machines[*index].public_key).collect();
-        let generation = recovery.query_result.as_ref().map_or(1, |result| result.next_generation);
         let action = FounderAction::Restart(Box::new(RestartTerms { generation, voters, ledger, accepts_loss }));
         self.scenario.sign_proposal(action, self.rng.random(), self.now)
     }
 
-    fn has_loss_refusal(&self) -> bool {
+    fn has_warning(&self, text: &str) -> bool {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        processes
-            .flat_map(|process| process.node.get_status().warnings)
-            .any(|warning| warning.contains("--accept-loss"))
+        processes.flat_map(|process| process.node.get_status().warnings).any(|warning| warning.contains(text))
     }
 
     fn lacks_vetted_members(&self, stage_index: usize) -> bool {

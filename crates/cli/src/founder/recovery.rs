@@ -47,8 +47,8 @@ impl RecoveryOptions {
         }
         if accepts_loss {
             eprintln!(
-                "Warning: once submitted, this recovery also replaces whatever the silent nodes save until \
-                 they hear of it. They archive their ledger, and keep their weights only until the recovery has saved."
+                "Warning: this recovery gives up whatever the silent nodes have saved until it takes effect. If they \
+                 save more before they hear of it, they stop and keep their history until you recover again."
             );
         }
         let terms = RestartTerms { generation: generation.unwrap_or(1), voters, ledger, accepts_loss };

@@ -40,10 +40,7 @@ fn lost_voters_follow_a_recovery_whose_sole_voter_has_crashed() {
 /// Names the first three nodes of `side` as the voters.
 fn recover_side(workspace: &Workspace, side: &[NodeEntry], generation: u64) {
     let voters = String::from_iter(side[..3].iter().map(|voter| format!(" --voter {}", voter.identity)));
-    let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
-    let directory = &side[0].data_dir;
-    let options = format!("--generation {generation} --accept-loss");
-    workspace.run_successfully(&format!("propose recover{voters} {options} --data-dir {directory} {keys}"));
+    propose_action(workspace, &side[0], &format!("recover{voters} --generation {generation} --accept-loss"));
 }
 
 /// Recovers on both sides of a partition, heals it, and returns the sides once every node reports the fork.
@@ -107,43 +104,104 @@ fn restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side() {
     nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
 }
 
+fn propose_action(workspace: &Workspace, node: &NodeEntry, action: &str) -> String {
+    let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
+    workspace.run_successfully(&format!("propose {action} --data-dir {} {keys}", node.data_dir))
+}
+
+/// A paused run with one replica of each stage behind a partition. Both sides begin with their voters.
+struct PartitionedRun {
+    workspace: Workspace,
+    minority: [NodeEntry; 2],
+    majority: Vec<NodeEntry>,
+}
+
+impl PartitionedRun {
+    fn start() -> (Self, Process) {
+        let workspace = Workspace::new();
+        workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+        let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+        local.wait_for_step(1);
+        let [voters, last_stage] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
+        let minority = [voters[0].clone(), last_stage[0].clone()];
+        for action in ["rotation-interval 1h", "pause"] {
+            propose_action(&workspace, &voters[0], action);
+        }
+        for node in &minority {
+            workspace.wait_for_status(&node.data_dir, |status| {
+                let held = &status["held_position"];
+                status["is_paused"] == true && held["step"] == status["saved_step"] && held["epoch"] == status["epoch"]
+            });
+        }
+        minority.iter().for_each(|node| set_partition(node, 1));
+        (Self { workspace, minority, majority: [&voters[1..], &last_stage[1..]].concat() }, local)
+    }
+
+    /// Begins generation 1, and kills its only holder of stage 1.
+    fn recover_minority(&self) {
+        let [voter, holder] = &self.minority;
+        propose_action(&self.workspace, voter, &format!("recover --voter {} --accept-loss", voter.identity));
+        holder.kill_process();
+    }
+
+    /// Returns the confirmed step.
+    fn train_majority(&self) -> u64 {
+        let voter = &self.majority[0];
+        for action in ["rotation-interval 500ms", "resume"] {
+            propose_action(&self.workspace, voter, action);
+        }
+        (0..2).for_each(|_| _ = self.workspace.wait_for_progress(&voter.data_dir));
+        self.workspace.wait_for_status(&voter.data_dir, |_| true)["confirmed_step"].as_u64().unwrap()
+    }
+
+    fn recover_majority(&self, ledger_option: &str, confirmed_step: u64) {
+        let voters = &self.majority[..2];
+        let names = String::from_iter(voters.iter().map(|voter| format!(" --voter {}", voter.identity)));
+        propose_action(&self.workspace, &voters[0], &format!("recover{names} {ledger_option} --accept-loss"));
+        assert!(get_saved_step(&self.workspace.wait_for_status(&voters[0].data_dir, |_| true)) >= confirmed_step);
+    }
+}
+
 #[test]
 fn founders_return_to_the_history_that_a_recovery_without_holders_has_replaced() {
-    let workspace = Workspace::new();
-    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
-    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
-    local.wait_for_step(1);
-    let [voters, last_stage] = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
-    let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
-    let propose_action = |node: &NodeEntry, action: &str| {
-        workspace.run_successfully(&format!("propose {action} --data-dir {} {keys}", node.data_dir))
-    };
-    let (minority, majority) = ([voters[0].clone(), last_stage[0].clone()], [&voters[1..], &last_stage[1..]].concat());
-    ["rotation-interval 1h", "pause"].iter().for_each(|action| drop(propose_action(&voters[0], action)));
-    for node in &minority {
-        workspace.wait_for_status(&node.data_dir, |status| {
-            let held = &status["held_position"];
-            status["is_paused"] == true && held["step"] == status["saved_step"] && held["epoch"] == status["epoch"]
-        });
-    }
-    minority.iter().for_each(|node| set_partition(node, 1));
-    propose_action(&voters[0], &format!("recover --voter {} --accept-loss", voters[0].identity));
-    last_stage[0].kill_process();
-    ["rotation-interval 500ms", "resume"].iter().for_each(|action| drop(propose_action(&voters[1], action)));
-    workspace.wait_for_progress(&voters[1].data_dir);
-    workspace.wait_for_progress(&voters[1].data_dir);
-    let confirmed_step = workspace.wait_for_status(&voters[1].data_dir, |_| true)["confirmed_step"].as_u64().unwrap();
+    let (run, _local) = PartitionedRun::start();
+    let (workspace, voter) = (&run.workspace, &run.majority[0]);
+    let confirmed_step = run.train_majority();
+    propose_action(workspace, voter, "pause");
+    run.recover_minority();
 
-    set_partition(&voters[0], 0);
-    for node in &majority {
+    set_partition(&run.minority[0], 0);
+    for node in &run.majority {
         let status =
             workspace.wait_for_status(&node.data_dir, |status| status["ledger_index"].as_u64() >= Some(1 << 40));
         assert!(get_saved_step(&status) < confirmed_step, "{status}");
     }
-    let report = propose_action(&voters[1], "recover --dry-run");
+    let report = propose_action(workspace, voter, "recover --dry-run");
     let ledger = report.lines().skip_while(|line| !line.starts_with("Archived history")).nth(1).expect(&report);
-    let names = String::from_iter(voters[1..].iter().map(|voter| format!(" --voter {}", voter.identity)));
-    propose_action(&voters[1], &format!("recover{names} {ledger} --accept-loss"));
-    assert!(get_saved_step(&workspace.wait_for_status(&voters[1].data_dir, |_| true)) >= confirmed_step);
-    workspace.wait_for_progress(&voters[1].data_dir);
+    run.recover_majority(ledger, confirmed_step);
+    propose_action(workspace, voter, "resume");
+    workspace.wait_for_progress(&voter.data_dir);
+}
+
+#[test]
+fn founders_choose_the_history_that_has_continued_after_a_recovery() {
+    let (run, _local) = PartitionedRun::start();
+    let (workspace, recovered_voter) = (&run.workspace, &run.minority[0]);
+    run.recover_minority();
+    let confirmed_step = run.train_majority();
+
+    set_partition(recovered_voter, 0);
+    for node in &run.majority {
+        let is_halted = |status: &Value| status["wait_reasons"].to_string().contains("has continued after a recovery");
+        let status = workspace.wait_for_status(&node.data_dir, is_halted);
+        assert!(status["ledger_index"].as_u64() < Some(1 << 40), "{status}");
+    }
+    workspace.wait_for_status(&recovered_voter.data_dir, |it| it["warnings"].to_string().contains("another history"));
+    // The histories are listed by descending index.
+    let report = propose_action(workspace, recovered_voter, "recover --dry-run");
+    let ledgers = Vec::from_iter(report.lines().filter(|line| line.contains("--ledger")));
+    let [_, ledger] = ledgers[..] else { panic!("{report}") };
+    run.recover_majority(ledger, confirmed_step);
+    workspace.wait_for_progress(&run.majority[0].data_dir);
+    workspace.wait_for_available_replica(&recovered_voter.data_dir);
 }

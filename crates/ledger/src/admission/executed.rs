@@ -52,6 +52,10 @@ impl Ledger {
         self.admission.executed_proposals.contains(&id) || self.admission.executed_actions.contains_key(&id)
     }
 
+    pub(crate) fn count_executed_proposals(&self) -> usize {
+        self.admission.executed_proposals.len() + self.admission.executed_actions.len()
+    }
+
     /// Whether the ID of `proposal` was executed with an action that is not equivalent. It is false for an ID that was
     /// executed by release 0.2.0 or earlier, which recorded no action.
     pub fn has_executed_other_action(&self, proposal: &Proposal) -> bool {

@@ -113,7 +113,7 @@ impl Metering {
         self.accounts.get(account_id).map_or(0, |account| account.charged_amount)
     }
 
-    pub(super) fn sum_revenue(&self) -> u64 {
+    pub(crate) fn sum_revenue(&self) -> u64 {
         self.accounts.values().map(|account| account.charged_amount).fold(0, u64::saturating_add)
     }
 

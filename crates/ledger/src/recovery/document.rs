@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::AcceptedLoss;
 use crate::Ledger;
 use crate::admission::Proposal;
 use crate::identity::{PublicKey, Signature, Signer};
@@ -17,17 +18,26 @@ const SEAL_DOMAIN: &str = "shapeshift restart seal v1";
 pub struct RestartSeal {
     /// The state digest of the generation's first ledger, without this seal.
     pub first_digest: Digest,
+    /// Of this restart, or of the last one in its history that has accepted a loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_loss: Option<AcceptedLoss>,
     signature: Signature,
 }
 
 impl RestartSeal {
-    pub fn new(proposal: &Proposal, first_digest: Digest, signer: &Signer) -> Self {
-        Self { first_digest, signature: signer.sign(SEAL_DOMAIN, &(proposal.run_id, &proposal.terms, first_digest)) }
+    pub fn new(
+        proposal: &Proposal,
+        first_digest: Digest,
+        accepted_loss: Option<AcceptedLoss>,
+        signer: &Signer,
+    ) -> Self {
+        let signature = signer.sign(SEAL_DOMAIN, &(proposal.run_id, &proposal.terms, first_digest, &accepted_loss));
+        Self { first_digest, accepted_loss, signature }
     }
 
     /// Whether the first voter of `proposal` has signed this seal.
     fn verify_signature(&self, proposal: &Proposal) -> bool {
-        let content = (proposal.run_id, &proposal.terms, self.first_digest);
+        let content = (proposal.run_id, &proposal.terms, self.first_digest, &self.accepted_loss);
         let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
         first_voter.is_some_and(|voter| voter.verify(SEAL_DOMAIN, &content, &self.signature))
     }

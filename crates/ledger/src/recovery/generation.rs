@@ -2,8 +2,9 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use super::RestartSeal;
+use super::{AcceptedLoss, RestartSeal};
 use crate::admission::{AdmissionRefusal, AdmissionStatus, Draw, Proposal, get_majority_size};
 use crate::committee::Ratifications;
 use crate::identity::{PublicKey, Signer};
@@ -87,12 +88,12 @@ impl Ledger {
     pub fn create_first_ledger(
         &self,
         proposal: &Proposal,
-        unix_time: u64,
+        unix_time: Duration,
         has_answered: impl Fn(MemberId) -> bool,
         signer: &Signer,
     ) -> Result<Self, Refusal> {
         let mut first = self.clone();
-        first.execute_proposal(proposal, unix_time)?;
+        first.execute_proposal(proposal, unix_time.as_secs())?;
         // A stage without a quorum is spared the eviction timeout. Its silent replicas stay in the replica set until
         // the coordinator sees that the others hold the saved version, and they can return.
         let stages = (1..self.get_stage_count())
@@ -103,7 +104,12 @@ impl Ledger {
         // The digest covers the whole state, so that two restarts from one ledger conflict.
         first.history_digest = extend_history(first.history_digest, first.index, &first.to_bytes());
         first.extend_lineage();
-        first.restart_seal = Some(RestartSeal::new(proposal, first.compute_state_digest(), signer));
+        let accepted_loss = if proposal.accepts_loss() {
+            Some(AcceptedLoss::new(self, first.get_generation_number(), unix_time.as_millis() as u64))
+        } else {
+            self.restart_seal.as_ref().and_then(|seal| seal.accepted_loss.clone())
+        };
+        first.restart_seal = Some(RestartSeal::new(proposal, first.compute_state_digest(), accepted_loss, signer));
         Ok(first)
     }
 

@@ -57,6 +57,8 @@ pub struct Handshake {
     pub is_member: bool,
     /// The sender's generation has saved a version, so the founders can no longer return to the previous one.
     pub has_saved: bool,
+    /// The sender does not follow the document, because its own history exceeds the accepted loss.
+    pub exceeds_accepted_loss: bool,
     pub is_reply: bool,
 }
 

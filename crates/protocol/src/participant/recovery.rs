@@ -38,8 +38,11 @@ impl Participant {
     }
 
     pub(super) fn handle_recovery_outcome(&mut self, environment: &mut Environment, outcome: Option<RecoveryOutcome>) {
+        self.recovery.check_accepted_loss(&self.process.feed);
         let context = &mut self.process.get_context(environment);
         match outcome {
+            Some(RecoveryOutcome::RequestLedger { .. } | RecoveryOutcome::AdmissionLost)
+                if self.recovery.exceeds_accepted_loss() => {}
             Some(RecoveryOutcome::SendReport { peer, version }) => {
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
                 // An entry that this validator has decided is in neither the ledger nor the lock until its votes are synced.
@@ -74,6 +77,10 @@ impl Participant {
 
     /// Continues with a newer ledger that need not descend from this node's.
     pub(super) fn replace_history(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
+        let context = &mut self.process.get_context(environment);
+        if !self.recovery.accept_successor(context, &self.process.feed, &endorsed.ledger) {
+            return;
+        }
         let is_ancestor = endorsed.ledger.get_lineage().contains_history(self.get_ledger().get_lineage()) == Some(true);
         if !is_ancestor || self.fork.is_some() {
             let endorsement = self.process.feed.get_endorsement().cloned();
@@ -92,6 +99,7 @@ impl Participant {
             // The new history may lack this process's registration, although no other has replaced it.
             self.is_registered &= self.process.get_context(environment).is_registered();
             self.address_book.clear();
+            self.recovery.check_accepted_loss(&self.process.feed);
             if !is_ancestor {
                 self.history_id = self.history_id.wrapping_add(1);
                 self.serving.discard_history(&mut self.process.get_context(environment));

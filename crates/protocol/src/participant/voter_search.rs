@@ -82,7 +82,8 @@ impl Participant {
     pub(super) fn advance_voter_search(&mut self, environment: &mut Environment) {
         let (search, context) = (&mut self.voter_search, &mut self.process.get_context(environment));
         let (ledger, now, margin) = (context.ledger, context.now, context.environment.timeout_margin);
-        if now - self.contact_time < SEARCH_DELAY + 2 * margin || self.fork.is_some() {
+        let is_halted = self.fork.is_some() || self.recovery.exceeds_accepted_loss();
+        if now - self.contact_time < SEARCH_DELAY + 2 * margin || is_halted {
             if search.round_time.take().is_some() {
                 search.ledger_sources = RecentPeers::default();
                 self.address_book.set_fallback_contacts(context, &[]);

@@ -4,7 +4,8 @@
 //! 2. They sign a generation, a ledger, the voters, and whether they accept a loss.
 //! 3. The first voter checks those conditions, collects promises, and seals the generation's first ledger ([`restart`]).
 //! 4. [`handshakes`] carry the sealed document. A node that sees it stops ([`suspension`]), archives its ledger
-//!    ([`superseded`]) and follows. Two documents of one generation halt it.
+//!    ([`superseded`]) and follows. Two documents of one generation halt it, and so does a history that exceeds the
+//!    accepted loss ([`AcceptedLoss`](crate::ledger::recovery::AcceptedLoss)).
 //!
 //! The validator signs nothing while [`RecoveryRole::is_generation_suspended`]. The same procedure starts the first chain of
 //! a run that an earlier release has stored.
@@ -17,7 +18,7 @@ mod restart;
 mod superseded;
 mod suspension;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 pub(crate) use self::handshakes::CoordinatorContact;
@@ -28,6 +29,7 @@ use self::restart::{Restart, RestartOutcome};
 use self::superseded::{SupersededHistory, read_lost_proposals};
 use self::suspension::{Suspension, get_restart_rank, read_stored_promise};
 use crate::context::Context;
+use crate::feed::{LedgerFeed, create_chain_tip};
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
@@ -42,10 +44,21 @@ use crate::version::Version;
 const REFUSAL_DURATION: Duration = Duration::from_secs(3);
 /// `status` mentions a submission or a refusal for this long.
 const NOTICE_DURATION: Duration = Duration::from_secs(60);
+const HISTORY_CHOICE: &str = "that history is stopped and kept until the founders choose one with `shapeshift propose \
+                              recover --accept-loss`, whose --dry-run lists both";
 
 pub(crate) fn check_recovery_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_promise(contents)?;
     read_lost_proposals(contents).map(drop)
+}
+
+/// Whether following `document` would give up more of the history in `feed` than the founders have accepted.
+fn exceeds_accepted_loss(document: &RestartDocument, feed: &LedgerFeed) -> bool {
+    let (ledger, loss) = (feed.get_ledger(), document.seal.as_ref().and_then(|seal| seal.accepted_loss.as_ref()));
+    document.get_generation_number() > ledger.get_generation_number()
+        && loss.zip(feed.get_endorsement()).is_some_and(|(loss, endorsement)| {
+            loss.is_exceeded_by(ledger, create_chain_tip(ledger, Some(endorsement)).get_next_time())
+        })
 }
 
 /// What the rest of the node must do after the role has handled an input.
@@ -83,6 +96,10 @@ pub(crate) struct RecoveryRole {
     pub superseded: SupersededHistory,
     /// A peer has reported that this generation, which is later than the ledger's, lacks this node's admission.
     excluding_generation: u64,
+    /// This node does not follow the known document, and keeps its ledger and its stage until a later one arrives.
+    exceeds_accepted_loss: bool,
+    /// The vetted members that have recently reported the same of a document, with its generation and the time.
+    halted_peers: BTreeMap<PublicKey, (u64, Instant)>,
 }
 
 impl RecoveryRole {
@@ -98,12 +115,39 @@ impl RecoveryRole {
             handshakes: HandshakeSchedule::new(context.now),
             superseded: SupersededHistory::new(context.ledger, contents),
             excluding_generation: 0,
+            exceeds_accepted_loss: false,
+            halted_peers: BTreeMap::new(),
         }
     }
 
     /// Whether this node must not help to make any further entry of its generation final.
     pub fn is_generation_suspended(&self, ledger: &Ledger, now: Instant) -> bool {
         self.suspension.get_lease(ledger, now).is_some() || self.suspension.has_ended_generation(ledger)
+    }
+
+    /// Returns the last result of [`Self::check_accepted_loss`].
+    pub fn exceeds_accepted_loss(&self) -> bool {
+        self.exceeds_accepted_loss
+    }
+
+    /// Compares the history in `feed` with the loss that the known document accepts.
+    pub fn check_accepted_loss(&mut self, feed: &LedgerFeed) {
+        let document = self.suspension.get_documents().first();
+        self.exceeds_accepted_loss = document.is_some_and(|it| exceeds_accepted_loss(it, feed));
+    }
+
+    /// Returns whether the authentic `successor` may replace the history in `feed`. Otherwise this node halts.
+    pub fn accept_successor(&mut self, context: &mut Context, feed: &LedgerFeed, successor: &Ledger) -> bool {
+        // The first voter installs its own seal, even if its clock is behind the validators'.
+        let own_key = Some(context.environment.public_key);
+        let document = RestartDocument::from_ledger(successor).filter(|it| it.get_first_voter() != own_key);
+        let Some(document) = document.filter(|it| exceeds_accepted_loss(it, feed)) else { return true };
+        if self.suspension.is_new_document(&document) {
+            self.suspension.follow_document(context, document);
+            self.handshakes.handle_new_document();
+        }
+        self.check_accepted_loss(feed);
+        false
     }
 
     /// Starts a query unless one is running.
@@ -253,6 +297,7 @@ impl RecoveryRole {
                 ledger_index: ledger.index,
                 is_member: ledger.find_member_id(&peer).is_some(),
                 has_saved: ledger.has_saved_in_generation(),
+                exceeds_accepted_loss: self.exceeds_accepted_loss,
                 is_reply,
             };
             context.environment.send_public_message(peer, RecoveryMessage::Handshake(Box::new(handshake)));
@@ -266,8 +311,10 @@ impl RecoveryRole {
         peer: PublicKey,
         handshake: Handshake,
     ) -> Option<RecoveryOutcome> {
-        let (ledger, Handshake { documents, ledger_index: index, is_member, has_saved, is_reply }) =
-            (context.ledger, handshake);
+        let (
+            ledger,
+            Handshake { documents, ledger_index: index, is_member, has_saved, exceeds_accepted_loss, is_reply },
+        ) = (context.ledger, handshake);
         for document in documents.iter().take(2) {
             if document.get_generation_number() >= ledger.get_generation_number().max(1)
                 && self.suspension.is_new_document(document)
@@ -276,6 +323,9 @@ impl RecoveryRole {
                 self.suspension.follow_document(context, document.clone());
                 self.handshakes.handle_new_document();
             }
+        }
+        if let Some(document) = documents.first().filter(|_| exceeds_accepted_loss && is_vetted_member(ledger, &peer)) {
+            self.halted_peers.insert(peer, (document.get_generation_number(), context.now));
         }
         let known = self.suspension.get_documents();
         let is_unknown_to_peer = |own: &RestartDocument| !documents.iter().any(|it| it.is_same_restart(own));
@@ -301,11 +351,15 @@ impl RecoveryRole {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, contact: CoordinatorContact) -> Option<RecoveryOutcome> {
+        let generation_number = context.ledger.get_generation_number();
+        self.halted_peers
+            .retain(|_, (number, time)| *number == generation_number && context.now - *time < NOTICE_DURATION);
         if self.handshakes.start_round(context.now) {
             self.suspension.retry_write(context);
             self.send_due_handshakes(context, contact);
         }
-        if let Some(result) = self.query.as_mut().and_then(|query| query.poll_result(context)) {
+        if let Some(result) = self.query.as_mut().and_then(|query| query.poll_result(context, self.halted_peers.keys()))
+        {
             (self.query, self.query_result) = (None, Some(result));
         }
         let outcome = self.restart.as_mut()?.poll_outcome(context)?;
@@ -361,11 +415,22 @@ impl RecoveryRole {
                 .to_owned()
         });
         let restart_wait = self.restart.as_ref().and_then(|restart| restart.describe_wait(now));
-        let reasons =
-            admission_loss.into_iter().chain(restart_wait.or_else(|| self.suspension.describe_wait(ledger, now)));
+        let excess_loss = self.exceeds_accepted_loss.then(|| {
+            format!(
+                "this node's history, with saved step {}, has continued after a recovery that lacks it; {HISTORY_CHOICE}",
+                ledger.get_saved_step()
+            )
+        });
+        let wait_reason = restart_wait.or_else(|| excess_loss.or_else(|| self.suspension.describe_wait(ledger, now)));
+        let reasons = admission_loss.filter(|_| !self.exceeds_accepted_loss).into_iter().chain(wait_reason);
         status.wait_reasons.splice(..0, reasons);
-        if self.suspension.has_conflicting_documents() {
+        if self.suspension.has_conflicting_documents() || self.exceeds_accepted_loss {
             "stopped: the ledger has forked".clone_into(&mut status.activity);
+        }
+        if let Some(peer) = self.halted_peers.keys().next() {
+            status.warnings.push(format!(
+                "member {peer} holds another history, which has continued after the last recovery; {HISTORY_CHOICE}"
+            ));
         }
         status.warnings.extend(self.superseded.list_warnings(ledger));
         let is_pending =

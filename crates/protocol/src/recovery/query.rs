@@ -1,6 +1,7 @@
 //! Reads the ledgers of the reachable members for the founders. It changes nothing on any node.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::reports::{LedgerReports, is_vetted_member, list_recipients};
@@ -27,16 +28,21 @@ impl LedgerQuery {
         Self { reports: LedgerReports::default(), deadline, next_request_time: context.now }
     }
 
-    pub fn poll_result(&mut self, context: &mut Context) -> Option<LedgerQueryResult> {
-        let mut recipients = list_recipients(context.environment, context.ledger);
-        recipients.insert(context.environment.public_key, context.stage_index);
-        recipients.retain(|peer, _| self.reports.get_report(peer).is_none());
+    /// `halted_peers` hold another history, and the ledger may have evicted them.
+    pub fn poll_result<'a>(
+        &mut self,
+        context: &mut Context,
+        halted_peers: impl Iterator<Item = &'a PublicKey>,
+    ) -> Option<LedgerQueryResult> {
+        let mut recipients = BTreeSet::from_iter(list_recipients(context.environment, context.ledger).into_keys());
+        recipients.extend(halted_peers.copied().chain([context.environment.public_key]));
+        recipients.retain(|peer| self.reports.get_report(peer).is_none());
         if recipients.is_empty() || context.now >= self.deadline {
             return Some(self.create_result(context.ledger));
         }
         if context.now >= self.next_request_time {
             self.next_request_time = context.now + REQUEST_INTERVAL;
-            for peer in recipients.into_keys() {
+            for peer in recipients {
                 context.environment.send_public_message(peer, RecoveryMessage::Query);
             }
         }

@@ -158,7 +158,7 @@ impl Restart {
             self.base.discard_locked_entry();
         }
         self.send_requests(context);
-        let unix_time = context.environment.get_unix_time().as_secs();
+        let unix_time = context.environment.get_unix_time();
         let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT;
         let result = self.check_conditions(now).and_then(|base| {
             let has_answered = |id| self.has_answered(&base.members[&id].public_key);

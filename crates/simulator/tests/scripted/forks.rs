@@ -11,6 +11,7 @@ use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::recovery::{carries_ledger, submit_recovery, wait_for_refusal};
+use super::signed_restarts::is_halted;
 
 pub fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_process(index).unwrap().get_ledger().unwrap().conflicts_with(&cluster.ledger)
@@ -114,6 +115,13 @@ fn recover_with_voter(cluster: &mut TestCluster, index: usize, generation: u64) 
         .execute_action(index, FounderAction::create_recovery(generation, vec![cluster.nodes[index].identity], true));
 }
 
+/// Chooses the current history over one that has continued after the last recovery.
+fn confirm_recovery(cluster: &mut TestCluster) {
+    let (voters, generation) = (cluster.list_voters(), cluster.ledger.get_generation_number() + 1);
+    let identities = voters.iter().map(|index| cluster.nodes[*index].identity).collect();
+    cluster.execute_action(voters[0], FounderAction::create_recovery(generation, identities, true));
+}
+
 const NODE_COUNT: usize = 7;
 
 /// Cuts off voter 2 and one replica of stage 1. They are less than a third of the validators, so the rest still admits.
@@ -174,7 +182,7 @@ fn members_that_only_an_ended_generation_has_admitted_exit_without_the_new_ledge
         }
         true
     });
-    cluster.partition.clear();
+    assert!(detect_recovery_after_partition(&mut cluster, &newcomers));
     for index in &newcomers {
         assert_eq!(cluster.wait_for_exit(*index), ExitReason::AdmissionLost);
     }
@@ -266,13 +274,22 @@ fn create_partition_with_one_shared_voter() -> (TestCluster, Vec<usize>) {
     (cluster, newcomers)
 }
 
-/// Heals the partition, and returns whether one of `newcomers` learns within 90 s that generation 0 has ended.
+/// Heals the partition, and returns whether one of `newcomers` learns within 90 s that generation 0 has ended. That
+/// generation has saved since the recovery, so the newcomer exits only after the founders have confirmed their choice.
 fn detect_recovery_after_partition(cluster: &mut TestCluster, newcomers: &[usize]) -> bool {
     cluster.partition.clear();
-    (0..90).any(|_| {
+    let is_detected = (0..90).any(|_| {
         cluster.run_for(Duration::from_secs(1));
-        newcomers.iter().any(|index| cluster.nodes[*index].exit_reason == Some(ExitReason::AdmissionLost))
-    })
+        newcomers.iter().any(|index| is_halted(cluster, *index))
+    });
+    if is_detected {
+        cluster.run_for(Duration::from_secs(5));
+        confirm_recovery(cluster);
+        cluster.wait_until(|it| {
+            newcomers.iter().any(|index| it.nodes[*index].exit_reason == Some(ExitReason::AdmissionLost))
+        });
+    }
+    is_detected
 }
 
 #[test]

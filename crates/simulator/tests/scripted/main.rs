@@ -1,5 +1,6 @@
 //! Protocol tests that script their faults and forgeries.
 
+mod accepted_loss;
 mod amendments;
 mod boundary_folds;
 mod catching_up;

@@ -13,17 +13,17 @@ use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, creat
 use super::forks::split_history;
 use super::recovery::{create_paused_cluster, get_generation_number, has_superseded_ledger, wait_for_refusal};
 
-const RECOVERY_VOTER: usize = 2;
+pub const RECOVERY_VOTER: usize = 2;
 const EXTENDED_STEP_COUNT: u64 = 20_000;
 
-fn query_ledgers(cluster: &mut TestCluster, index: usize) -> LedgerQueryResult {
+pub fn query_ledgers(cluster: &mut TestCluster, index: usize) -> LedgerQueryResult {
     cluster.handle_input(index, Input::QueryLedgers);
     let get_result = |cluster: &TestCluster| cluster.get_process(index).unwrap().get_ledger_query_result().cloned();
     cluster.wait_until(|cluster| get_result(cluster).is_some());
     get_result(cluster).unwrap()
 }
 
-fn create_restart(
+pub fn create_restart(
     cluster: &TestCluster,
     (generation, voters): (u64, &[usize]),
     ledger: Option<LedgerId>,
@@ -42,7 +42,7 @@ fn get_ledger_id(cluster: &TestCluster, index: usize) -> LedgerId {
     LedgerSummary::from_ledger(cluster.get_process(index).unwrap().get_ledger().unwrap()).id
 }
 
-fn is_halted(cluster: &TestCluster, index: usize) -> bool {
+pub fn is_halted(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_status(index).activity.contains("forked")
 }
 
@@ -136,18 +136,28 @@ fn restart_continues_the_signed_history_whichever_its_first_voter_holds() {
     }
 }
 
-/// Stops `RECOVERY_VOTER` with the only ledger of generation 1, which it has begun with one replica behind a partition.
-/// Returns that replica. Generation 0 continues.
-fn interrupt_restart(cluster: &mut TestCluster) -> usize {
+/// Pauses the run, and puts `RECOVERY_VOTER` behind a partition with one replica of stage 1. Returns that replica.
+pub fn isolate_minority(cluster: &mut TestCluster) -> usize {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
     let replica = cluster.list_replicas(1)[2];
     (cluster.partition, cluster.is_generation_pinned) = ([RECOVERY_VOTER, replica].into(), true);
+    replica
+}
+
+/// Stops `RECOVERY_VOTER` with the only ledger of generation 1, which accepts a loss, and heals the partition.
+pub fn crash_after_seal(cluster: &mut TestCluster) {
     let action = create_restart(cluster, (1, &[RECOVERY_VOTER]), None, true);
     submit_action(cluster, RECOVERY_VOTER, action);
     cluster.wait_until(|cluster| get_generation_number(cluster, RECOVERY_VOTER) == 1);
     cluster.stop_node(RECOVERY_VOTER);
     cluster.partition.clear();
+}
+
+/// Returns the only replica that has promised a restart whose first voter has crashed. Generation 0 continues.
+fn interrupt_restart(cluster: &mut TestCluster) -> usize {
+    let replica = isolate_minority(cluster);
+    crash_after_seal(cluster);
     cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
     assert!(cluster.pass_read_barrier(0));
     replica
@@ -218,16 +228,19 @@ enum HolderFault {
     CorruptFiles,
 }
 
-/// Lets generation 0 train on after a restart that accepts a loss, while that restart's only holder of stage 1 is down.
+/// Lets generation 0 train on before a restart that accepts the loss, whose only holder of stage 1 then goes down.
 /// Returns the run once every node has followed the restart, and the last step that generation 0 has committed.
 fn follow_interrupted_restart(fault: HolderFault) -> (TestCluster, u64) {
     let mut cluster = TestCluster::form(create_config(2, 3));
-    let holder = interrupt_restart(&mut cluster);
-    cluster.stop_node(holder);
+    let holder = isolate_minority(&mut cluster);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
     let committed_step = cluster.ledger.get_saved_step();
     assert!(cluster.pass_read_barrier(0));
+    cluster.is_consensus_stopped = true;
+    crash_after_seal(&mut cluster);
+    cluster.stop_node(holder);
     match fault {
         HolderFault::None | HolderFault::Crash => {}
         HolderFault::EmptyDisk => cluster.wipe_disk(holder),
@@ -244,6 +257,7 @@ fn follow_interrupted_restart(fault: HolderFault) -> (TestCluster, u64) {
     cluster.wait_until(|cluster| followers.iter().any(|index| get_generation_number(cluster, *index) == 1));
     cluster.is_generation_pinned = false;
     cluster.wait_until(|cluster| followers.iter().all(|index| get_generation_number(cluster, *index) == 1));
+    cluster.is_consensus_stopped = false;
     if fault != HolderFault::Crash {
         cluster.restart_node(holder);
     }
@@ -254,7 +268,7 @@ fn follow_interrupted_restart(fault: HolderFault) -> (TestCluster, u64) {
 }
 
 #[test]
-fn restart_that_accepts_a_loss_replaces_later_saves_and_archives_their_ledger() {
+fn restart_that_accepts_a_loss_replaces_the_saves_before_its_seal_and_archives_their_ledger() {
     let (mut cluster, _) = follow_interrupted_restart(HolderFault::None);
     assert_ne!(cluster.ledger.total_steps, EXTENDED_STEP_COUNT);
     assert!(cluster.get_status(0).warnings.concat().contains("has lost 2 deposits or other proposals"));
@@ -349,10 +363,16 @@ fn document_ends_a_generation_only_with_the_founders_signatures_and_its_first_vo
     let outsider = cluster.run.create_key().get_public_key();
     let is_followed = |cluster: &mut TestCluster, proposal: &_, sealing_index: Option<usize>| {
         let digest = cluster.ledger.history_digest;
-        let seal = sealing_index.map(|index| RestartSeal::new(proposal, digest, &cluster.nodes[index].key));
+        let seal = sealing_index.map(|index| RestartSeal::new(proposal, digest, None, &cluster.nodes[index].key));
         let documents = vec![RestartDocument { founder_changes: Vec::new(), proposal: proposal.clone(), seal }];
-        let handshake =
-            Handshake { documents, ledger_index: 1 << 40, is_member: false, has_saved: true, is_reply: true };
+        let handshake = Handshake {
+            documents,
+            ledger_index: 1 << 40,
+            is_member: false,
+            has_saved: true,
+            exceeds_accepted_loss: false,
+            is_reply: true,
+        };
         let message = RecoveryMessage::Handshake(Box::new(handshake)).into();
         cluster.handle_input(0, Input::Message { peer: outsider, message });
         cluster.read_disk(0).logs.contains_key("promise.log")
@@ -429,13 +449,13 @@ fn recover_from_checkpoint_of_lost_replicas() -> TestCluster {
     config.checkpoints.interval_steps = Some(50);
     let mut cluster = TestCluster::form(config);
     cluster.wait_for_steps(60);
-    let replica = interrupt_restart(&mut cluster);
-    cluster.stop_node(replica);
+    let replica = isolate_minority(&mut cluster);
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(20);
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(15));
-    [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
+    crash_after_seal(&mut cluster);
+    [0, 1, replica].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.restart_node(RECOVERY_VOTER);
     cluster.is_generation_pinned = false;
     cluster.run_for(Duration::from_secs(40));
