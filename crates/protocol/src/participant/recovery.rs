@@ -56,7 +56,11 @@ impl Participant {
                 Some(_) => self.process.feed.observe_peer_index(environment, peer, index),
                 None => self.request_ledger(environment, peer),
             },
-            Some(RecoveryOutcome::InstallLedger(ledger)) => self.install_ledger(environment, (*ledger).into()),
+            Some(RecoveryOutcome::InstallLedger(ledger)) => {
+                self.install_ledger(environment, (*ledger).into());
+                // Only an entry shows that a quorum holds the first ledger, and a forming run may have no other command.
+                self.request_read_barrier();
+            }
             Some(RecoveryOutcome::AdmissionLost) => self.request_exit(environment, ExitReason::AdmissionLost),
             None => {}
         }

@@ -194,8 +194,10 @@ fn later_generation_supersedes_a_restart_whose_first_voter_has_crashed() {
 fn two_documents_of_one_generation_halt_every_node_until_the_founders_choose() {
     for chosen_voter in [0, RECOVERY_VOTER] {
         let mut cluster = create_paused_cluster(2, 3);
-        let replica = interrupt_restart(&mut cluster);
+        let replica = isolate_minority(&mut cluster);
+        crash_after_seal(&mut cluster);
         cluster.partition = [RECOVERY_VOTER, replica].into();
+        cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
         cluster.restart_node(RECOVERY_VOTER);
         cluster.wait_until(|cluster| get_generation_number(cluster, replica) == 1);
         let action = create_restart(&cluster, (1, &[0, 1]), None, false);
@@ -337,6 +339,17 @@ fn restart_that_has_requested_promises_is_not_replaced_by_another_of_its_generat
 
     submit_action(&mut cluster, RECOVERY_VOTER, action);
     cluster.wait_until(|cluster| get_generation_number(cluster, survivor) == 1);
+}
+
+/// `propose recover` reports the restart only after that entry.
+#[test]
+fn restart_of_an_idle_forming_run_commits_an_entry() {
+    let mut cluster = TestCluster::start(create_config(2, 6));
+    (0..3).for_each(|_| _ = cluster.invite_node(true));
+    cluster.wait_until(|cluster| (0..6).all(|index| cluster.get_status(index).is_registered));
+    cluster.run_for(Duration::from_secs(10));
+    cluster.execute_action(0, create_restart(&cluster, (1, &[0, 1, 2]), None, false));
+    cluster.wait_until(|cluster| cluster.ledger.index > cluster.ledger.get_generation().first_index);
 }
 
 /// The first voter has no archive, because generation 1 contains its previous ledger, and no other voter in its own.
