@@ -189,7 +189,7 @@ A refusal ends the command with its reason, and the run resumes if it can.
 
 | Refusal | After | Remedy |
 | --- | --- | --- |
-| No quorum of the validators answers, so silent ones could have committed a later save, deposit or charge; or a member holds another history | 5 s | Start the missing nodes, or sign `--accept-loss` |
+| No quorum of the validators answers, so silent ones could have committed a later save, deposit or charge; a possible validator of an unfinished recovery is silent; or a member holds another history | 5 s | Start the missing nodes, or sign `--accept-loss` |
 | Another recovery has used the generation | At once | Sign the `--generation` that the message names |
 | Two histories continue the signed ledger | At once | Sign one with `--ledger` |
 | A named voter, the signed ledger, or a holder of some stage's saved version is missing | 50 s | Start it. After 40 s without a fork, a holder of a checkpoint suffices; the run then stays stopped until a holder returns or the founders roll back |

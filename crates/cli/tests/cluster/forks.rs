@@ -150,7 +150,7 @@ impl PartitionedRun {
         for action in ["rotation-interval 500ms", "resume"] {
             propose_action(&self.workspace, voter, action);
         }
-        (0..2).for_each(|_| _ = self.workspace.wait_for_progress(&voter.data_dir));
+        (0..2).for_each(|_| self.workspace.wait_for_progress(&voter.data_dir));
         self.workspace.wait_for_status(&voter.data_dir, |_| true)["confirmed_step"].as_u64().unwrap()
     }
 
@@ -167,7 +167,10 @@ fn founders_return_to_the_history_that_a_recovery_without_holders_has_replaced()
     let (run, _local) = PartitionedRun::start();
     let (workspace, voter) = (&run.workspace, &run.majority[0]);
     let confirmed_step = run.train_majority();
-    propose_action(workspace, voter, "pause");
+    // A paused run still saves rotations, which would follow the seal.
+    for action in ["rotation-interval 1h", "pause"] {
+        propose_action(workspace, voter, action);
+    }
     run.recover_minority();
 
     set_partition(&run.minority[0], 0);

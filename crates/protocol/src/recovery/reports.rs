@@ -6,6 +6,7 @@ use std::time::Instant;
 use crate::context::Environment;
 use crate::identity::PublicKey;
 use crate::ledger::admission::Proposal;
+use crate::ledger::committee::VALIDATOR_STAGE_COUNT;
 use crate::ledger::recovery::LedgerSummary;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::LedgerReport;
@@ -91,17 +92,22 @@ impl LedgerReports {
         if let Some((peer, report)) = self.list_reports().find(is_conflicting) {
             return Some(format!("{peer} holds another history, with {}", report.ledger.id.describe_ledger()));
         }
-        // Such a restart may have left quorums that none of the members that answer belongs to.
-        let lossy_restarts = self.list_other_restarts(own_id).filter(|proposal| proposal.accepts_loss());
-        let generation = lossy_restarts.filter_map(Proposal::get_recovery_generation).max();
+        let has_report = |identity: &PublicKey| self.get_report(identity).is_some() && has_answered(identity);
+        let has_member_report = |id: MemberId| base.members.get(&id).is_some_and(|it| has_report(&it.public_key));
+        // A restart shrinks the committee, to as few as two validators, so one silent member and one old disk can hide its
+        // entries. One that has accepted a loss may also have continued a ledger with other members than those of `base`.
+        let validator_stages = 1..base.get_stage_count().min(VALIDATOR_STAGE_COUNT);
+        let has_silent_replica = !validator_stages.flat_map(|it| base.get_quorum_replicas(it)).all(has_member_report);
+        let may_have_continued = |proposal: &&Proposal| {
+            let voters = proposal.get_recovery_voters().unwrap_or_default();
+            proposal.accepts_loss() || has_silent_replica || !voters.iter().all(has_report)
+        };
+        let restarts = self.list_other_restarts(own_id).filter(may_have_continued);
+        let generation = restarts.filter_map(Proposal::get_recovery_generation).max();
         if let Some(generation) = generation.filter(|generation| *generation > base.get_generation_number()) {
             return Some(format!("the restart as generation {generation} may have continued among the silent nodes"));
         }
-        let get_report = |id: MemberId| {
-            let identity = &base.members.get(&id)?.public_key;
-            self.get_report(identity).filter(|_| has_answered(identity))
-        };
-        (!base.rules_out_later_entries(|id| get_report(id).is_some())).then(|| {
+        (!base.rules_out_later_entries(has_member_report)).then(|| {
             "no quorum of the validators has answered, so silent nodes may have committed later saves, deposits or charges"
                 .to_owned()
         })

@@ -506,3 +506,60 @@ fn rollback_with_a_sole_holder_reports_that_it_needs_volunteers() {
         assert!(reason.contains(expected), "{reason}");
     }
 }
+
+/// Lets generation 1, which has accepted no loss, commit an extension while `uninformed` receive only its requests for
+/// a promise and `absent` receive nothing.
+fn commit_in_unannounced_generation(cluster: &mut TestCluster, uninformed: Vec<usize>, absent: &[usize]) {
+    cluster.partition = absent.iter().copied().collect();
+    cluster.interceptor = Box::new(move |_, recipient, message| {
+        !uninformed.contains(&recipient) || matches!(message, Message::Recovery(RecoveryMessage::Prepare { .. }))
+    });
+    cluster.execute_action(0, create_restart(cluster, (1, &[0]), None, false));
+    cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
+}
+
+fn assert_second_restart_keeps_extension(cluster: &mut TestCluster) {
+    cluster.run_for(Duration::from_secs(1));
+    cluster.partition.clear();
+    cluster.interceptor = Box::new(|_, _, _| true);
+    let action = create_restart(cluster, (2, &[1, 2]), None, false);
+    submit_action(cluster, 1, action);
+    cluster.wait_until(|it| it.get_status(1).recovery_refusal.is_some() || get_generation_number(it, 1) == 2);
+    let is_lost = get_generation_number(cluster, 1) == 2 && cluster.get_status(1).total_steps != EXTENDED_STEP_COUNT;
+    assert!(!is_lost, "a restart without --accept-loss has given up a committed entry");
+}
+
+#[test]
+fn restart_without_a_loss_does_not_skip_a_generation_with_a_smaller_committee() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let replicas = cluster.list_replicas(1);
+    commit_in_unannounced_generation(&mut cluster, vec![1, 2], &replicas[1..]);
+    [0, replicas[0]].into_iter().for_each(|index| cluster.stop_node(index));
+    assert_second_restart_keeps_extension(&mut cluster);
+}
+
+#[test]
+fn restart_without_a_loss_does_not_skip_a_generation_because_of_one_old_disk() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let [restored, lost, uninformed] = cluster.list_replicas(1).try_into().unwrap();
+    let old_disk = cluster.read_disk(restored);
+    commit_in_unannounced_generation(&mut cluster, vec![uninformed], &[1, 2]);
+    [0, lost, restored].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.edit_disk(restored, |disk| *disk = old_disk);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.restart_node(restored);
+    assert_second_restart_keeps_extension(&mut cluster);
+}
+
+#[test]
+fn restart_without_a_loss_skips_an_unsealed_one_if_all_of_its_possible_validators_answer() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let action = create_restart(&cluster, (1, &[0]), None, false);
+    submit_action(&mut cluster, 0, action);
+    cluster.wait_until(|cluster| cluster.read_disk(1).logs.contains_key("promise.log"));
+    cluster.stop_node(RECOVERY_VOTER);
+    cluster.restart_node(0);
+    assert_eq!(get_generation_number(&cluster, 0), 0);
+    cluster.execute_action(1, create_restart(&cluster, (2, &[1, 0]), None, false));
+    assert!(cluster.pass_read_barrier(1));
+}
