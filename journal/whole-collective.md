@@ -12,6 +12,8 @@ A real stage takes 6 GB, so one machine holds at most 18 replicas, and the scale
 4. What do all 32 stages on 640 such machines save in a second, with joins, crashes and the loss of the coordinator?
    **This has not run:** 640 machines were not available.
 5. In its place: what does the depth of 32 stages cost with the real bytes? Three replicas a stage, with shares of the real size, need 99 machines.
+6. Does a hop of that run become shorter once large tensors are sent whole, and what does the shipped configuration then save? Scaled rehearsals
+   cannot tell, because their tensors fit one slice.
 
 ## Method
 
