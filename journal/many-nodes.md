@@ -128,3 +128,9 @@ cores, the median node had 62 connections, and the network thread took 29.5 of i
 Six runs of 2 x 80 on those cores were to time the limit on owners. None saved a step within 100 s, with or without the limit: all nodes had joined,
 but the first rotation was still distributing its seeds. The host's load average was about 300, so whether the votes or the overload caused that
 is not known. **The limit therefore still has no measured gain in time.** It lowers a replica's reduction peers in 3 x 64 from 63 to 24.
+
+## 2,048 nodes on separate machines
+
+**Question.** One machine runs out of memory before 2,048 nodes train. Do they form a run with 128 validators, train with real passes, rotate and answer
+on the links of `commons` with its churn, and does the run save again within 90 s after the largest region is lost? 32 machines with four cores are the
+fewest that give each node 250 MB and a sixteenth of a core.
