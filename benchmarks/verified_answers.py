@@ -6,6 +6,7 @@ opens connections, and the time that the nodes' threads ran and waited for a cor
 
 import argparse
 import asyncio
+import itertools
 import json
 import os
 import statistics
@@ -17,7 +18,6 @@ from pathlib import Path
 
 from completion_client import Answer, create_session, request_answer
 from running_cluster import ROOT, RunningCluster, allocate_http_address, create_parser, query_status
-from serving_load import compute_token_seconds
 
 PROMPT_TEXT = (ROOT / "LICENSE-MIT").read_text()
 PROMPT_LENGTH = 48
@@ -78,7 +78,9 @@ def measure_rounds(cluster: ServingCluster, label: str, client_count: int, round
         wait_seconds += (waits - previous_waits).total() / 1e9 / round_count
     assert all(answer.finish_reason for answer in answers), [answer.error for answer in answers]
     first_seconds = statistics.median(answer.token_times[0] - answer.start_time for answer in answers)
-    later_seconds = statistics.median(filter(None, map(compute_token_seconds, answers)))
+    later_seconds = statistics.median(
+        later - earlier for answer in answers for earlier, later in itertools.pairwise(answer.token_times)
+    )
     print(
         f"{label} clients={client_count}: first {first_seconds:.3f} later {later_seconds:.3f} "
         f"run {run_seconds:.1f} wait {wait_seconds:.1f}",

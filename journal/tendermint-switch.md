@@ -71,6 +71,7 @@ on four overloaded cores did not commit its first seeds within 100 s. Neither wa
 
 - Profile `dorado` and 2x80 on few cores. At 80 validators a block has 12,640 vote messages, so try aggregated votes and a minimum
   interval between blocks first.
-- `benchmarks/verified_answers.py --stages 4` failed with an empty median of later tokens, under Raft too.
+- `benchmarks/verified_answers.py --stages 4` failed with an empty median of later tokens, under Raft too. It discarded tokens within 0.2 s
+  of the first, and four stages take less. It now takes the median of all intervals.
 - Send proposals through the relay tree. The proposer sends each block to every validator.
 - Measure 80 validators on separate machines.
