@@ -47,8 +47,3 @@ where a node on links of 20 ms sent at the rate of 28 TB. It now uses the contac
 
 `doctor` dials itself through the relay from a second identity. A dial-back by a voter would also test a firewall, but
 would let anybody who knows the run ID direct the voters' packets at an address, so it was not built.
-
-## Open
-
-`export-stage` fails on a node that has left during training, paused or stopped, if its stored ledger is newer than its stage. Release 0.4.0
-has the same fault. No expected failure covers it.

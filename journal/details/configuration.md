@@ -91,4 +91,4 @@ off; `probe` uses the newest saved version, or a checkpoint after a [divergence]
 | `status --data-dir DIR [--json]` | The saved step, the epoch, each stage's replicas and the reasons for any wait. If nothing is running, it shows the last stored state, with `is_running` false. If nodes are running and none answers within 10 s, it exits with 1. |
 | `probe --data-dir DIR [--json]` | The log-probabilities of fixed inputs, through the live cluster. |
 | `generate`, `usage` | Text from the live cluster; customers' usage and volunteers' shares. See [serving.md](serving.md). |
-| `export-stage --data-dir NODE_DIR --output FILE` | That node's saved stage as safetensors, with `step` and `epoch` in the metadata. The node may be running, paused or stopped, but one that left during training can lack the saved step. Only an earlier export is replaced, and no file with the name of a snapshot, a checkpoint or an imported stage. |
+| `export-stage --data-dir NODE_DIR --output FILE` | That node's saved stage as safetensors, with `step` and `epoch` in the metadata. The node may be running, paused or stopped, and one that left during training exports an earlier saved step. Only an earlier export is replaced, and no file with the name of a snapshot, a checkpoint or an imported stage. |

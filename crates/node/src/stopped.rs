@@ -1,12 +1,14 @@
 //! Reads the state of a node that is not running.
 
 use shapeshift_migration::migrate_contents;
-use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME, read_stored_index, read_stored_ledger};
+use shapeshift_protocol::feed::{
+    LEDGER_LOG_NAME, VOTE_LOG_NAME, read_saved_versions, read_stored_index, read_stored_ledger,
+};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
 use shapeshift_protocol::ledger::Ledger;
-use shapeshift_protocol::restore_stored_version;
 use shapeshift_protocol::version::Position;
+use shapeshift_protocol::{restore_stored_version, select_saved_version};
 use shapeshift_storage::{OsFileSystem, read_contents, read_log};
 
 use crate::directory::NodeDirectory;
@@ -37,15 +39,20 @@ impl StoppedNode {
         self.ledger.get_member_stage(self.ledger.find_member_id(identity)?)
     }
 
-    /// Returns the version that the stored ledger names as saved, as a `safetensors` file.
+    /// Returns a saved version as a `safetensors` file. It precedes that of the stored ledger if the node has followed
+    /// the ledger for longer than its stage, as a leaving node does.
     pub fn export_stage(&self, identity: &PublicKey) -> Result<(Position, Vec<u8>), NodeError> {
         let missing = || NodeError::NoSavedStage(self.directory.0.clone());
+        let path = self.directory.get_state_path();
+        let describe_error =
+            |reason: &dyn ToString| NodeError::InvalidFile { path: path.clone(), reason: reason.to_string() };
         let stage_index = self.get_stage_index(identity).ok_or_else(missing)?;
-        let version = self.ledger.get_saved_version(stage_index).ok_or_else(missing)?;
-        let contents = migrate_contents(read_contents(&OsFileSystem::open(self.directory.get_state_path())?)?.into())?;
-        let state = restore_stored_version(&contents, &self.ledger.genesis, stage_index, version).map_err(|error| {
-            NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() }
-        })?;
+        let contents = migrate_contents(read_contents(&OsFileSystem::open(&path)?)?.into())?;
+        let saved_versions = read_saved_versions(&contents, stage_index).map_err(|error| describe_error(&error))?;
+        let version = select_saved_version(&contents, &saved_versions).map_err(|error| describe_error(&error))?;
+        let version = version.ok_or_else(missing)?;
+        let state = restore_stored_version(&contents, &self.ledger.genesis, stage_index, version)
+            .map_err(|error| describe_error(&error))?;
         let state = std::sync::Arc::new(state).merge_bases();
         Ok((version.position, state.to_safetensors(version.position.step, version.position.epoch)))
     }

@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 use shapeshift_protocol::Event;
+use shapeshift_protocol::version::{Position, Version};
 
 use crate::harness::{Process, Workspace, send_signal, snapshot_directory, wait_for, wait_until};
 
@@ -141,6 +142,33 @@ fn paused_node_exports_the_stage_that_it_held() {
     let expected_bytes = wait_for("the running node's export", || export_stage("running"));
     workspace.run_successfully(&format!("pause --data-dir {directory}"));
     assert_eq!(export_stage("paused"), Some(expected_bytes));
+}
+
+#[test]
+fn stopped_node_exports_a_saved_version_that_precedes_its_ledger() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--steps 1000000 --stages 2 --rotation-interval 1s");
+    local.wait_for_step(3);
+    let [stopped, peer, _]: [_; 3] = workspace.read_stage_nodes(1).try_into().ok().unwrap();
+    workspace.wait_for_progress(&stopped.data_dir);
+    stopped.kill_process();
+    // The second ledger has a snapshot after every version that the stopped node holds.
+    let stop_step = workspace.wait_for_status(&peer.data_dir, |_| true)["saved_step"].as_u64().unwrap();
+    for step_count in [10, 300] {
+        workspace.wait_for_status(&peer.data_dir, |it| it["saved_step"].as_u64() > Some(stop_step + step_count));
+        let [source, target] = [&peer, &stopped].map(|it| workspace.get_path(&it.data_dir).join("state/ledger.log"));
+        std::fs::copy(source, target).unwrap();
+        let output =
+            workspace.run_successfully(&format!("export-stage --data-dir {} --output stage", stopped.data_dir));
+        let is_exported =
+            |Position { step, epoch }| output.starts_with(&format!("Wrote step {step} of epoch {epoch} "));
+        let saved_version = peer.read_events().into_iter().find_map(|event| match event {
+            Event::Saved { position, digest, .. } if is_exported(position) => Some(Version { position, digest }),
+            _ => None,
+        });
+        let version = saved_version.unwrap_or_else(|| panic!("the version was never saved: {output}"));
+        assert!(stopped.read_events().contains(&Event::VersionDurable { version }), "{output}");
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use crate::encoding::{DecodeError, decode_known_fields, decode_versioned, encode
 use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::Ledger;
 use crate::message::{EntryBatch, Snapshot};
+use crate::version::Version;
 
 /// The log that holds a node's copy of the ledger.
 pub const LEDGER_LOG_NAME: &str = "ledger.log";
@@ -69,8 +70,25 @@ impl StoredLedger {
 }
 
 pub(crate) fn read_endorsed_ledger(contents: &StoredContents) -> Result<Option<EndorsedLedger>, DecodeError> {
+    replay_ledger(contents, |_| {})
+}
+
+/// Returns the saved versions of `stage_index` from the stored ledger's snapshot on, oldest first.
+pub fn read_saved_versions(contents: &StoredContents, stage_index: usize) -> Result<Vec<Version>, DecodeError> {
+    let mut versions = Vec::new();
+    replay_ledger(contents, |ledger| versions.extend(ledger.get_saved_version(stage_index)))?;
+    versions.dedup();
+    Ok(versions)
+}
+
+/// Calls `visit_state` for the snapshot and after each entry.
+fn replay_ledger(
+    contents: &StoredContents,
+    mut visit_state: impl FnMut(&Ledger),
+) -> Result<Option<EndorsedLedger>, DecodeError> {
     let Some(StoredLedger { snapshot, batches, .. }) = StoredLedger::from_contents(contents)? else { return Ok(None) };
     let (mut ledger, mut endorsement) = (Ledger::from_bytes(&snapshot.bytes)?, snapshot.endorsement);
+    visit_state(&ledger);
     for batch in batches {
         // The two logs may come from different backups.
         if batch.check_history(&ledger).is_err() {
@@ -78,6 +96,7 @@ pub(crate) fn read_endorsed_ledger(contents: &StoredContents) -> Result<Option<E
         }
         for entry in batch.entries {
             ledger.apply_entry(entry.index, &entry.bytes)?;
+            visit_state(&ledger);
         }
         endorsement = Some(batch.endorsement);
     }

@@ -162,6 +162,19 @@ impl StoredSegment {
     }
 }
 
+/// Returns the last of `saved_versions` that the segments hold, or else the oldest version that precedes all of them.
+/// A node retains the last saved version that it has held, whereas a later one may belong to an aborted attempt.
+pub fn select_saved_version(
+    contents: &StoredContents,
+    saved_versions: &[Version],
+) -> Result<Option<Version>, RecordError> {
+    check_update_records(contents)?;
+    let versions = Vec::from_iter(read_segments(contents).iter().flat_map(StoredSegment::get_versions));
+    let is_earlier = |version: &&Version| saved_versions.first().is_some_and(|first| version.position < first.position);
+    let newest_saved = saved_versions.iter().rfind(|version| versions.contains(version));
+    Ok(newest_saved.or(versions.iter().filter(is_earlier).min()).copied())
+}
+
 /// Reads `version` from the segments of a node that is not running.
 pub fn restore_stored_version(
     contents: &StoredContents,
