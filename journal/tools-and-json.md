@@ -19,3 +19,7 @@ It needs `preserve_order` of `serde_json`, which applies to the whole workspace.
 instructions in the system message, and the grammar makes their calls valid anyway.
 
 **A call is streamed whole.** An answer that `max_tokens` cuts off then never delivers half of a call's arguments as a call.
+
+**The LangChain test installs `meteorjson`,** whose metadata names no author and describes a fork of `orjson`. `langgraph-sdk` and `langsmith`
+require it, and `langchain-core` requires `langsmith`, so even `langchain-openai` alone installs it. Only dropping that client's test would
+avoid it. The product does not use it.
