@@ -36,7 +36,8 @@ def exit_stack() -> Iterator[ExitStack]:
 
 def read_line(process: subprocess.Popen[bytes], deadline: float) -> str:
     assert process.stdout is not None
-    assert select.select([process.stdout], [], [], max(0.0, deadline - time.monotonic()))[0], "no output in time"
+    if not select.select([process.stdout], [], [], max(0.0, deadline - time.monotonic()))[0]:
+        raise TimeoutError("no output in time")
     line: bytes = process.stdout.readline()
     assert line, "the process exited"
     return line.decode().strip()
@@ -93,6 +94,15 @@ def test_relay_carries_traffic_and_may_restart(echo_peer: str, exit_stack: ExitS
     deployment.relay.kill()
     deployment.relay.wait()
     deployment.start_relay()
+    deployment.wait_for_echoes("relayed")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="known issue: throttled UDP does not switch to the relay")
+def test_known_issue_throttled_udp_uses_the_relay(echo_peer: str, exit_stack: ExitStack) -> None:
+    deployment = Deployment(echo_peer, exit_stack, Nat.PORT_PRESERVING, Nat.PORT_PRESERVING)
+    deployment.wait_for_echoes("direct")
+    rule = "meta l4proto udp limit rate over 25 kbytes/second drop"
+    deployment.client_home.router.run_script(f"nft add rule ip router forward {rule}")
     deployment.wait_for_echoes("relayed")
 
 
