@@ -154,7 +154,7 @@ names, sizes and timestamps of its files every 10 s, or less often if that takes
 To find disk faults, it hashes another 16 shards of each dataset a minute.
 
 A node without a copy hashes a dataset of up to 256 MiB in its object store before it is a source. A larger one is an
-*unverified* source once the sizes match, which lets only other unverified sources leave. A node downloads and hashes all of it,
+*unverified* source once the sizes match, which lets only other unverified sources leave, and members whose process has copied all their shards from a store. A node downloads and hashes all of it,
 without storing it, while exactly one verified source is reachable, or all are unreachable or leaving, or there is none and
 the node has some shards itself. A store that has
 returned wrong bytes is no source until it serves that range intact, or the node restarts.

@@ -38,7 +38,17 @@ impl Ledger {
         records.iter().all(|record| record.get(&member_id).is_some_and(|digests| digests.contains(&digest)))
     }
 
-    fn list_live_sources(&self, digest: Digest) -> impl Iterator<Item = MemberId> {
+    /// Returns the active members that may have shards of `digest` on their disks.
+    pub fn list_shard_holders(&self, digest: Digest) -> impl Iterator<Item = MemberId> {
+        self.dataset_sources.keys().chain(self.former_dataset_sources.keys()).copied().filter(move |id| {
+            self.may_hold_dataset(*id, digest)
+                && !self.is_unverified_dataset_source(*id, digest)
+                && self.admission.is_active(*id)
+        })
+    }
+
+    /// Returns the live members that can supply every shard of `digest`, verified or not.
+    pub fn list_live_sources(&self, digest: Digest) -> impl Iterator<Item = MemberId> {
         self.dataset_sources.keys().copied().filter(move |id| self.is_dataset_source(*id, digest) && self.is_live(*id))
     }
 

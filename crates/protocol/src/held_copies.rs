@@ -22,13 +22,35 @@ pub(crate) struct HeldDatasets {
     pub digests: Option<BTreeSet<Digest>>,
     /// See `Ledger::is_unverified_dataset_source`.
     pub unverified_digests: BTreeSet<Digest>,
+    /// The datasets with local shards that this process has not copied.
+    pub preexisting_digests: BTreeSet<Digest>,
+    /// The datasets of which this process may have copied a shard from another member's disk.
+    pub peer_copied_digests: BTreeSet<Digest>,
 }
 
 impl HeldDatasets {
+    /// Updates `peer_copied_digests` for this node, which is `member_id`.
+    pub fn record_peer_copies(&mut self, ledger: &Ledger, member_id: MemberId) {
+        let has_peer_copy = |digest: &Digest| {
+            self.peer_copied_digests.contains(digest) || ledger.list_shard_holders(*digest).any(|id| id != member_id)
+        };
+        self.peer_copied_digests = ledger.list_usable_datasets().into_iter().filter(has_peer_copy).collect();
+    }
+
+    /// Whether an object store has supplied every shard of `digest` that this node has, and another live member has all
+    /// shards. A copy is hashed on arrival, so an unverified source replaces this node.
+    pub fn is_redundant(&self, ledger: &Ledger, member_id: MemberId, digest: Digest) -> bool {
+        self.digests.is_some()
+            && !self.preexisting_digests.contains(&digest)
+            && !self.peer_copied_digests.contains(&digest)
+            && ledger.list_live_sources(digest).any(|id| id != member_id)
+    }
+
     /// Returns the held datasets for which no other source can replace this node, which is `member_id`.
     pub fn list_irreplaceable_digests(&self, ledger: &Ledger, member_id: MemberId) -> BTreeSet<Digest> {
         let sourceless_digests = ledger.list_sourceless_datasets(|id| id != member_id);
         let mut digests = self.list_required_digests(ledger);
+        digests.retain(|digest| !self.is_redundant(ledger, member_id, *digest));
         digests.retain(|digest| {
             let has_verified_source = ledger.list_verified_sources(*digest).any(|id| id != member_id);
             sourceless_digests.contains(digest) || !(has_verified_source || self.unverified_digests.contains(digest))

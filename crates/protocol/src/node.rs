@@ -166,7 +166,14 @@ impl Node {
 
     /// Replaces the datasets of which this node can supply at least one shard without its peers.
     /// For `unverified_digests`, see `Ledger::is_unverified_dataset_source`.
-    pub fn set_held_datasets(&mut self, digests: BTreeSet<Digest>, unverified_digests: BTreeSet<Digest>) {
+    /// `preexisting_digests` have local shards that this process has not copied.
+    pub fn set_held_datasets(
+        &mut self,
+        digests: BTreeSet<Digest>,
+        unverified_digests: BTreeSet<Digest>,
+        preexisting_digests: BTreeSet<Digest>,
+    ) {
+        self.environment.held_datasets.preexisting_digests = preexisting_digests;
         self.environment.held_datasets.unverified_digests = unverified_digests;
         self.environment.held_datasets.digests = Some(digests);
     }

@@ -7,13 +7,14 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use shapeshift_data::DatasetManifest;
 use shapeshift_protocol::feed::LEDGER_LOG_NAME;
-use shapeshift_protocol::{StoredContents, read_stored_ledger};
+use shapeshift_protocol::{Ledger, StoredContents, read_stored_ledger};
 
 use crate::disks::wait_for_steps;
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
 use crate::harness::{Process, Workspace, copy_directory, send_signal, wait_until};
 
 /// Answers one range request, and returns the file's name and the range's length. With `is_corrupt`, tokens are altered.
+/// If `NAME.unreadable` exists, only the first byte of `NAME` is served.
 fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Option<(String, usize)> {
     let lines =
         Vec::from_iter(BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
@@ -22,6 +23,9 @@ fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Opt
     let (path, range) = (directory.join(name), start.parse().ok()?..last.parse::<usize>().ok()? + 1);
     if !path.exists() {
         stream.write_all(b"HTTP/1.0 404 Not Found\r\n\r\n").ok()?;
+        return None;
+    }
+    if range.end > 1 && path.with_added_extension("unreadable").exists() {
         return None;
     }
     let mut bytes = shapeshift_storage::read_file_range(&path, range).ok()?.to_vec();
@@ -263,11 +267,15 @@ fn prepare_dataset_with_distinct_shards(workspace: &Workspace) -> String {
     manifest.get_shard_file(&manifest.training[40]).name
 }
 
-/// Counts the members for whose dataset copies a departure or a revocation would wait.
-fn count_dataset_holders(workspace: &Workspace) -> usize {
+fn read_ledger(workspace: &Workspace) -> Ledger {
     let records = shapeshift_storage::read_log(&workspace.get_path("voter-1/state").join(LEDGER_LOG_NAME)).unwrap();
     let contents = StoredContents { logs: [(LEDGER_LOG_NAME.to_owned(), records)].into(), ..Default::default() };
-    let ledger = read_stored_ledger(&contents).unwrap().unwrap();
+    read_stored_ledger(&contents).unwrap().unwrap()
+}
+
+/// Counts the members for whose dataset copies a departure or a revocation would wait.
+fn count_dataset_holders(workspace: &Workspace) -> usize {
+    let ledger = read_ledger(workspace);
     ledger.members.keys().filter(|id| ledger.may_hold_dataset(**id, ledger.list_usable_datasets()[0])).count()
 }
 
@@ -326,6 +334,69 @@ fn member_without_shards_leaves_while_the_url_is_unverified() {
     wait_until("three sources", || count_dataset_holders(&workspace) == 3);
     send_signal(nodes[0].get_id(), rustix::process::Signal::TERM);
     nodes[0].wait_for_success();
+}
+
+/// Starts a run whose store has one unreadable shard, so that no member can verify or copy the whole dataset. With
+/// `has_local_holder`, the first voter has all other shards. The last process is a newcomer that has copied shards.
+fn start_newcomer_with_partial_copy(workspace: &Workspace, has_local_holder: bool) -> Vec<Process> {
+    let name = prepare_dataset_with_distinct_shards(workspace);
+    let [directory, store_directory] = ["dataset", "store"].map(|name| workspace.get_path(name));
+    let manifest = DatasetManifest::read(&directory).unwrap();
+    copy_directory(&directory, &store_directory);
+    workspace.write_file(&format!("store/{name}.unreadable"), "");
+    copy_directory(&directory, &workspace.get_path("partial"));
+    std::fs::remove_file(workspace.get_path("partial").join(name)).unwrap();
+    let option = start_empty_store(workspace);
+    let first_options = if has_local_holder { "--dataset partial" } else { &option };
+    let mut nodes = start_run_with_options(workspace, first_options, &option);
+    wait_until("the end of every scan", || {
+        let ledger = read_ledger(workspace);
+        let digest = ledger.list_usable_datasets()[0];
+        let counts = (ledger.list_shard_holders(digest).count(), ledger.list_live_sources(digest).count());
+        counts == if has_local_holder { (1, 2) } else { (0, 3) }
+    });
+    let token = workspace.run_successfully("invite --operator-key voter-1.key --data-dir voter-1");
+    nodes.push(workspace.spawn_process(&format!("node --data-dir newcomer --listen 127.0.0.1:0 --invite {token}")));
+    workspace.wait_for_available_replica("newcomer");
+    let copy_directory = workspace.get_path("newcomer/dataset");
+    wait_until("all intact shards", || manifest.find_missing_files(&copy_directory).len() == 1);
+    nodes
+}
+
+#[test]
+fn newcomer_leaves_with_a_partial_copy_of_an_unverified_store() {
+    let workspace = Workspace::new();
+    workspace.append_config("[rotation]\ninterval = \"1s\"");
+    let mut nodes = start_newcomer_with_partial_copy(&workspace, false);
+    // These rotations outlast `SHARD_POLL_INTERVAL`, so the newcomer has listed its shards.
+    let get_rotation_count = |status: &serde_json::Value| status["rotation_count"].as_u64().unwrap();
+    let rotation_count = get_rotation_count(&workspace.wait_for_available_replica("newcomer"));
+    workspace.wait_for_status("newcomer", |status| get_rotation_count(status) >= rotation_count + 4);
+    send_signal(nodes[5].get_id(), rustix::process::Signal::TERM);
+    nodes[5].wait_for_success();
+}
+
+#[test]
+fn newcomer_does_not_leave_with_shards_of_a_lost_member() {
+    let workspace = Workspace::new();
+    let mut nodes = start_newcomer_with_partial_copy(&workspace, true);
+    wait_until("the record of the newcomer's copy", || count_dataset_holders(&workspace) == 4);
+    drop(nodes.remove(0));
+    assert_refused_departure(&mut nodes[4], "a whole copy of the dataset");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart forgets that an object store has supplied a partial copy")]
+fn known_issue_restarted_newcomer_leaves_with_a_partial_copy_of_an_unverified_store() {
+    let workspace = Workspace::new();
+    let mut nodes = start_newcomer_with_partial_copy(&workspace, false);
+    nodes.pop();
+    let mut newcomer = workspace.spawn_process("node --data-dir newcomer");
+    workspace.wait_for_status("newcomer", |status| status["pid"] == newcomer.get_id());
+    workspace.wait_for_available_replica("newcomer");
+    send_signal(newcomer.get_id(), rustix::process::Signal::TERM);
+    let exit_status = newcomer.wait_for_exit();
+    assert!(exit_status.success(), "known issue: a restart forgets that an object store has supplied a partial copy");
 }
 
 #[test]

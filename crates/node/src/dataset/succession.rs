@@ -63,6 +63,8 @@ struct TrackedDataset {
     is_source: bool,
     /// Whether the local directories have any shard. `None` until they have been listed.
     has_shard: Option<bool>,
+    /// Whether the first listing has found a shard, or `--dataset` may contain one.
+    has_preexisting_shard: bool,
     /// See `Replication::has_shard_in_store`.
     has_shard_in_store: bool,
     /// See `Replication::has_unverified_store`.
@@ -121,23 +123,24 @@ impl TrackedState {
         self.serving.is_none() && self.datasets.values().all(|tracked| tracked.opened_dataset.is_none())
     }
 
-    fn record_shard_search(&mut self, handle: &NodeHandle, digest: Digest, is_found: bool) {
+    fn record_shard_search(&mut self, handle: &NodeHandle, locations: &DatasetLocations, is_found: bool) {
+        let digest = Digest(locations.digest);
         let Some(tracked) = self.datasets.get_mut(&digest).filter(|it| it.has_shard != Some(is_found)) else { return };
+        tracked.has_preexisting_shard =
+            is_found && (tracked.has_shard.is_none() || locations.given_directory.is_some());
         tracked.has_shard = Some(is_found);
         self.send_held_datasets(handle);
     }
 
     fn send_held_datasets(&self, handle: &NodeHandle) {
         if self.datasets.values().all(|tracked| tracked.has_shard.is_some()) {
-            let held = self
-                .datasets
-                .iter()
-                .filter(|(_, tracked)| tracked.has_shard == Some(true) || tracked.has_shard_in_store);
-            let digests = held.map(|(digest, _)| *digest).collect();
-            let unverified =
-                self.datasets.iter().filter(|(_, it)| it.has_unverified_store && it.has_shard == Some(false));
-            let unverified_digests = unverified.map(|(digest, _)| *digest).collect();
-            handle.post_call(|driver| driver.node.set_held_datasets(digests, unverified_digests));
+            let list_digests = |is_listed: fn(&TrackedDataset) -> bool| {
+                self.datasets.iter().filter(|(_, tracked)| is_listed(tracked)).map(|(digest, _)| *digest).collect()
+            };
+            let digests = list_digests(|tracked| tracked.has_shard == Some(true) || tracked.has_shard_in_store);
+            let unverified = list_digests(|tracked| tracked.has_unverified_store && tracked.has_shard == Some(false));
+            let preexisting = list_digests(|tracked| tracked.has_preexisting_shard);
+            handle.post_call(|driver| driver.node.set_held_datasets(digests, unverified, preexisting));
         }
     }
 
@@ -165,7 +168,7 @@ async fn poll_local_shards(locations: DatasetLocations, handle: NodeHandle, stat
         let directories = Vec::from_iter(locations.list_directories().cloned());
         let is_found = run_blocking(move || directories.iter().any(|directory| contains_shard(directory, 1))).await;
         if let Some(state) = state.upgrade() {
-            state.lock().record_shard_search(&handle, Digest(locations.digest), is_found);
+            state.lock().record_shard_search(&handle, &locations, is_found);
         }
         tokio::time::sleep(SHARD_POLL_INTERVAL).await;
     }
@@ -338,6 +341,7 @@ impl DatasetTracker {
             dataset: None,
             is_source: false,
             has_shard: None,
+            has_preexisting_shard: false,
             has_shard_in_store: false,
             has_unverified_store: false,
             defers_store_verification,

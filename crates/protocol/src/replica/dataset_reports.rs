@@ -19,6 +19,7 @@ pub(super) struct DatasetReporter {
 impl DatasetReporter {
     pub fn send_due_report(&mut self, context: &mut Context) {
         let Context { ledger, member_id, now, .. } = *context;
+        context.environment.held_datasets.record_peer_copies(ledger, member_id);
         let is_recent = self.report_time.is_some_and(|time| now - time < REPORT_INTERVAL);
         if is_recent || !context.is_registered() || !ledger.can_report_datasets(member_id) {
             return;
@@ -30,9 +31,11 @@ impl DatasetReporter {
         let mut digests = ledger.list_required_datasets();
         let is_recorded = |digest: &Digest| ledger.may_hold_dataset(member_id, *digest);
         // The ledger's record stands until the driver has listed the shards.
-        let held_digests = &context.environment.held_datasets.digests;
-        let is_held =
-            |digest: &Digest| held_digests.as_ref().map_or_else(|| is_recorded(digest), |it| it.contains(digest));
+        let held_datasets = &context.environment.held_datasets;
+        let is_held = |digest: &Digest| match &held_datasets.digests {
+            Some(digests) => digests.contains(digest) && !held_datasets.is_redundant(ledger, member_id, *digest),
+            None => is_recorded(digest),
+        };
         let mut unsupplied = digests.iter().filter(|digest| !is_supplied(digest));
         let partial_digests =
             unsupplied.clone().copied().filter(is_held).chain(digests.iter().copied().filter(is_unverified)).collect();
