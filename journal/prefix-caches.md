@@ -39,3 +39,7 @@ shortage would recompute prompts that could have waited for an answer to end.
 **Gateways divide the replicas' memory.** Each first grew up to all of `cache_bytes`. With two gateways the replicas then refused
 growth, and every long answer failed while it waited for the others. A replica cannot choose which answer waits, because it
 knows neither their ages nor their accounts. Equal shares waste memory when one gateway has few answers.
+
+**A free request filled the cache.** A cache was kept when the computation ended, before the delivery was known. An account that cancelled
+each request and repeated it paid 3,150 instead of 30,120 for 30 new prompts. A cache now records how many of its tokens are paid, and only those
+are a hit. Keeping the stream out of the cache until the charge would have been simpler, but a cancelled turn would then lose the paid earlier ones.

@@ -284,12 +284,14 @@ impl Gateway {
             return self.end_request(context, request_id, ServingResponse::Settled);
         }
         request.phase = Phase::Settling(token_count as u64);
+        self.prefix_caches.record_charge(request_id, token_count);
     }
 
     /// Removes a request with its last response. The next lease update releases whatever it held.
     fn end_request(&mut self, context: &mut Context, request_id: u64, response: ServingResponse) {
         let Some(request) = self.requests.get(&request_id) else { return };
         self.closed_streams.extend(request.prefix_hit.iter().flat_map(|hit| hit.cache.attempt.list_lane_streams()));
+        self.prefix_caches.remove_unpaid_cache(request_id);
         self.has_queue_changed = true;
         (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
         let Some((recipient, request_id)) = self.requests.remove(&request_id).and_then(|request| request.origin) else {

@@ -23,6 +23,10 @@ pub(super) struct PrefixCache {
     /// The tokens in the key-value caches, and how many of them were the last prompt.
     pub tokens: Vec<u32>,
     pub prompt_length: usize,
+    /// The leading `tokens` that the account has paid for. Only those count as a hit, because a hit is discounted.
+    pub paid_length: usize,
+    /// The request that has left this cache. Its charge raises `paid_length`.
+    pub request_id: u64,
     /// The rows for which the replicas have set memory aside.
     pub capacity: usize,
     pub use_time: Instant,
@@ -122,9 +126,9 @@ impl PrefixCaches {
         let (caches, model) = (self.by_account.get_mut(account_id)?, &context.ledger.get_config().model);
         let measure_prefix = |(index, cache): (usize, &PrefixCache)| {
             // The last token of the prompt is computed in any case, for its logits.
-            let pairs = cache.tokens.iter().zip(&prompt[..prompt.len() - 1]);
+            let pairs = cache.tokens.iter().zip(&prompt[..prompt.len() - 1]).take(cache.paid_length);
             let length = model.get_rewind_length(pairs.take_while(|(cached, token)| cached == token).count());
-            let is_hit = length >= MIN_PREFIX_LENGTH.max(cache.prompt_length / 2)
+            let is_hit = length >= MIN_PREFIX_LENGTH.max(cache.prompt_length.min(cache.paid_length) / 2)
                 && cache.is_usable(context)
                 && cache.attempt.has_serving_routes(context.ledger);
             is_hit.then_some((length, cache.version.position, index))
@@ -134,6 +138,19 @@ impl PrefixCaches {
         let cache = caches.remove(index);
         self.forget_cache(&cache);
         Some(PrefixHit { cache, length })
+    }
+
+    /// Records that `request_id` is charged for its prompt and `token_count` generated tokens.
+    pub fn record_charge(&mut self, request_id: u64, token_count: usize) {
+        let mut caches = self.by_account.values_mut().flatten();
+        if let Some(cache) = caches.find(|cache| cache.request_id == request_id) {
+            cache.paid_length = cache.prompt_length + token_count;
+        }
+    }
+
+    /// Removes the cache of the ended `request_id`, unless a prefix that was paid for can still be a hit.
+    pub fn remove_unpaid_cache(&mut self, request_id: u64) {
+        self.remove_caches(|cache| cache.request_id == request_id && cache.paid_length < MIN_PREFIX_LENGTH);
     }
 
     fn forget_cache(&mut self, cache: &PrefixCache) {

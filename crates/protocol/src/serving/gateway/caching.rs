@@ -72,6 +72,8 @@ impl Gateway {
                 attempt,
                 tokens: stream.tokens[..token_count].to_vec(),
                 prompt_length,
+                paid_length: request.task.cached_token_count,
+                request_id,
                 capacity: stream.capacity,
                 use_time: context.now,
                 pin_time: if is_newest {

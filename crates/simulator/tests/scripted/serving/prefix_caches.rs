@@ -84,6 +84,34 @@ fn compute_only_new_tokens_in_the_epoch_of_the_cache() {
 }
 
 #[test]
+fn discount_only_tokens_that_an_earlier_answer_has_paid_for() {
+    let mut cluster = create_cluster(ServingConfig::default());
+    let compute_answer = |cluster: &mut Cluster, prompt: &[u32]| {
+        let request_id = cluster.submit_request(0, ServingRequest::Generate(create_turn("alice", prompt)));
+        let answer = cluster.wait_for_answer(request_id).1.into_iter().map(|it| it.token);
+        (request_id, Vec::from_iter(prompt.iter().copied().chain(answer)))
+    };
+    let prompt = create_prompt(0, 160);
+    let (cancelled_id, _) = compute_answer(&mut cluster, &prompt);
+    cluster.finish_request(0, cancelled_id, 0);
+    assert_eq!(cluster.count_prefix_caches(), 0);
+
+    let (unfinished_id, _) = compute_answer(&mut cluster, &prompt);
+    assert_eq!(cluster.run_turn("alice", &prompt).cached_count, 0);
+    cluster.finish_request(0, unfinished_id, 0);
+
+    // A cancelled hit keeps the prefix of the paid answer.
+    let longer_prompt = [&prompt[..], &create_prompt(1, 30)].concat();
+    let (cancelled_id, _) = compute_answer(&mut cluster, &longer_prompt);
+    cluster.finish_request(0, cancelled_id, 0);
+    assert!((160..=160 + ANSWER_LENGTH).contains(&cluster.run_turn("alice", &longer_prompt).cached_count));
+
+    let (partial_id, tokens) = compute_answer(&mut cluster, &create_prompt(2, 160));
+    cluster.finish_request(0, partial_id, 3);
+    assert_eq!(cluster.run_turn("alice", &tokens).cached_count, 163);
+}
+
+#[test]
 fn rewind_caches_with_shifts_after_a_stop_and_with_penalties() {
     let mut cluster = Cluster::with_model(ServingConfig::default(), |model| {
         (model.key_shift, model.token_shift_count, model.width) = (true, 2, 16);
