@@ -26,3 +26,8 @@ the appointment.
 | Add an API key, and so spend a balance | Only in accounts that a treasurer created, whose first key it knew anyway |
 | Fill the ledger's 4,096 accounts, which are never deleted | Its quota, by default 1,000 keys |
 | Store a name that no founder can decrypt | The founders' commands then create no account until `propose reseal-names`, which renames it to its ID |
+
+## A name that both create
+
+A founders' proposal that created "carol" was applied to the treasurer's account of that name, so one customer could spend another's deposit.
+The ledger now refuses a creation if a treasurer has created the name. `propose account` signs a creation whenever its ledger lacks the name.

@@ -125,6 +125,10 @@ impl Founders {
     ) -> anyhow::Result<FounderAction> {
         let sealed_name = self.seal_account_name(genesis, ledger, update)?;
         let (update, has_checked_names) = (Box::new(update.replace_member(sealed_name)), ledger.is_some());
+        // A treasurer can create the name while the proposal collects its signatures.
+        if ledger.is_some_and(|ledger| ledger.metering.can_create_account(genesis, &update.member)) {
+            return Ok(FounderAction::Metering(MeteringCommand::CreateSealedAccount(update)));
+        }
         Ok(FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names }))
     }
 

@@ -329,7 +329,12 @@ mod treasury {
         add_key(&mut ledger, "bob", "b").unwrap();
         add_key(&mut ledger, "bob", "c").unwrap();
         assert!(add_key(&mut ledger, "carol", "d").unwrap_err().contains("quota"));
-        apply_update(&mut ledger, 2, &create_update("bob", Some("e"))).unwrap();
+        let update = create_update("bob", Some("e"));
+        assert_eq!(apply_update(&mut ledger, 2, &update), Err(TreasuryError::TreasurersAccount.into()));
+        let name = NameSealer::new(&ledger.genesis, &create_key(2)).seal_name("bob").unwrap();
+        let update = Box::new(update.replace_member(name));
+        let command = MeteringCommand::UpdateSealedAccount { update, has_checked_names: true };
+        ledger.metering.apply_command(borrow_run_view!(ledger), &command).unwrap();
         assert_eq!(list_balances(&ledger, 1), [("alice".into(), 100), ("bob".into(), 100)].into());
     }
 

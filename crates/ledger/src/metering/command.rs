@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use humantime_serde::re::humantime::format_rfc3339_seconds;
 use serde::{Deserialize, Serialize};
 
-use super::{KeyHash, Metering, MeteringError, Prices, RevenueSplit, SealedName};
+use super::{KeyHash, Metering, MeteringError, Prices, RevenueSplit, SealedName, TreasuryError};
 use crate::identity::{PublicKey, compute_digest};
 use crate::view::RunView;
 
@@ -177,7 +177,13 @@ impl Metering {
                 let may_create = *has_checked_names || self.names.is_empty();
                 self.update_sealed_account(run, update, *has_checked_names, may_create)?
             }
-            MeteringCommand::CreateSealedAccount(update) => self.update_sealed_account(run, update, false, true)?,
+            MeteringCommand::CreateSealedAccount(update) => {
+                if self.find_account_id(&update.member).is_some_and(|account_id| self.is_treasury_account(&account_id))
+                {
+                    return Err(TreasuryError::TreasurersAccount.into());
+                }
+                self.update_sealed_account(run, update, false, true)?
+            }
             MeteringCommand::GrantTopLogProbabilities { member, max_count } => {
                 self.find_account_mut(member)?.max_top_count = *max_count;
             }

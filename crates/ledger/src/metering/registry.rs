@@ -62,6 +62,11 @@ impl Metering {
         Ok(())
     }
 
+    /// Whether `name` is new, and the ledger can establish that without the proposer's comparison of the names.
+    pub fn can_create_account(&self, genesis: &Genesis, name: &SealedName) -> bool {
+        self.find_account_id(name).is_none() && self.names.values().all(|other| other.is_sealed_by_founder(genesis))
+    }
+
     pub(super) fn update_sealed_account(
         &mut self,
         run: RunView,
