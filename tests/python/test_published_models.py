@@ -207,3 +207,16 @@ def test_a_name_moves_and_is_withdrawn(run: PublishingRun) -> None:
     run.propose("unpublish", "latest")
     with pytest.raises(openai.NotFoundError):
         run.score_prompt("latest")
+
+
+def test_a_lower_cache_limit_shortens_a_published_context(run: PublishingRun) -> None:
+    run.propose("publish", "long", "--step", run.expected_answers["first"].step, "--context-length", 8192)
+    run.propose("configure", "serving.cache_bytes=1048576")
+
+    def get_context_length() -> int:
+        return int(run.client.models.retrieve("long").model_dump()["context_length"])
+
+    run.cluster.wait_until("the shorter context", lambda: get_context_length() < 8192)
+    token_count = get_context_length()
+    answer = run.client.completions.create(model="long", prompt="a" * (token_count - 2), max_tokens=2)
+    assert answer.usage is not None and answer.usage.total_tokens == token_count

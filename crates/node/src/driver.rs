@@ -165,6 +165,7 @@ impl Driver {
             recorder.record_saved_version(version, state);
         }
         if let Some(ledger) = self.node.get_ledger() {
+            *self.inference.max_cache_length.lock() = ledger.get_config().get_max_cache_length();
             let mut publications = self.inference.publications.lock();
             if *publications != ledger.checkpoints.publications {
                 publications.clone_from(&ledger.checkpoints.publications);

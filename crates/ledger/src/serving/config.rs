@@ -109,6 +109,13 @@ pub fn get_message_row_count(model: &ModelConfig) -> usize {
     (MESSAGE_BYTES / get_row_bytes(model)).clamp(MIN_MESSAGE_ROW_COUNT, MAX_MESSAGE_ROW_COUNT)
 }
 
+impl crate::config::RunConfig {
+    /// Returns the number of tokens whose key-value cache fits in `serving.cache_bytes`.
+    pub fn get_max_cache_length(&self) -> usize {
+        self.serving.cache_bytes / get_cache_bytes(&self.model, 1)
+    }
+}
+
 /// Returns the size of a key-value cache for `position_count` tokens in the stage with the most blocks.
 pub fn get_cache_bytes(model: &ModelConfig, position_count: usize) -> usize {
     let stage_sizes = (0..model.stage_count).map(|stage_index| model.get_cache_bytes_per_position(stage_index));

@@ -65,6 +65,8 @@ pub(crate) struct Inference {
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
     /// The ledger's published models, which the event loop updates likewise.
     pub publications: Mutex<Publications>,
+    /// Limits the context of a published model, because `serving.cache_bytes` can fall after its publication.
+    pub max_cache_length: Mutex<usize>,
     /// The ledger's `serving.progress_timeout`, which the event loop also updates.
     pub progress_timeout: Mutex<Duration>,
 }
@@ -121,6 +123,7 @@ impl Inference {
             http_join_lock: tokio::sync::Mutex::default(),
             keys: Mutex::default(),
             publications: Mutex::default(),
+            max_cache_length: Mutex::new(usize::MAX),
             progress_timeout: ServingConfig::default().progress_timeout.into(),
         })
     }
@@ -211,7 +214,8 @@ impl Inference {
         Ok(ServedModel {
             name: publication.and(name).unwrap_or(DEFAULT_MODEL_NAME).to_owned(),
             is_published: publication.is_some(),
-            context_length: publication.map_or_else(|| *run.sequence_length.lock(), |it| it.context_length),
+            context_length: publication
+                .map_or_else(|| *run.sequence_length.lock(), |it| it.context_length.min(*self.max_cache_length.lock())),
             tokenizer: run.get_tokenizer(),
         })
     }

@@ -105,14 +105,14 @@ impl Task {
         }
         check_vocabulary(prompt.iter(), config)?;
         let run_limit = config.serving.get_draft_token_count(&config.model, 1, 1.0) as u8;
-        let draft_limit = request.max_draft_tokens.map_or(run_limit, |limit| limit.min(run_limit));
-        let capacity = token_count + usize::from(draft_limit);
-        let (cache_bytes, max_bytes) = (get_cache_bytes(&config.model, capacity), config.serving.cache_bytes);
+        let (cache_bytes, max_bytes) = (get_cache_bytes(&config.model, token_count), config.serving.cache_bytes);
         if cache_bytes > max_bytes {
             return Err(ServingError::InvalidRequest(format!(
                 "{token_count} tokens need a key-value cache of {cache_bytes} bytes, above serving.cache_bytes={max_bytes}"
             )));
         }
+        let spare_row_count = u8::try_from(config.get_max_cache_length() - token_count).unwrap_or(u8::MAX);
+        let draft_limit = request.max_draft_tokens.unwrap_or(u8::MAX).min(run_limit).min(spare_row_count);
         let streams = vec![Stream::new(prompt.clone(), 0)];
         let funded_token_count = request.payer.map_or(usize::MAX, |_| GROWTH_TOKEN_COUNT).min(*max_token_count);
         request.max_draft_tokens = Some(draft_limit);
