@@ -40,11 +40,15 @@ impl OverviewState {
     }
 
     pub fn create_overview(&mut self, status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
+        let link_error = (status.status.serving.unreachable_stage_index)
+            .map(|stage_index| format!("this node can connect to no replica of stage {stage_index}"));
         let (mut overview, now) = (describe_run(status, ledger), Instant::now());
         overview.serving_error = match ledger.filter(|ledger| ledger.get_served_position().is_some()) {
             None => Some("the run has no version that has passed a check".to_owned()),
             Some(_) if overview.is_availability_unknown => Some("this node reaches no coordinator".to_owned()),
-            Some(ledger) => shapeshift_protocol::serving::check_stages(ledger, None).err().map(|it| it.to_string()),
+            Some(ledger) => {
+                shapeshift_protocol::serving::check_stages(ledger, None).err().map(|it| it.to_string()).or(link_error)
+            }
         };
         overview.time_limit_seconds = self.training_deadline.map(|deadline| (deadline - now).as_secs_f64());
         self.last_receipt.take_if(|(byte_count, _)| *byte_count != overview.node.downlink_bytes);

@@ -306,6 +306,9 @@ pub struct ServingStatus {
     /// Whether an uncommitted charge awaits its write to disk. Only the node's own process reads it, before it exits.
     #[serde(skip)]
     pub has_unstored_charges: bool,
+    /// The second or last stage, if this gateway can connect to none of its replicas. Only its own process reads it.
+    #[serde(skip)]
+    pub unreachable_stage_index: Option<usize>,
     /// How often this gateway has rebuilt a sequence's caches on a new route.
     pub failover_count: u64,
     /// The prefix caches of this gateway.

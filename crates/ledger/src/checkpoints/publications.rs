@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cancellation, Checkpoint, CheckpointKind, CheckpointRefusal, CheckpointState, MAX_PINNED_COUNT};
 use crate::admission::Proposal;
-use crate::serving::get_cache_bytes;
 use crate::version::Position;
 use crate::{Ledger, MemberId};
 
@@ -67,7 +66,8 @@ impl Publications {
         })
     }
 
-    fn find_name(&self, checkpoint: Position) -> Option<&str> {
+    /// Returns the name under which `checkpoint` is published.
+    pub fn find_name(&self, checkpoint: Position) -> Option<&str> {
         self.iter().find(|(_, publication)| publication.checkpoint == checkpoint).map(|(name, _)| name)
     }
 }
@@ -262,7 +262,7 @@ impl Ledger {
 
     fn check_context_length(&self, context_length: usize) -> Result<(), PublicationRefusal> {
         let config = self.get_config();
-        let cache_limit = (config.serving.cache_bytes / get_cache_bytes(&config.model, 1), "serving.cache_bytes");
+        let cache_limit = (config.get_max_cache_length(), "serving.cache_bytes");
         let imported_model = config.imported_model.as_ref();
         let model_limit = imported_model.map(|it| (it.max_position_embeddings, "the model's max_position_embeddings"));
         let (limit, cause) = model_limit.map_or(cache_limit, |limit| limit.min(cache_limit));

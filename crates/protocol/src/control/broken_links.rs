@@ -1,10 +1,10 @@
 //! Finds peers that the ledger calls live but this node cannot reach.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
-use crate::ledger::MemberId;
+use crate::ledger::{Ledger, MemberId};
 
 /// Longer than it takes to notice a crash, so that a crash is not mistaken for a broken link.
 const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -16,6 +16,8 @@ pub(crate) struct BrokenLinks {
     /// Since when each process, by member and incarnation, has been both live and unreachable.
     start_times: BTreeMap<(MemberId, u64), Instant>,
     probe_time: Option<Instant>,
+    /// Those of `start_times` that have been unreachable for `BROKEN_LINK_TIMEOUT`.
+    unreachable_members: BTreeSet<MemberId>,
 }
 
 impl BrokenLinks {
@@ -23,6 +25,7 @@ impl BrokenLinks {
         // A node that is cut off as a whole has an outdated ledger, and its links need time to recover afterwards.
         if !has_coordinator_contact {
             self.start_times.clear();
+            self.unreachable_members.clear();
             return Vec::new();
         }
         let Context { ledger, now, .. } = *context;
@@ -38,6 +41,16 @@ impl BrokenLinks {
         }
         let timeout = BROKEN_LINK_TIMEOUT + 2 * context.environment.timeout_margin;
         let broken = self.start_times.iter().filter(|(_, start_time)| now - **start_time > timeout);
-        broken.map(|((member_id, _), _)| *member_id).take(MAX_REPORTED_LINK_COUNT).collect()
+        self.unreachable_members = broken.map(|((member_id, _), _)| *member_id).collect();
+        self.unreachable_members.iter().copied().take(MAX_REPORTED_LINK_COUNT).collect()
+    }
+
+    /// Returns a stage with which a gateway exchanges every request, if all of its live replicas are unreachable.
+    pub fn find_unreachable_stage(&self, ledger: &Ledger) -> Option<usize> {
+        [1, ledger.get_stage_count() - 1].into_iter().find(|stage_index| {
+            let replicas = ledger.replicas.get(*stage_index).into_iter().flatten();
+            let mut live_replicas = replicas.filter(|member_id| ledger.is_live(**member_id)).peekable();
+            live_replicas.peek().is_some() && live_replicas.all(|id| self.unreachable_members.contains(id))
+        })
     }
 }

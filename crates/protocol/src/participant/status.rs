@@ -51,6 +51,16 @@ impl Participant {
         status.warnings.extend(self.refused_proposal.as_ref().map(|(ledger_index, reason)| {
             format!("this validator has refused the coordinator's entry after ledger index {ledger_index}: {reason}")
         }));
+        if ledger.is_active_quorum_member(self.process.member_id) {
+            let excluded = ledger.checkpoints.list_published().skip(environment.memory_limits.published_model_count);
+            let names = excluded.filter_map(|it| ledger.checkpoints.publications.find_name(it.saved.position));
+            status.warnings.extend(names.map(|name| {
+                format!(
+                    "this node's memory budget excludes the published model {name:?}; raise --max-memory to serve it"
+                )
+            }));
+        }
+        status.serving.unreachable_stage_index = self.broken_links.find_unreachable_stage(ledger);
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
         if self.is_registered && self.replica.is_current() {

@@ -227,6 +227,7 @@ impl Serving {
             validation: ledger.serving.validation.clone(),
             request_count: self.gateway.get_request_count(),
             has_unstored_charges: self.gateway.has_unstored_charges(environment),
+            unreachable_stage_index: None,
             failover_count: self.gateway.failover_count,
             wrong_replicas: self.gateway.suspects.list_wrong_replicas(ledger),
             prefix_cache_count: self.gateway.prefix_caches.count_caches(),

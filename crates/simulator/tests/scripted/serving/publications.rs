@@ -85,7 +85,11 @@ fn route_published_model_around_replicas_without_memory_for_it() {
     for stage_index in 0..STAGE_COUNT {
         let limits = MemoryLimits { published_model_count: 0, ..MemoryLimits::UNLIMITED };
         let machine_index = cluster.list_replicas(stage_index)[stage_index % REPLICA_COUNT];
+        let has_warning =
+            |cluster: &Cluster| (**cluster).get_status(machine_index).warnings.concat().contains("\"first\"");
+        assert!(!has_warning(&cluster));
         cluster.handle_input(machine_index, shapeshift_protocol::Input::MemoryLimits(limits));
+        assert!(has_warning(&cluster));
     }
     cluster.run_for(Duration::from_secs(3));
     cluster.rotate_boundaries();
