@@ -6,6 +6,7 @@ use std::num::NonZeroU8;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use shapeshift_model::get_microbatch_position;
 
 use super::MemberId;
 use crate::config::RunConfig;
@@ -37,22 +38,45 @@ pub struct StagePlan {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Interleaving {
     pub round_count: NonZeroU8,
-    /// Round `i` is rotated by `i * rotation / round_count` of its length. Neighboring stages differ by 1.
+    /// Round `i` is rotated by about `i * rotation / round_count` of its length. Neighboring stages differ by 1.
     pub rotation: u8,
+    /// Whether replicas start their microbatches in the order of [`get_microbatch_position`] instead of their indices.
+    #[serde(default)]
+    pub is_ordered_by_position: bool,
 }
 
 impl Interleaving {
-    /// Each round is a range of microbatches, and takes every `round_count`th element of `owners`.
-    fn reorder_owners(self, owners: &[MemberId]) -> Vec<MemberId> {
+    /// Each round takes every `round_count`th element of `owners`, and the microbatches that start next. Within a round,
+    /// shares are ranges, so a replica has as few neighbors at a time as without interleaving.
+    fn reorder_owners(self, mut owners: Vec<MemberId>, shares: &[Share]) -> Vec<MemberId> {
         let round_count = usize::from(self.round_count.get());
-        let rounds = (0..round_count).flat_map(|round_index| {
+        let rounds = Vec::from_iter((0..round_count).map(|round_index| {
             let mut round = Vec::from_iter(owners.iter().copied().skip(round_index).step_by(round_count));
-            let shift = round_index * usize::from(self.rotation) % round_count * round.len() / round_count;
-            round.rotate_left(shift);
+            let offset = round_index * usize::from(self.rotation) % round_count * owners.len() / round_count;
+            // A rotation by whole shares keeps the ranges of equal stages aligned.
+            round.rotate_left(find_share_start(shares, offset).saturating_sub(round_index).div_ceil(round_count));
             round
-        });
-        rounds.collect()
+        }));
+        let mut indices = Vec::from_iter(0..owners.len() as u32);
+        if self.is_ordered_by_position {
+            indices.sort_unstable_by_key(|index| get_microbatch_position(*index));
+        }
+        let mut later_indices = &mut indices[..];
+        for round in rounds {
+            let round_indices;
+            (round_indices, later_indices) = later_indices.split_at_mut(round.len());
+            round_indices.sort_unstable();
+            round_indices.iter().zip(round).for_each(|(index, owner)| owners[*index as usize] = owner);
+        }
+        owners
     }
+}
+
+/// Returns the sum of the first microbatch counts of `shares` that is nearest to `offset`.
+fn find_share_start(shares: &[Share], offset: usize) -> usize {
+    let starts =
+        shares.iter().scan(0, |end, share| Some(std::mem::replace(end, *end + share.microbatch_count as usize)));
+    starts.min_by_key(|start| start.abs_diff(offset)).unwrap_or(0)
 }
 
 /// The predicted work of a stage's busiest replica in one step. The largest one is the run's bottleneck.
@@ -141,7 +165,7 @@ impl StagePlan {
 
     fn interleave_owners(&self, owners: Vec<MemberId>) -> Vec<MemberId> {
         match self.interleaving {
-            Some(interleaving) => interleaving.reorder_owners(&owners),
+            Some(interleaving) => interleaving.reorder_owners(owners, &self.shares),
             None => owners,
         }
     }
@@ -234,7 +258,8 @@ mod tests {
             shard_weight: 1,
             is_active: true,
         };
-        let interleaving = Some(Interleaving { round_count: NonZeroU8::new(8).unwrap(), rotation });
+        let interleaving =
+            Some(Interleaving { round_count: NonZeroU8::new(8).unwrap(), rotation, is_ordered_by_position: true });
         StagePlan { shares: (0..replica_count).map(create_share).collect(), interleaving, ..StagePlan::default() }
     }
 
@@ -253,6 +278,28 @@ mod tests {
             assert_eq!(count_values(owners.clone()), expected);
             let next_owners = create_plan(next_replica_count, (rotation + 1) % 8).get_microbatch_owners();
             assert_eq!(count_values(owners.into_iter().zip(next_owners)).into_values().max(), Some(13));
+        }
+    }
+
+    #[test]
+    fn replica_changes_its_successor_only_between_rounds() {
+        for (replica_count, is_ordered_by_position) in [(8, true), (20, true), (20, false)] {
+            let [owners, next_owners] = [1, 2].map(|rotation| {
+                let interleaving =
+                    Some(Interleaving { round_count: NonZeroU8::new(3).unwrap(), rotation, is_ordered_by_position });
+                StagePlan { interleaving, ..create_plan(replica_count, rotation) }.get_microbatch_owners()
+            });
+            let mut indices = Vec::from_iter(0..2048);
+            if is_ordered_by_position {
+                indices.sort_by_key(|index| get_microbatch_position(*index as u32));
+            }
+            for owner in (0..replica_count).map(MemberId) {
+                let owned_indices = indices.iter().filter(|index| owners[**index] == owner);
+                let successors = Vec::from_iter(owned_indices.map(|index| next_owners[*index]));
+                // Shares differ by one microbatch, which can add two changes to a round.
+                let change_count = successors.chunk_by(PartialEq::eq).count() - 1;
+                assert!((2..=8).contains(&change_count), "{owner:?} of {replica_count}: {successors:?}");
+            }
         }
     }
 

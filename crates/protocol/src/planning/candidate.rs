@@ -99,6 +99,7 @@ impl Candidate {
                 interleaving: round_count.map(|round_count| Interleaving {
                     round_count,
                     rotation: (stage_index % usize::from(round_count.get())) as u8,
+                    is_ordered_by_position: model.is_partly_stale(),
                 }),
             }
         });

@@ -106,6 +106,11 @@ impl CostModel {
         self.lags.iter().any(|lag| *lag > 0)
     }
 
+    /// Whether the run sets `training.stale_microbatch_fraction`.
+    pub fn is_partly_stale(&self) -> bool {
+        self.stale_fractions.iter().any(|fraction| *fraction < 1.0)
+    }
+
     /// Returns the fraction of the microbatches that wait for the previous update, if the stage has a lag for the others.
     pub fn get_fresh_fraction(&self, stage_index: usize) -> Option<f64> {
         let stale_fraction = self.stale_fractions.get(stage_index).filter(|_| self.lags[stage_index] > 0)?;

@@ -42,6 +42,15 @@ fn divide_a_stage_to_within_one_microbatch_and_interleave_it() {
 }
 
 #[test]
+fn interleave_in_the_order_in_which_microbatches_start() {
+    for (stale_fractions, expected) in [(vec![1.0; 3], false), (vec![0.66, 0.33, 0.0], true)] {
+        let model = CostModel { stale_fractions, ..create_long_model(|_| 1.0) };
+        let plan = build_plan(&model, choose_routes(&model, Routing::Measured), 1);
+        assert!(plan.stages.iter().all(|stage| stage.interleaving.unwrap().is_ordered_by_position == expected));
+    }
+}
+
+#[test]
 fn reduce_the_share_of_a_lagging_replica_once_and_restore_it_slowly() {
     let slowdowns = &mut Slowdowns::default();
     assert!(plan_after_lag(slowdowns, 1, 102, 2)[0] >= 102);
