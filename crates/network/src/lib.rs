@@ -38,7 +38,7 @@ pub use diagnosis::NetworkProblem;
 pub use dial_policy::is_public_address;
 pub use emulator::LinkConditions;
 pub use error::{Incompatibility, NetworkError};
-pub use message::{Incoming, MAX_MESSAGE_BYTES, PeerId, Priority};
+pub use message::{Incoming, MAX_MESSAGE_BYTES, PeerId, Priority, SendOrder};
 pub use network::Network;
 pub use relay::{Relay, RelayConfig};
 pub use statistics::{LinkStatistics, Traffic};

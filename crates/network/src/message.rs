@@ -29,6 +29,16 @@ impl Priority {
     pub const ALL: [Self; 4] = [Self::Control, Self::Serving, Self::Tensor, Self::Bulk];
 }
 
+/// When a message is sent, relative to the others of its priority for all peers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendOrder {
+    /// A message overtakes those of a higher rank.
+    pub rank: u64,
+    /// Whether the message precedes all later ones of its rank. Otherwise large messages to different peers alternate by
+    /// slices, which suits an exchange among many peers but delays each message until about the end of the others.
+    pub is_sequential: bool,
+}
+
 /// A message from an authenticated peer.
 #[derive(Debug)]
 pub struct Incoming {

@@ -18,7 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     CongestionControl, Incoming, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig, NetworkError,
-    NetworkProblem, PeerId, Priority, Traffic, acceptor,
+    NetworkProblem, PeerId, Priority, SendOrder, Traffic, acceptor,
     address::{self, MAX_ADDRESS_COUNT},
     busy_time::BusyTimer,
     congestion::UplinkEstimator,
@@ -195,13 +195,12 @@ impl Network {
     /// unreachable for 10 s, the connection fails, or the queue is full. A [`Priority::Tensor`] queue is never full:
     /// the caller bounds it with [`Self::wait_until_dequeued`].
     pub fn send(&self, peer: PeerId, priority: Priority, bytes: Bytes) {
-        self.send_parts(peer, priority, 0, [Bytes::new(), bytes]);
+        self.send_parts(peer, priority, SendOrder::default(), [Bytes::new(), bytes]);
     }
 
-    /// Like [`Self::send`] with the concatenation of `parts`, but copies neither. The message overtakes those of the
-    /// same priority that have a higher `rank`, for all peers.
-    pub fn send_parts(&self, peer: PeerId, priority: Priority, rank: u64, parts: [Bytes; 2]) {
-        self.shared.peers.push_message(&self.shared, peer, priority, rank, parts);
+    /// Like [`Self::send`] with the concatenation of `parts`, but copies neither.
+    pub fn send_parts(&self, peer: PeerId, priority: Priority, order: SendOrder, parts: [Bytes; 2]) {
+        self.shared.peers.push_message(&self.shared, peer, priority, order, parts);
     }
 
     /// Resolves once every message that is now queued for `peer` at `priority` is being written, sent or expired.

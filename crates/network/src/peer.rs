@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Incompatibility, LinkStatistics, PeerId, Priority, Traffic, dialer,
+    Incompatibility, LinkStatistics, PeerId, Priority, SendOrder, Traffic, dialer,
     endpoint::Connection,
     network::Shared,
     queue::{Outgoing, SendQueue},
@@ -207,8 +207,15 @@ impl PeerTable {
         }
     }
 
-    pub fn push_message(&self, shared: &Arc<Shared>, id: PeerId, priority: Priority, rank: u64, parts: [Bytes; 2]) {
-        let message = Outgoing::new(rank, parts, &self.queued_bytes[priority as usize]);
+    pub fn push_message(
+        &self,
+        shared: &Arc<Shared>,
+        id: PeerId,
+        priority: Priority,
+        order: SendOrder,
+        parts: [Bytes; 2],
+    ) {
+        let message = Outgoing::new(order, parts, &self.queued_bytes[priority as usize]);
         let (byte_count, limit) = (message.get_length(), shared.get_max_message_bytes(priority));
         let mut state = self.state.lock();
         if byte_count > limit {
@@ -218,7 +225,7 @@ impl PeerTable {
         {
             if let Some(session) = peer.sessions.first() {
                 session.ranks[priority as usize]
-                    .send_if_modified(|lowest| std::mem::replace(lowest, rank.min(*lowest)) > rank);
+                    .send_if_modified(|lowest| std::mem::replace(lowest, order.rank.min(*lowest)) > order.rank);
                 session.wake_writer(priority);
             }
             return;
@@ -235,7 +242,7 @@ impl PeerTable {
             return None;
         }
         let message = peer.queues[priority as usize].pop()?;
-        session.ranks[priority as usize].send_replace(message.rank);
+        session.ranks[priority as usize].send_replace(message.order.rank);
         session.record_write(priority, message.bytes.len());
         Some(message)
     }

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use crate::Priority;
+use crate::{Priority, SendOrder};
 
 /// The limit for one peer and priority.
 const MAX_QUEUE_BYTES: usize = 128 << 20;
@@ -30,8 +30,7 @@ pub(crate) struct Outgoing {
     pub prefix: Bytes,
     pub bytes: Bytes,
     pub enqueue_time: Instant,
-    /// Within a priority, lower ranks are sent first.
-    pub rank: u64,
+    pub order: SendOrder,
     cost: usize,
     total_bytes: Arc<AtomicUsize>,
     /// Dropped when the message leaves its queue.
@@ -39,11 +38,11 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn new(rank: u64, [prefix, bytes]: [Bytes; 2], total_bytes: &Arc<AtomicUsize>) -> Self {
+    pub fn new(order: SendOrder, [prefix, bytes]: [Bytes; 2], total_bytes: &Arc<AtomicUsize>) -> Self {
         let cost = prefix.len() + bytes.len() + MESSAGE_OVERHEAD_BYTES;
         total_bytes.fetch_add(cost, Ordering::Relaxed);
         let (enqueue_time, total_bytes) = (Instant::now(), total_bytes.clone());
-        Self { prefix, bytes, enqueue_time, rank, cost, total_bytes, dequeue_waiters: Vec::new() }
+        Self { prefix, bytes, enqueue_time, order, cost, total_bytes, dequeue_waiters: Vec::new() }
     }
 
     pub fn get_length(&self) -> usize {
@@ -78,7 +77,7 @@ impl SendQueue {
             return false;
         }
         self.byte_count += message.cost;
-        self.messages.insert(self.messages.partition_point(|other| other.rank <= message.rank), message);
+        self.messages.insert(self.messages.partition_point(|other| other.order.rank <= message.order.rank), message);
         true
     }
 
@@ -123,7 +122,10 @@ mod tests {
         let message = Bytes::from(vec![0; (32 << 20) - MESSAGE_OVERHEAD_BYTES]);
         let mut queues: [SendQueue; 5] = Default::default();
         let push_message = |queue: &mut SendQueue| {
-            queue.push(Priority::Bulk, Outgoing::new(0, [Bytes::new(), message.clone()], &total_bytes))
+            queue.push(
+                Priority::Bulk,
+                Outgoing::new(SendOrder::default(), [Bytes::new(), message.clone()], &total_bytes),
+            )
         };
         let accepted_counts = queues.each_mut().map(|queue| (0..10).filter(|_| push_message(queue)).count());
         assert_eq!(accepted_counts, [4, 4, 4, 4, 0]);

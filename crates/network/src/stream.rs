@@ -93,7 +93,7 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
                     session.record_buffered_tensor_bytes(byte_count);
                 }
                 // Large messages to different peers alternate, so that they do not converge on one downlink.
-                if message.get_length() > SMALL_MESSAGE_BYTES {
+                if message.get_length() > SMALL_MESSAGE_BYTES && !message.order.is_sequential {
                     queue_time = Instant::now();
                 }
             }

@@ -5,14 +5,14 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use shapeshift_network::{Incoming, Incompatibility, Network, Priority};
+use shapeshift_network::{Incoming, Incompatibility, Network, Priority, SendOrder};
 use shapeshift_protocol::encoding::DecodeError;
 use shapeshift_protocol::encoding::{TAGGED_FORMAT, append_tagged, decode_known_fields};
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{Input, LinkState, SendCredit};
 use shapeshift_protocol::message;
-use shapeshift_protocol::message::Message;
+use shapeshift_protocol::message::{Message, StepBody, StepMessage};
 use tokio::sync::mpsc;
 
 use crate::file_transfer::FileMessage;
@@ -69,7 +69,10 @@ impl Transport {
             message::Priority::Tensor => Priority::Tensor,
             message::Priority::Bulk => Priority::Bulk,
         };
-        self.network.send_parts(peer.0, priority, message.get_rank(), encode_protocol_message(message).into());
+        // The next stage can start its pass only with a whole tensor (`journal/step-skew.md`).
+        let is_sequential = matches!(message, Message::Step(StepMessage { body: StepBody::Tensor { .. }, .. }));
+        let order = SendOrder { rank: message.get_rank(), is_sequential };
+        self.network.send_parts(peer.0, priority, order, encode_protocol_message(message).into());
     }
 
     pub fn request_credit(&self, credit: SendCredit, handle: NodeHandle) {

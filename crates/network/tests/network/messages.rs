@@ -7,7 +7,7 @@ use iroh::{
     Endpoint, EndpointAddr, EndpointId,
     endpoint::{ConnectionError, presets},
 };
-use shapeshift_network::{LinkConditions, MAX_MESSAGE_BYTES, Network, NetworkConfig, Priority};
+use shapeshift_network::{LinkConditions, MAX_MESSAGE_BYTES, Network, NetworkConfig, Priority, SendOrder};
 
 use crate::support::*;
 
@@ -94,7 +94,7 @@ async fn lower_rank_overtakes_tensors_for_all_peers() {
         sender.network.send_parts(
             receiver.id,
             Priority::Tensor,
-            rank.into(),
+            SendOrder { rank: rank.into(), is_sequential: false },
             [Bytes::new(), vec![rank; 17_000].into()],
         );
     };
@@ -105,6 +105,24 @@ async fn lower_rank_overtakes_tensors_for_all_peers() {
     send_tensor(&second, 1);
     while second.receive_message().await.bytes[0] != 1 {}
     assert!([first.id, second.id].iter().all(|id| sender.get_link(*id).queued_tensor_bytes > 10_000_000));
+}
+
+#[tokio::test]
+async fn sequential_tensor_is_sent_whole_before_a_later_one_for_another_peer() {
+    let config = NetworkConfig { upload_limit_bits_per_second: Some(1_000_000), ..build_config(1) };
+    let (sender, mut first) = Node::start_pair(config, build_config(2)).await;
+    let mut second = Node::start(build_config(3)).await;
+    sender.add_peer(&second);
+    for receiver in [&mut first, &mut second] {
+        sender.deliver_text(receiver, "connected").await;
+    }
+    let order = SendOrder { rank: 0, is_sequential: true };
+    for (receiver, length) in [(&first, 300_000), (&second, 100_000)] {
+        sender.network.send_parts(receiver.id, Priority::Tensor, order, [Bytes::new(), vec![0; length].into()]);
+    }
+    second.receive_message().await;
+    let sent_bytes = sender.network.get_traffic().sent_bytes[Priority::Tensor as usize];
+    assert!(sent_bytes >= 400_000, "sent_bytes = {sent_bytes}");
 }
 
 #[tokio::test]
@@ -139,7 +157,12 @@ async fn delivers_tensors_beyond_the_queue_limit_and_the_receive_budget() {
     let payload = Bytes::from(build_payload(2).repeat(8000));
     [&first, &second].into_iter().for_each(|node| node.network.set_max_tensor_bytes(payload.len() + 1));
     for index in 0..3 {
-        first.network.send_parts(second.id, Priority::Tensor, 0, [vec![index].into(), payload.clone()]);
+        first.network.send_parts(
+            second.id,
+            Priority::Tensor,
+            SendOrder::default(),
+            [vec![index].into(), payload.clone()],
+        );
     }
     let dequeued = tokio::spawn(first.network.wait_until_dequeued(second.id, Priority::Tensor));
     for index in 0..3 {
@@ -158,7 +181,12 @@ async fn delivers_chunked_tensors_with_parity() {
         Node::start_pair(build_emulated_config(1, link), build_emulated_config(2, build_link())).await;
     let payload = Bytes::from(build_payload(2).repeat(200));
     for length in [payload.len(), 0, 1 << 20, (1 << 20) + 1, 32_764, 32_765, payload.len()] {
-        first.network.send_parts(second.id, Priority::Tensor, 0, ["prefix".into(), payload.slice(..length)]);
+        first.network.send_parts(
+            second.id,
+            Priority::Tensor,
+            SendOrder::default(),
+            ["prefix".into(), payload.slice(..length)],
+        );
         assert!(second.receive_message().await.bytes == [b"prefix", &payload[..length]].concat(), "length = {length}");
     }
     let sent_bytes = first.network.get_traffic().sent_bytes[Priority::Tensor as usize];
