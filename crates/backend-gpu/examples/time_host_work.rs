@@ -109,7 +109,11 @@ fn main() -> anyhow::Result<()> {
     let (stage_index, replica_count) = (get_argument(2)?.parse()?, get_argument(3)?.parse()?);
     let (optimizer, containment) = (&Default::default(), &Default::default());
     let config = StageConfig { model, optimizer, codec, containment, batch_tokens: 1, stage_index, is_stale: false };
-    let backend = Executor::new(EmulatedGpu::new(GpuProfile { teraflops: f64::INFINITY, memory_bytes: u64::MAX }));
+    let backend = Executor::new(EmulatedGpu::new(GpuProfile {
+        teraflops: f64::INFINITY,
+        memory_bytes: u64::MAX,
+        host_delay: Duration::ZERO,
+    }));
     let mut state = backend.derive_state(config, DeriveJob::Initialize(Seed::from_bytes([1; 32])))?.state;
     for _ in 0..3 {
         state = rayon::scope(|_| run_step(&backend, config, state, replica_count))?;

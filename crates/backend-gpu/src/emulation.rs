@@ -74,6 +74,11 @@ impl EmulatedGpu {
         record_busy_duration(|| std::thread::sleep(Duration::from_secs_f64(seconds)));
     }
 
+    fn emulate_pass(&self, operation_count: f64) {
+        self.occupy_gpu(self.profile.estimate_pass_seconds(operation_count));
+        std::thread::sleep(self.profile.host_delay);
+    }
+
     /// Adds windows of the two tables at independent offsets, so that the values do not repeat although the tables are small.
     fn fill_with_noise(&self, values: &mut [f32], rms: f32) {
         for chunk in values.chunks_mut(NOISE_WINDOW_LENGTH) {
@@ -182,7 +187,7 @@ impl Device for EmulatedGpu {
     fn run_forward(&self, state: &Self::State, input: StageInput) -> Result<(Buffer, EmulatedTape), JobError> {
         let (weights, row_count) = (state.get_weights(), state.get_weights().check_forward_input(input)?);
         let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
-        self.occupy_gpu(self.profile.estimate_pass_seconds(get_sizes(state, row_count).forward_operations));
+        self.emulate_pass(get_sizes(state, row_count).forward_operations);
         let workload = DeviceWorkload { model, stage_index, microbatch_tokens: row_count, step_count: 2 };
         let has_memory = Arc::strong_count(&self.tape_marker) <= self.profile.count_fitting_tapes(workload);
         let tape = EmulatedTape { row_count, marker: has_memory.then(|| self.tape_marker.clone()) };
@@ -204,7 +209,7 @@ impl Device for EmulatedGpu {
     fn run_backward(&self, state: &Self::State, tape: EmulatedTape, _: &[f32]) -> Result<(Buffer, f64), JobError> {
         let sizes = get_sizes(state, tape.row_count);
         let repeated_operations = if tape.marker.is_some() { 0.0 } else { sizes.forward_operations };
-        self.occupy_gpu(self.profile.estimate_pass_seconds(repeated_operations + sizes.backward_operations));
+        self.emulate_pass(repeated_operations + sizes.backward_operations);
         Ok((self.create_rows(state, tape.row_count, ACTIVATION_GRADIENT_RMS), sizes.weight_gradient_operations))
     }
 
@@ -217,7 +222,7 @@ impl Device for EmulatedGpu {
     ) -> Result<(f64, Buffer, f64), JobError> {
         let row_count = state.get_weights().check_loss_input(input, targets)?;
         let sizes = get_sizes(state, row_count);
-        self.occupy_gpu(self.profile.estimate_pass_seconds(sizes.forward_operations + sizes.backward_operations));
+        self.emulate_pass(sizes.forward_operations + sizes.backward_operations);
         let uniform_loss = (state.get_weights().get_config().vocabulary_size as f64).ln();
         let gradient = self.create_rows(state, row_count, ACTIVATION_GRADIENT_RMS);
         Ok((row_count as f64 * uniform_loss, gradient, sizes.weight_gradient_operations))

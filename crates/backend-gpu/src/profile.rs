@@ -1,5 +1,7 @@
 //! A GPU as a description, for `estimate` and for rehearsals.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shapeshift_model::StageSizes;
 
@@ -17,6 +19,9 @@ pub struct GpuProfile {
     /// What it sustains in the passes.
     pub teraflops: f64,
     pub memory_bytes: u64,
+    /// Added to each pass without occupying the card. A scaled rehearsal thereby charges the row codec of the real size.
+    #[serde(default)]
+    pub host_delay: Duration,
 }
 
 impl GpuProfile {

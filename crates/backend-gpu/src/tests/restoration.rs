@@ -16,7 +16,8 @@ fn replay_logged_updates_on_the_device() {
     let (mut sum, codec) = (GradientSum::new(parent.get_weights()), config.create_gradient_codec());
     sum.as_mut_slice().fill(1e-3);
     let (gradient, _) = codec.encode(&parent, &sum, &Default::default(), 0..codec.get_block_count());
-    let device = EmulatedGpu::new(GpuProfile { teraflops: 30.0, memory_bytes: 1 << 30 });
+    let device =
+        EmulatedGpu::new(GpuProfile { teraflops: 30.0, memory_bytes: 1 << 30, host_delay: Default::default() });
     let digest =
         device.finish_update(device.start_update(config, &parent, 0.5).unwrap(), &gradient).unwrap().get_digest();
     let create_stored_state = || StoredState {

@@ -125,6 +125,8 @@ pub(super) struct ComputeClass {
 struct GpuClass {
     teraflops: f64,
     memory: ByteCount,
+    #[serde(default, with = "humantime_serde")]
+    host_delay: Duration,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -247,9 +249,11 @@ impl Scenario {
             thread_count: compute[index].threads,
             arithmetic_fault: compute[index].fault,
             gigaflops: compute[index].gigaflops.unwrap_or(DEFAULT_GIGAFLOPS),
-            gpu: compute[index]
-                .gpu
-                .map(|GpuClass { teraflops, memory }| GpuProfile { teraflops, memory_bytes: memory.0 }),
+            gpu: compute[index].gpu.map(|GpuClass { teraflops, memory, host_delay }| GpuProfile {
+                teraflops,
+                memory_bytes: memory.0,
+                host_delay,
+            }),
             disk_bytes_per_second: disks[index].write_per_second.and_then(|rate| NonZeroU64::new(rate.0)),
             disk_sync_latency: disks[index].sync_latency,
         };
