@@ -10,8 +10,8 @@ writes, upload and monthly traffic. *Equivalent tokens/s* discounts the rate by 
 output lists each factor and its evidence. `configs/` also has a 1B and a 3B model for the same scenario. The scenario describes the volunteers; without one they have four CPU threads,
 100 Mbit/s and 80 ms. Memory is what admission will require, and the step time is the planner's prediction.
 A GPU with too little memory for its stage is an error. Churn, faults,
-packet loss and the CPU time of codecs are left out. Set `model.vocabulary_size` to the tokenizer's size, because no
-dataset is read. With overlapped steps, 73% of a downlink counts as usable, and interleaved shares add 20% to a step. The estimate was 15% below to 35% above the
+packet loss and machines whose CPU is busy are left out. Set `model.vocabulary_size` to the tokenizer's size, because no
+dataset is read. With overlapped steps, 73% of a downlink counts as usable. The estimate was 15% below to 35% above the
 rates of four small [runs](../rehearsal.md#the-estimate), and 35% above [32 stages of the real size](../whole-collective.md#32-stages-of-three-replicas).
 
 ## Formation

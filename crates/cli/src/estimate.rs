@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use shapeshift_backend_gpu::{DeviceWorkload, GpuProfile};
-use shapeshift_model::{BoundaryBases, StageSizes};
+use shapeshift_model::{BoundaryBases, RowCoding, StageSizes};
 use shapeshift_node::{MemoryModel, Processor, estimate_disk_bytes};
 use shapeshift_protocol::{MachineSpeed, RunConfig, UploadSizes, project_step_seconds};
 use shapeshift_testbed::scenario::{NodeProfile, Scenario};
@@ -21,6 +21,11 @@ const UNSHAPED_BITS_PER_SECOND: u64 = 10_000_000_000;
 const MESSAGE_LATENCY: Duration = Duration::from_millis(2);
 /// The CPU's time before a reduction's first stripe and after its last, from a small rehearsal (`journal/rehearsal.md`).
 const SERIAL_SECONDS_PER_PARAMETER: f64 = 25e-9;
+/// Encoding and decoding one whitened value take the time of this many operations of a pass, and of
+/// `WHITENING_OPERATIONS_PER_VECTOR` more for each vector of its group (`journal/row-codec.md`).
+const WHITENING_OPERATIONS_PER_VALUE: f64 = 800.0;
+const WHITENING_OPERATIONS_PER_VECTOR: f64 = 2.2;
+const MAX_WHITENED_GROUP_SIZE: usize = 512;
 const DEFAULT_THREAD_COUNT: usize = 4;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
@@ -115,6 +120,19 @@ fn estimate_speed(
     }
 }
 
+/// Returns the time that the CPU adds to a microbatch's forward and backward pass together.
+fn estimate_host_seconds(config: &RunConfig, profile: &NodeProfile) -> f64 {
+    let (row_count, width) = (config.get_microbatch_tokens(), config.model.get_boundary_width());
+    let group_size = row_count.min(width).min(MAX_WHITENED_GROUP_SIZE) as f64;
+    let value_operations = match config.codec.row_coding {
+        RowCoding::Whitened => WHITENING_OPERATIONS_PER_VALUE + WHITENING_OPERATIONS_PER_VECTOR * group_size,
+        RowCoding::Fixed => 0.0,
+    };
+    let operation_count = 2.0 * (row_count * width) as f64 * value_operations;
+    let delay_seconds = profile.gpu.map_or(0.0, |gpu| 2.0 * gpu.host_delay.as_secs_f64());
+    profile.compute_slowdown * operation_count / (1e9 * profile.gigaflops) + delay_seconds
+}
+
 /// Returns the bytes a second of logged updates, of the snapshots between them, and of folds.
 fn estimate_write_rate(config: &RunConfig, stage_index: usize, step_seconds: f64) -> f64 {
     let snapshot_bytes = config.estimate_snapshot_bytes(stage_index) as f64;
@@ -170,7 +188,10 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<R
     let stages = Vec::from_iter(replica_counts.map(|count| Vec::from_iter(profiles.by_ref().take(count))));
     let mut round_trips = stages[0][0].link.clone().unwrap_or_default().round_trip_times;
     round_trips.resize(round_trips.len().max(1), vec![Duration::ZERO]);
-    let add_latency = |time: &Duration| (*time + 2 * MESSAGE_LATENCY).as_secs_f64();
+    // Several workers overlap the row codec with other passes, so it adds only latency.
+    let host_durations = Vec::from_iter(stages.iter().flatten().map(|profile| estimate_host_seconds(config, profile)));
+    let host_seconds = host_durations.iter().sum::<f64>() / host_durations.len() as f64;
+    let add_latency = |time: &Duration| (*time + 2 * MESSAGE_LATENCY).as_secs_f64() + host_seconds;
     let round_trips = Vec::from_iter(round_trips.iter().map(|row| row.iter().map(add_latency).collect()));
     let project_seconds = |config: &RunConfig, downlink_efficiency| {
         let speeds = Vec::from_iter(stages.iter().enumerate().map(|(stage_index, profiles)| {

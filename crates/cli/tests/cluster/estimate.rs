@@ -16,6 +16,8 @@ fn estimate_follows_the_limit_that_binds() {
     for (scenario, limit) in [
         // 31 round trips a step.
         ("regions.round_trip_within = '800ms'", 32_768.0 / (31.0 * 0.8)),
+        // Two delays in each of them.
+        ("compute = [{ gpu = { teraflops = 30, memory = '24GB', host_delay = '400ms' } }]", 32_768.0 / (31.0 * 0.8)),
         // A token takes 264 bytes, and four replicas share the tokens.
         ("links = [{ uplink = '1mbit' }]", 4.0 * 125_000.0 / 264.0),
         // A token takes 1.4 MFLOP.

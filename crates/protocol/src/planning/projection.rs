@@ -6,12 +6,8 @@ use rand_chacha::ChaCha8Rng;
 use super::choose_candidate;
 use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
 use super::depth::{list_lags, list_stale_fractions};
-use super::long_steps::choose_round_count;
 use crate::config::RunConfig;
 use crate::ledger::MemberId;
-
-/// With interleaved shares, more senders collide at each downlink. Fitted to rehearsals (`journal/step-skew.md`).
-const INTERLEAVING_SLOWDOWN: f64 = 1.2;
 
 /// One replica.
 pub struct MachineSpeed {
@@ -58,6 +54,5 @@ pub fn project_step_seconds(config: &RunConfig, stages: &[Vec<MachineSpeed>], ro
         stale_fractions: list_stale_fractions(config),
     };
     let candidate = choose_candidate(&model, config.training.routing, None, &mut ChaCha8Rng::seed_from_u64(0));
-    let is_interleaved = choose_round_count(&model).is_some_and(|count| count.get() > 1);
-    candidate.predict_step_seconds(&model) * if is_interleaved { INTERLEAVING_SLOWDOWN } else { 1.0 }
+    candidate.predict_step_seconds(&model)
 }
