@@ -1,10 +1,10 @@
 //! What a run's tokens are worth, from the losses of scale models.
 //!
 //! A *share* is the part of a run's tokens that the *baseline* needs for the same loss. The baseline has as many
-//! parameters, full-width boundaries and no shifts, and is trained synchronously without compression.
+//! parameters, full-width boundaries, no shifts and no masks, and is trained synchronously without compression.
 
 use serde::Serialize;
-use shapeshift_model::{BoundaryKind, ReductionCodec, RowCoding};
+use shapeshift_model::{BoundaryKind, Layout, ReductionCodec, RowCoding};
 use shapeshift_protocol::RunConfig;
 
 /// By `width / boundary_width`.
@@ -24,7 +24,7 @@ const SHIFT_SHARE: f64 = 1.2;
 #[derive(Debug, Serialize)]
 pub struct ShareFactor {
     pub name: &'static str,
-    /// `None` if the settings are outside the measured ones.
+    /// `None` if the settings are outside the measured ones, or if the measurements give no share for every corpus.
     pub share: Option<f64>,
     pub evidence: &'static str,
 }
@@ -55,18 +55,24 @@ pub fn list_share_factors(config: &RunConfig, stale_fraction: f64) -> Vec<ShareF
         false => (codec.reduction_bits >= 8).then_some(1.0),
     };
     let staleness_share = interpolate_share(&STALENESS_SHARES, stale_fraction).filter(|_| config.get_max_depth() <= 2);
-    let shift_share = match (model.key_shift, model.token_shift_count) {
-        (false, 0) => Some(1.0),
-        (true, 2) => Some(SHIFT_SHARE),
-        _ => None,
+    let (shift_share, shift_evidence) = match (model.key_shift, model.token_shift_count) {
+        (false, 0) => (Some(1.0), ""),
+        (true, 0) => (None, "key shift gains on source code, but not on a dictionary (journal/recipe.md)"),
+        (true, 2) => (Some(SHIFT_SHARE), "width 128, the worse of two corpora, three seeds (journal/recipe.md)"),
+        _ => (None, "measured only with key_shift and a token_shift_count of 0 or 2 (journal/recipe.md)"),
     };
+    let mask_share = model.document_separator.is_none().then_some(1.0);
+    let is_state_rounded = (0..model.stage_count).any(|index| codec.rounds_state(&Layout::new(model, index)));
+    let state_share = (!is_state_rounded).then_some(1.0);
     let embedding_share = model.embedding_width.is_none_or(|width| width == model.width).then_some(1.0);
     let factors = [
         ("narrow boundaries", boundary_share, "width 256, 3 tokens a parameter, one seed (journal/balanced-8b.md)"),
         ("rounded rows", interpolate_share(&ROW_SHARES, row_bits), "width 128, one seed (journal/balanced-8b.md)"),
         ("rounded reduction", reduction_share, "width 128, one seed (journal/balanced-8b.md)"),
         ("stale weights", staleness_share, "width 128, 1,200 steps, four seeds (journal/partial-staleness.md)"),
-        ("shifts", shift_share, "width 128, the worse of two corpora, three seeds (journal/recipe.md)"),
+        ("shifts", shift_share, shift_evidence),
+        ("document masks", mask_share, "1% less loss on documents of about 100 tokens (journal/recipe.md)"),
+        ("rounded state", state_share, "at most 0.5% of loss at width 128 (journal/compact-stage.md)"),
         ("narrow embedding", embedding_share, "at most 6% of loss at widths up to 256 (journal/balanced-8b.md)"),
     ];
     let factors = factors.into_iter().map(|(name, share, evidence)| ShareFactor { name, share, evidence });

@@ -84,8 +84,8 @@ pub struct ModelConfig {
     pub rope_scaling: Option<RopeScaling>,
     /// The constant that RMSNorm adds to the mean square.
     pub norm_epsilon: f32,
-    /// Applies RMSNorm to each head's queries and keys. It bounds the attention scores, and is off because it did not
-    /// lower the loss of scale models; turn it on if a run diverges (`journal/recipe.md`).
+    /// Applies RMSNorm to each head's queries and keys. It bounds the attention scores, and is off because it raised
+    /// the loss of scale models by 0.3% or more; turn it on if a run diverges (`journal/recipe.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub qk_norm: bool,
     /// Adds frozen biases to the queries, keys and values, as Qwen2 does. Only an import makes them nonzero.
@@ -100,7 +100,8 @@ pub struct ModelConfig {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub key_shift: bool,
     /// In training and validation, attention does not reach back past this token. Inference treats a request as one
-    /// document. Every stage learns the token's positions.
+    /// document. Every stage learns the token's positions. It lowers the loss by 1% on short documents, and is off
+    /// because byte tokens have no separator; with a tokenizer, set it to "auto" in `--config` (`journal/recipe.md`).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub document_separator: Option<u32>,
     /// The width of a narrow boundary. `None` means a frozen square exit.
@@ -108,8 +109,8 @@ pub struct ModelConfig {
     /// Has no effect without `boundary_width`.
     pub boundary_kind: BoundaryKind,
     /// The number of preceding positions whose boundary rows a stage reads beside a position's own, in the channels
-    /// that a [`BoundaryKind::Skip`] boundary leaves empty. It lowers the loss, and is 0 because it needs a narrow
-    /// boundary. With one, set it to 2 (`journal/recipe.md`).
+    /// that a [`BoundaryKind::Skip`] boundary leaves empty. It lowers the loss, and is 0 because it makes a copy from
+    /// a held stage cheaper. Set it to 2 if the weights need not stay secret (`journal/shifts-and-audit.md`).
     #[serde(skip_serializing_if = "is_zero")]
     pub token_shift_count: usize,
     /// The stages before this one have neither shift. With the shifts, the leading stages compute more of the model's

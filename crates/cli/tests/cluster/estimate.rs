@@ -69,6 +69,9 @@ fn shipped_configurations_have_their_sizes_and_equivalent_rates() {
         let [rate, equivalent_rate] =
             ["saved_tokens_per_second", "equivalent_tokens_per_second"].map(|name| estimate[name].as_f64().unwrap());
         let shares = list_numbers("share_factors", "share");
+        let uncounted_factors = estimate["share_factors"].as_array().unwrap().iter().filter(|it| it["share"].is_null());
+        let uncounted_names = Vec::from_iter(uncounted_factors.map(|factor| factor["name"].as_str().unwrap()));
+        assert_eq!(uncounted_names, ["shifts", "document masks", "rounded state", "narrow embedding"]);
         assert!((shares[0] - 0.46).abs() + (equivalent_rate - rate * shares.iter().product::<f64>()).abs() < 1e-6);
     }
     let text = workspace.run_successfully("estimate --stages 4");
