@@ -12,6 +12,7 @@ use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::metering::{Metering, Treasurer};
 
 use crate::founder::{Founders, fetch_or_read_ledger, read_key};
+use crate::progress::print_error_line;
 use crate::target::{TargetOptions, is_node_directory};
 
 #[derive(clap::Args)]
@@ -34,7 +35,7 @@ pub struct ReportOptions {
 enum Format {
     Table,
     Json,
-    /// One row per member and per volunteer; the `kind` column tells them apart.
+    /// One row per account (`member`) and per volunteer; the `kind` column tells them apart.
     Csv,
 }
 
@@ -80,6 +81,12 @@ impl ReportOptions {
         })?;
         let ledger = fetch_or_read_ledger(&self.target.data_dir)?;
         let viewer = self.identify_viewer(&ledger)?;
+        if matches!(viewer, Viewer::Volunteer(_)) {
+            print_error_line(
+                "Note: this report omits all accounts and all other volunteers. Pass a founder's or the treasurer's \
+                 --key for the complete one.",
+            );
+        }
         Ok((ledger.metering, viewer))
     }
 
@@ -154,7 +161,8 @@ fn format_tables(report: &impl Serialize, columns: &Columns) -> anyhow::Result<S
     let mut text = String::new();
     for (records, columns) in [(members, columns.members), (volunteers, columns.volunteers)] {
         let mut table = comfy_table::Table::new();
-        table.load_preset(comfy_table::presets::NOTHING).set_header(columns).add_rows(select_cells(
+        let header = columns.iter().map(|column| if *column == "member" { "account" } else { column });
+        table.load_preset(comfy_table::presets::NOTHING).set_header(header).add_rows(select_cells(
             &records,
             columns,
             str::to_owned,

@@ -40,6 +40,12 @@ pub fn run_command(Arguments { options, period }: Arguments) -> anyhow::Result<(
     statement.volunteers.retain(|row| viewer.can_view_volunteer(&row.identity));
     let start = statement.opened_at.as_deref().unwrap_or("the start of the run");
     let end = statement.closed_at.as_deref().unwrap_or("now");
-    let heading = format!("period {}, from {start} until {end}: revenue {}", statement.period, statement.revenue);
+    let heading = format!(
+        "period {}, from {start} until {end}: revenue {}; unallocated rounding remainder: opening {}, closing {}",
+        statement.period,
+        statement.revenue,
+        statement.opening_unallocated_revenue,
+        statement.closing_unallocated_revenue
+    );
     options.print_report(&heading, &statement, &COLUMNS)
 }

@@ -38,9 +38,10 @@ pub fn run_command(Arguments { options }: Arguments) -> anyhow::Result<()> {
     let mut report = metering.create_report();
     viewer.filter_members(&mut report.members, |row| &mut row.member);
     report.volunteers.retain(|row| viewer.can_view_volunteer(&row.identity));
-    let UsageReport { revenue, prices, revenue_split, .. } = report;
+    let UsageReport { revenue, unallocated_revenue, prices, revenue_split, .. } = report;
     let heading = format!(
-        "revenue {revenue}; price per token: prompt {}, completion {}; revenue split: {revenue_split}",
+        "revenue {revenue}; unallocated rounding remainder: {unallocated_revenue}; price per token: prompt {}, \
+         completion {}; revenue split: {revenue_split}",
         prices.prompt, prices.completion
     );
     options.print_report(&heading, &report, &COLUMNS)

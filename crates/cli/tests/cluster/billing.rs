@@ -224,6 +224,19 @@ fn volunteer_sees_only_own_credit_and_no_customer_name() {
         let report = workspace.query_json(command, &node.data_dir).unwrap();
         assert_eq!(report["members"], json!([]));
         assert_eq!(list_fields(&report["volunteers"], "identity"), [node.identity.as_str()]);
+        let has_note = |options: &str| {
+            let output =
+                workspace.run_command(&format!("{command} --format csv --data-dir {} {options}", node.data_dir));
+            String::from_utf8_lossy(&output.stderr).contains("omits all accounts and all other volunteers")
+        };
+        assert_eq!(["", "--key cluster/founders/founder-2.key"].map(has_note), [true, false]);
+    }
+    let remainder = &usage["unallocated_revenue"];
+    for (command, expected) in
+        [("usage", format!(": {remainder};")), ("statement", format!(": opening 0, closing {remainder}\n"))]
+    {
+        let table = workspace.run_successfully(&format!("{command} --data-dir cluster"));
+        assert!(table.contains(&format!("remainder{expected}")) && table.contains("\n account "), "{table}");
     }
     let command = format!("usage --data-dir {} --key", node.data_dir);
     wait_until("the account", || {
