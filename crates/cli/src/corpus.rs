@@ -53,8 +53,9 @@ pub struct CorpusOptions {
 
 /// Parses the value of `--chat-template`.
 pub fn read_chat_template(path: &str) -> anyhow::Result<String> {
-    let (limit, mut template) = (ServingConfig::MAX_CHAT_TEMPLATE_BYTES, String::new());
-    std::fs::File::open(path)?.take(limit as u64 + 1).read_to_string(&mut template)?;
+    let limit = ServingConfig::MAX_CHAT_TEMPLATE_BYTES;
+    // UTF-16 has a byte-order mark and at most two bytes for each byte of UTF-8, so a truncated file exceeds `limit`.
+    let template = shapeshift_data::read_text(std::fs::File::open(path)?.take(2 * limit as u64 + 4))?;
     ensure!(template.len() <= limit, "the template exceeds {limit} bytes");
     Ok(template)
 }

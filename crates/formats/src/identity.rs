@@ -79,6 +79,11 @@ impl PublicKey {
         recipient.seal(&mut ChaCha20Rng::from_seed(seed), plaintext).ok()
     }
 
+    /// Whether some [`SecretKey`] can have this public key. About 15 of 16 mistyped keys fail this check.
+    pub fn is_in_prime_order_subgroup(&self) -> bool {
+        self.decode_point().is_some_and(|key| key.to_edwards().is_torsion_free())
+    }
+
     fn decode_point(&self) -> Option<VerifyingKey> {
         VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
     }

@@ -38,6 +38,9 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { founders, mut voters, relay, dataset, output, run } = arguments;
     ensure!(!output.exists(), "{} exists; a new genesis would be a different run", output.display());
+    for key in founders.iter().chain(voters.iter().map(|voter| &voter.public_key)) {
+        ensure!(key.is_in_prime_order_subgroup(), "public key {key} is mistyped; compare it with `keygen --show FILE`");
+    }
     let manifest = DatasetManifest::read(&dataset).context("--dataset is not an output of `shapeshift prepare`")?;
     if let Some(relay) = relay {
         // Invitations copy the voters' addresses, and a node's default relay is the first one among them.

@@ -49,7 +49,8 @@ pub fn read_key(path: &Path) -> anyhow::Result<SecretKey> {
     };
     let path = path.display();
     let (exposing_mode, bytes) = read_file().with_context(|| format!("cannot read key file {path}"))?;
-    let digits = bytes.trim_ascii().strip_prefix(KEY_PREFIX.as_bytes());
+    let text = shapeshift_data::read_text(bytes.as_slice()).unwrap_or_default();
+    let digits = text.trim().strip_prefix(KEY_PREFIX);
     let seed = digits.and_then(|digits| hex::FromHex::from_hex(digits).ok());
     let seed =
         seed.with_context(|| format!("{path} is not a key file: expected {KEY_PREFIX} and 64 hexadecimal digits"))?;

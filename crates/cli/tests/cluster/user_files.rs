@@ -52,3 +52,32 @@ fn sign_decodes_standard_input_and_invite_refuses_an_empty_list() {
     workspace.write_file("vetted.txt", "\n");
     workspace.assert_failure("invite --data-dir cluster --vetted-file vetted.txt", "vetted.txt is empty");
 }
+
+#[test]
+fn key_file_may_have_a_byte_order_mark_or_be_utf16() {
+    let workspace = Workspace::new();
+    let public_key = workspace.run_successfully("keygen --output my.key");
+    let path = workspace.get_path("my.key");
+    let text = format!("\u{feff}{}\r\n", std::fs::read_to_string(&path).unwrap().trim());
+    let utf16_bytes = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [text.into_bytes(), utf16_bytes] {
+        std::fs::write(&path, bytes).unwrap();
+        assert_eq!(workspace.run_successfully("keygen --show my.key"), public_key);
+    }
+    std::fs::write(&path, [0x80; 32]).unwrap();
+    workspace.assert_failure("keygen --show my.key", "is not a key file");
+}
+
+#[test]
+fn init_refuses_a_public_key_that_keygen_cannot_have_printed() {
+    let workspace = Workspace::new();
+    workspace.run_successfully("prepare --output dataset");
+    let (options, _) = crate::founders::generate_genesis_keys(&workspace);
+    // The first is no curve point, and the second is outside the prime-order subgroup.
+    for key in ["02", "03"].map(|prefix| format!("{prefix:0<64}")) {
+        for option in [format!("--founder {key}"), format!("--voter {key}@127.0.0.1:9")] {
+            workspace
+                .assert_failure(&format!("init --dataset dataset {options} {option}"), &format!("{key} is mistyped"));
+        }
+    }
+}

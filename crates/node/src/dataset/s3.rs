@@ -50,7 +50,7 @@ impl S3Location {
     }
 
     fn read_config(&self) -> Result<(Bucket, Option<Credentials>), String> {
-        let text = std::fs::read_to_string(&self.config_path).map_err(|error| error.to_string())?;
+        let text = shapeshift_data::read_text_file(&self.config_path).map_err(|error| error.to_string())?;
         // The whole error would quote the line, which may hold the secret.
         let config: S3Config = toml::from_str(&text).map_err(|error| error.message().to_owned())?;
         let credentials = match (config.access_key_id, config.secret_access_key, config.session_token) {
