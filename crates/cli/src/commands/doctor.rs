@@ -27,7 +27,7 @@ const DEFAULT_ROUND_TRIP_SECONDS: f64 = 0.08;
 const DAYS_PER_MONTH: f64 = 30.0;
 
 /// Pass the options with which the node would run. The command spends no invitation and writes no file. It exits with 1
-/// if it finds a problem.
+/// if it finds a problem. Only a join shows whether the token was already used or revoked.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The invitation or the application token. [default: describe only the machine]
@@ -163,6 +163,10 @@ impl Report {
         if let Some(invitation) = &options.invitation {
             let expiry = invitation.get_terms().check_expiry(get_unix_seconds() as u64);
             self.problems.extend(expiry.err().map(|error| error.to_string()));
+            // The placeholder for an application has no signatures.
+            if settings.application_token.is_none() {
+                self.problems.extend(invitation.check_signature_count(genesis).err().map(|error| error.to_string()));
+            }
         }
         if stage_indices.is_empty() {
             self.problems.push("the invitation is open, but every stage needs a vetted one".into());

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Process, Workspace, allocate_address};
+use crate::harness::{Process, Workspace, allocate_address, wait_until};
 
 /// Starts the first voters of a run whose stage 1 is open, and returns them with an open invitation.
 fn start_voters(workspace: &Workspace, init_options: &str, node_options: &str) -> (Vec<Process>, String) {
@@ -48,6 +48,24 @@ fn reports_requirements_and_reachability_without_spending_the_invitation() {
     assert!(report["problems"][0].as_str().unwrap().contains("none of the run's 3 contacts"), "{report}");
     assert!(report["warnings"][0].as_str().unwrap().contains("has not delivered a test message"), "{report}");
     assert_eq!(report["network"]["reachability"], "unreachable");
+}
+
+#[test]
+fn reports_a_missing_signature_and_an_expiry() {
+    let workspace = Workspace::new();
+    let _voters = crate::founders::start_voters(&workspace, "", "");
+    let invitee = crate::founders::generate_key(&workspace, "invitee");
+    let create_token = |options: &str| {
+        workspace.run_successfully(&format!("invite --genesis genesis.json --key founder-0.key {options}"))
+    };
+    let list_problems = |token: String| run_doctor(&workspace, &format!("--invite {token}"))["problems"].to_string();
+    let problems = list_problems(create_token(&format!("--vetted {invitee}")));
+    assert!(problems.contains("1 valid signature, but 2 are required"), "{problems}");
+    for options in [&format!("--vetted {invitee} --key founder-1.key"), "--applications"] {
+        assert_eq!(list_problems(create_token(options)), "[]");
+    }
+    let token = create_token("--applications --expires-in 1s");
+    wait_until("the expiry in RFC 3339", || list_problems(token.clone()).contains("Z; ask for a new one"));
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
     workspace.wait_for_status("open-0", |status| get_saved_step(status) >= 3);
 
     let pause = workspace.run_successfully("propose pause --genesis genesis.json --key founder-0.key");
-    workspace.assert_failure(&format!("submit --data-dir open-0 {pause}"), "1 valid signatures, but 2 are required");
+    workspace.assert_failure(&format!("submit --data-dir open-0 {pause}"), "1 valid signature, but 2 are required");
     workspace.assert_failure(&format!("sign --genesis genesis.json --key voter-0.key {pause}"), "is not a founder");
     let pause = sign_by_majority(&workspace, "propose pause");
     workspace.run_successfully(&format!("submit --data-dir open-0 {pause}"));

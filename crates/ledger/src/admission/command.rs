@@ -10,6 +10,7 @@ use super::proposal::{FounderAction, Proposal};
 use super::signatures::{QuorumError, get_majority_size};
 use super::state::AdmissionStatus;
 use crate::identity::{PublicKey, Signature, Signer};
+use crate::metering::format_unix_time;
 use crate::metering::{MeteringCommand, is_future_label};
 use crate::{Command, Ledger, MemberId, Refusal};
 
@@ -67,7 +68,11 @@ pub enum AdmissionRefusal {
     UnsignedProposal(QuorumError),
     #[error("proposal {0} was already executed")]
     ReplayedProposal(String),
-    #[error("the proposal expired at Unix time {expires_at}; the time is {unix_time}")]
+    #[error(
+        "the proposal expired at {}, and the time is {}",
+        format_unix_time(*expires_at),
+        format_unix_time(*unix_time)
+    )]
     ExpiredProposal { expires_at: u64, unix_time: u64 },
     #[error("{name} is {value}, but must be {requirement}")]
     InvalidValue { name: &'static str, value: String, requirement: String },

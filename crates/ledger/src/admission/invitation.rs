@@ -16,6 +16,7 @@ use super::text::{TextError, decode_text, encode_text};
 use super::vetting::{Delegation, DelegationProof, Vetting, VettingAuthority};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::{PublicKey, SecretKey, Signature};
+use crate::metering::format_unix_time;
 
 const INVITATION_DOMAIN: &str = "shapeshift invitation v1";
 const REDEMPTION_DOMAIN: &str = "shapeshift redemption v1";
@@ -94,7 +95,11 @@ pub enum InvitationError {
         identity: PublicKey,
     },
     /// Its expiry time has passed.
-    #[error("the invitation expired at Unix time {expires_at}; the time is {unix_time}")]
+    #[error(
+        "the invitation expired at {}, and the time is {}; ask for a new one",
+        format_unix_time(*expires_at),
+        format_unix_time(*unix_time)
+    )]
     Expired {
         /// The invitation's expiry time.
         expires_at: u64,
@@ -254,6 +259,19 @@ impl InvitationToken {
     /// Checks that enough founders have signed, or else the vetter or operator.
     pub fn verify_signatures(&self, genesis: &Genesis) -> Result<(), QuorumError> {
         self.get_terms().verify_signatures(genesis, &self.signatures, self.get_delegation_proof())
+    }
+
+    /// Fails if the invitation has fewer founder signatures than it needs, valid or not. Unlike
+    /// [`Self::verify_signatures`], it is also correct for a `genesis` that lacks later replacements of founders.
+    pub fn check_signature_count(&self, genesis: &Genesis) -> Result<(), InvitationError> {
+        match self.verify_signatures(genesis) {
+            Err(error)
+                if self.get_delegation_proof().is_none() && self.signatures.get_count() < error.required_count =>
+            {
+                Err(InvitationError::MissingSignatures(error))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Binds the invitation to `identity`.

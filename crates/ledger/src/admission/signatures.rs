@@ -12,7 +12,8 @@ pub struct SignatureSet(BTreeMap<u16, Signature>);
 
 /// A [`SignatureSet`] with too few valid signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{valid_count} valid signatures, but {required_count} are required")]
+#[error("{valid_count} valid signature{}, but {required_count} are required",
+    if *valid_count == 1 { "" } else { "s" })]
 pub struct QuorumError {
     /// Signatures that verified.
     pub valid_count: usize,

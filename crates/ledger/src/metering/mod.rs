@@ -57,10 +57,16 @@ pub enum MeteringError {
     #[error("the API key is unknown or revoked")]
     UnknownKey,
     /// The request could exceed the member's quota.
-    #[error("the request needs up to {required_tokens} tokens, but the quota has {available_tokens} left")]
+    #[error(
+        "the request needs up to {required_tokens} tokens, but the quota has {available_tokens} left; a lower \
+         max_tokens needs fewer"
+    )]
     QuotaExceeded { required_tokens: u64, available_tokens: u64 },
     /// The request could cost more than the member's balance.
-    #[error("the request costs up to {required_amount}, but the available balance is {available_amount}")]
+    #[error(
+        "the request costs up to {required_amount}, but the available balance is {available_amount}; add a deposit \
+         or lower max_tokens"
+    )]
     InsufficientBalance { required_amount: u64, available_amount: u64 },
     /// The idempotency key belongs to another request.
     #[error("the Idempotency-Key was already used with a different prompt or different parameters")]
@@ -90,7 +96,11 @@ pub enum MeteringError {
     #[error("amount={amount} exceeds the unpaid revenue of {unpaid_amount} of identity {identity}")]
     ExcessivePayout { identity: PublicKey, amount: u64, unpaid_amount: u64 },
     /// A later proposal has closed a period.
-    #[error("the proposal is from Unix time {unix_time}, but a period has been closed as of {previous_time}")]
+    #[error(
+        "the proposal is from {}, but a period has been closed as of {}",
+        format_unix_time(*unix_time),
+        format_unix_time(*previous_time)
+    )]
     OutdatedClosing { unix_time: u64, previous_time: u64 },
     /// The period has not begun or a release up to 0.4.0 has deleted it.
     #[error("period={period} is not available; the ledger holds periods {first_period} to {open_period}")]
@@ -122,7 +132,11 @@ pub enum MeteringError {
     )]
     OutdatedFounderSet,
     /// The label would block every closing until that time.
-    #[error("the proposal is from Unix time {unix_time}, but it is {present_time}; correct the proposer's clock")]
+    #[error(
+        "the proposal is from {}, but it is {}; correct the proposer's clock",
+        format_unix_time(*unix_time),
+        format_unix_time(*present_time)
+    )]
     FutureClosing { unix_time: u64, present_time: u64 },
     /// Nobody has compared the new name with the existing ones, so it may be a misspelling.
     #[error("no account has this name; if it is a new member, propose again with --create or --data-dir")]
