@@ -206,9 +206,15 @@ fn execute_proposal(
     }
     eprintln!("Committed: {description}.");
     // A recovery lists a lost proposal only by this value.
-    let replay_id =
-        if let FounderAction::TopUp { reference, .. } = proposal.terms.action { hex::encode(reference) } else { id };
-    eprintln!("Its --id is {replay_id}.");
+    match proposal.terms.action {
+        FounderAction::TopUp { reference, .. } => eprintln!("Its --id is {}.", hex::encode(reference)),
+        FounderAction::Treasury { .. }
+        | FounderAction::RevokeMachine { .. }
+        | FounderAction::RevokeFirstMachine { .. } => {
+            eprintln!("If a recovery loses it, repeat this command unchanged. Its ID is {id}.")
+        }
+        _ => eprintln!("Its --id is {id}."),
+    }
     record.remove().map(|()| Execution::Committed)
 }
 

@@ -49,7 +49,9 @@ fn treasurer_creates_accounts_revokes_single_keys_and_reads_statements() {
     workspace.run_successfully("propose account alice --deposit 1000 --data-dir cluster");
     assert_eq!(request_completion(&workspace, address, "first"), 200);
 
-    run_treasury(&format!("revoke-key {first_id}"));
+    let output = workspace.run_command(&format!("treasury revoke-key {first_id} {TREASURER}"));
+    let notice = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && notice.contains("repeat this command") && !notice.contains("--id"), "{notice}");
     assert_eq!(["first", "second"].map(|file| request_completion(&workspace, address, file)), [401, 200]);
     workspace.assert_failure(&format!("treasury revoke-key {first_id} {TREASURER}"), "0 valid API keys");
     run_treasury("revoke-key --api-key-file cluster/api-key");

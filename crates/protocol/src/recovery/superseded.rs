@@ -83,8 +83,9 @@ impl SupersededHistory {
         });
         let lost_proposals = (!ids.is_empty()).then(|| {
             format!(
-                "a recovery has lost {} deposits or other proposals; repeat each command with its --id, or to dismiss \
-                 them, delete state/{LOST_PROPOSAL_LOG_NAME} and restart this node (at most \
+                "a recovery has lost {} deposits or other proposals, so revoked keys may be valid again; repeat each \
+                 command with its --id. `treasury` and `revoke-machine` take none and stay listed after a repetition. \
+                 To dismiss the list, delete state/{LOST_PROPOSAL_LOG_NAME} and restart this node (at most \
                  {MAX_LISTED_PROPOSAL_COUNT} are listed): {}",
                 ids.len(),
                 Vec::from_iter(commands).join(", ")
