@@ -34,7 +34,7 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: allocator::BudgetedAllocator = allocator::BudgetedAllocator;
 
-/// Train and serve a language model that no participant can copy.
+/// Train and serve a language model on volunteers' machines, each of which receives only one stage.
 #[derive(Parser)]
 #[command(name = "shapeshift", version)]
 struct CommandLine {

@@ -63,7 +63,7 @@ pub(crate) fn check_changed_limits(
         let Some(stage_index) = node.get_stage_index(identity) else { return Ok(()) };
         let config = node.ledger.get_config();
         let model = MemoryModel::new(config, stage_index, Processor::describe_local(config, limits, false));
-        check_resource("memory", model.estimate_restoration_bytes(), "--max-memory", memory_bytes)?;
+        check_resource("memory for loading alone", model.estimate_restoration_bytes(), "--max-memory", memory_bytes)?;
         check_resource("disk space", estimate_working_bytes(config, stage_index), "--max-disk", disk_bytes)?;
     }
     Ok(())

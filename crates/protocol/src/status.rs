@@ -275,7 +275,8 @@ fn get_wait_reason(ledger: &Ledger, stage: &StageStatus) -> Option<String> {
         let required_count = ledger.get_start_size(stage_index);
         return (available_replica_count < required_count).then(|| {
             format!(
-                "stage {stage_index} has {available_replica_count} of the {required_count} {replicas} needed to start"
+                "stage {stage_index} has {available_replica_count} of the {required_count} available {replicas} needed \
+                 to start"
             )
         });
     };

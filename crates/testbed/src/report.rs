@@ -99,8 +99,9 @@ impl Report {
     /// Returns the one-line summary for the terminal.
     pub fn format_summary(&self) -> String {
         let validation_loss = self.validation_loss.map_or("unknown".to_owned(), |loss| format!("{loss:.4}"));
+        let plural = if self.rotation_count == 1 { "" } else { "s" };
         format!(
-            "Finished {} steps in {:.1} s: {:.0} saved tokens/s, {} rotations, validation loss {validation_loss}",
+            "Finished {} steps in {:.1} s: {:.0} saved tokens/s, {} rotation{plural}, validation loss {validation_loss}",
             self.saved_step, self.training_seconds, self.saved_tokens_per_second, self.rotation_count
         )
     }

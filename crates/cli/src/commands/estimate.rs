@@ -55,9 +55,10 @@ fn format_stage(stage: &StageEstimate) -> String {
     ]
     .map(|byte_count| byte_count as f64 / 1e9);
     let [parameters, upload] = [stage.parameter_count, stage.upload_bits_per_second].map(|count| count as f64 / 1e6);
+    let precision = if parameters < 1.0 { 3 } else { 1 };
     let StageEstimate { replica_count, compute_seconds, .. } = stage;
     format!(
-        "{replica_count:>10}{parameters:>11.1}M{memory:>10.2}{preferred_memory:>11.2}{gpu_memory:>12.2}{disk:>7.1}\
+        "{replica_count:>10}{parameters:>11.precision$}M{memory:>10.2}{preferred_memory:>11.2}{gpu_memory:>12.2}{disk:>7.1}\
          {writes:>10.1}{upload:>8.1}{traffic:>12.0}{compute_seconds:>10.2}"
     )
 }

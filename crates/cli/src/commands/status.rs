@@ -114,6 +114,16 @@ fn print_resources(metrics: &NodeMetrics) {
     print_line(&crate::limit_options::format_traffic(&metrics.controls));
 }
 
+/// Names the unavailable replicas that are not quarantined, whose volunteers may need to start their nodes.
+fn list_absent_replicas(status: &Status) -> Vec<String> {
+    let stages = status.stages.iter().filter(|_| !status.is_availability_unknown);
+    let members = stages.flat_map(|stage| stage.members.iter().map(|member| (stage.stage_index, member)));
+    members
+        .filter(|(_, member)| member.is_replica && !member.is_available && member.quarantine.is_none())
+        .map(|(stage_index, member)| format!("replica {} of stage {stage_index}", member.identity))
+        .collect()
+}
+
 fn print_status(status: &Status) {
     let loss = status.training_loss.map(|loss| format!(", loss {loss:.4}")).unwrap_or_default();
     let pause = if status.is_paused { ", paused" } else { "" };
@@ -136,6 +146,7 @@ fn print_status(status: &Status) {
     status.pending_changes.iter().for_each(|change| print_line(&format!("Later:  {change}")));
     status.wait_reasons.iter().for_each(|reason| print_line(&format!("Waits:  {reason}")));
     status.warnings.iter().for_each(|warning| print_line(&format!("Notice: {warning}")));
+    list_absent_replicas(status).iter().for_each(|replica| print_line(&format!("Absent: {replica}")));
     for identity in &status.serving.wrong_replicas {
         print_line(&format!(
             "Notice: two operators have contradicted an answer of {identity}; it serves again after a restart"

@@ -110,3 +110,18 @@ fn relay_serves_while_its_log_is_unwritable() {
     stream.read_to_string(&mut response).unwrap();
     assert!(response.starts_with("HTTP/1.0 200 OK"), "{response}");
 }
+
+#[test]
+fn status_names_a_stopped_replica() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(&format!("{} --stages 2", crate::outages::ENDLESS_RUN));
+    local.wait_for_step(1);
+    let node = &workspace.read_stage_nodes(1)[0];
+    node.kill_process();
+    let expected = format!("Absent: replica {} of stage 1", node.identity);
+    crate::harness::wait_until(&expected, || {
+        let output = workspace.run_successfully("status --data-dir cluster");
+        output.lines().filter(|line| line.starts_with("Absent:")).eq([&expected])
+    });
+}

@@ -83,7 +83,10 @@ impl Participant {
         {
             status.wait_reasons.extend(self.metrics_poller.describe_awaited_result(ledger, environment.now, awaited));
         }
-        self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
+        // A leaver becomes inactive, but does not rejoin.
+        if self.leave_deadline.is_none() || ledger.admission.is_active(self.process.member_id) {
+            self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
+        }
         status.wait_reasons.extend(self.validator.describe_wait(ledger));
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
         status.wait_reasons.extend(self.serving.list_wait_reasons(ledger, environment.now));

@@ -94,6 +94,23 @@ fn half_or_more_of_the_voters_leave_at_once() {
 }
 
 #[test]
+fn inactive_leaver_does_not_report_a_rejoin() {
+    let mut cluster = form_cluster(4, LONG_TIMEOUT);
+    let (leaver, has_been_inactive) = (cluster.list_voters()[3], std::cell::Cell::new(false));
+    let member_id = cluster.get_member_id(leaver).unwrap();
+    cluster.handle_input(leaver, Input::Leave);
+    cluster.wait_until(|cluster| {
+        let Some(node) = cluster.get_process(leaver) else { return true };
+        let status = node.get_status();
+        assert!(!status.wait_reasons.join("; ").contains("rejoining"), "{:?}", status.wait_reasons);
+        let is_applied = status.ledger_index == cluster.ledger.index;
+        has_been_inactive.update(|value| value || (is_applied && !cluster.ledger.admission.is_active(member_id)));
+        false
+    });
+    assert!(has_been_inactive.get());
+}
+
+#[test]
 fn leaver_stays_a_validator_while_the_ledger_needs_its_vote() {
     let mut cluster = form_cluster(3, LONG_TIMEOUT);
     let absent = cluster.list_replicas(1).split_off(1);
