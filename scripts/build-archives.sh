@@ -44,14 +44,13 @@ for target in "${targets[@]}"; do
     name=shapeshift-${package_id##*[#@]}-$target
     binary_path=${CARGO_TARGET_DIR:-target}/$target/${profile/#dev/debug}/shapeshift
     mkdir "$staging_directory/$name"
-    cp -r README.md CHANGELOG.md LICENSE-* configs scenarios docs "$staging_directory/$name"
+    cp -r README.md CHANGELOG.md CONTRIBUTING.md LICENSE-* configs scenarios docs journal packaging "$staging_directory/$name"
     if [[ $target == *windows* ]]; then
         x86_64-w64-mingw32-strip -o "$staging_directory/$name/shapeshift.exe" "$binary_path.exe"
         (cd "$staging_directory" && zip --quiet --recurse-paths "$name.zip" "$name")
         archive_name=$name.zip
     else
         "${target%%-*}-linux-gnu-strip" --strip-debug -o "$staging_directory/$name/shapeshift" "$binary_path"
-        cp -r packaging "$staging_directory/$name"
         archive_name=$name.tar.gz
         tar --create --gzip --owner 0 --group 0 --file "$staging_directory/$archive_name" --directory "$staging_directory" "$name"
     fi

@@ -1,6 +1,7 @@
 """Checks the links of all Markdown files, and that the configuration reference lists every setting."""
 
 import re
+import shutil
 import tomllib
 from collections import Counter
 from functools import cache
@@ -61,6 +62,14 @@ def test_relative_links_resolve() -> None:
     paths = [*ROOT.glob("*.md"), *(path for name in SOURCE_DIRECTORIES for path in (ROOT / name).rglob("*.md"))]
     assert ROOT / "docs/design/consensus.md" in paths
     assert [f"{path.relative_to(ROOT)}: {link}" for path in paths for link in list_broken_links(path)] == []
+
+
+def test_archive_contains_every_link_target_of_the_manual(tmp_path: Path) -> None:
+    [patterns] = re.findall(r"cp -r (README.*) \S+", (ROOT / "scripts/build-archives.sh").read_text())
+    for path in [path for pattern in patterns.split() for path in ROOT.glob(pattern)]:
+        (shutil.copytree if path.is_dir() else shutil.copy)(path, tmp_path / path.name)
+    paths = [tmp_path / "README.md", *(tmp_path / "docs").rglob("*.md")]
+    assert [f"{path.name}: {link}" for path in paths for link in list_broken_links(path)] == []
 
 
 def list_accepted_keys(config_path: Path, header: str) -> set[str]:
