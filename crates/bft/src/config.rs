@@ -15,7 +15,8 @@ pub(crate) const ROUND_WINDOW: u32 = 8;
 pub struct Config {
     /// The time that a proposer has in round 0, once a command is pending or `idle_interval` has elapsed.
     pub propose_timeout: Duration,
-    /// The time that a validator waits in round 0 for more votes, after a quorum of votes that disagree.
+    /// The time that a validator waits in round 0 for more votes, after a quorum of votes that disagree, and for the
+    /// proposer to relay a quorum.
     pub vote_timeout: Duration,
     /// The interval between empty blocks. It bounds the lag of the block time.
     pub idle_interval: Duration,
@@ -23,9 +24,12 @@ pub struct Config {
     pub inclusion_timeout: Duration,
     /// The interval between retransmissions and between requests for missing votes and blocks.
     pub retry_interval: Duration,
-    /// Larger committees aggregate votes at the proposer. At 80 validators that saves each of the others 1.3 Mbit/s and
-    /// 2% of a core, but adds 117 ms to a commit (`journal/bft-engine.md`). Lower it for slow uplinks.
+    /// Larger committees aggregate votes at the proposer. That delays a commit by up to one round trip, and saves each
+    /// validator up to four messages a block for each other one (`journal/vote-aggregation.md`).
     pub max_broadcast_validator_count: usize,
+    /// After this long without a broadcast, a validator broadcasts its next vote in a committee of any size. The
+    /// proposer therefore cannot conceal that it votes.
+    pub vote_broadcast_interval: Duration,
 }
 
 impl Default for Config {
@@ -36,7 +40,8 @@ impl Default for Config {
             idle_interval: Duration::from_secs(2),
             inclusion_timeout: Duration::from_secs(4),
             retry_interval: Duration::from_millis(500),
-            max_broadcast_validator_count: 128,
+            max_broadcast_validator_count: 24,
+            vote_broadcast_interval: Duration::from_secs(4),
         }
     }
 }

@@ -148,6 +148,11 @@ impl Node {
         self.environment.diverts_proposals = true;
     }
 
+    /// With `is_forced`, a committee of any size aggregates its votes, so that a small simulation covers that path.
+    pub fn set_vote_aggregation(&mut self, is_forced: bool) {
+        self.environment.always_aggregates_votes = is_forced;
+    }
+
     /// Adds voters that an earlier process knew. The node asks them if those of its ledger or invitation do not answer.
     pub fn add_fallback_contacts(&mut self, contacts: &[Contact]) {
         self.participant.iter_mut().for_each(|participant| participant.add_fallback_contacts(contacts));

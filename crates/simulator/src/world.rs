@@ -258,8 +258,13 @@ impl World {
         }
         let (options, send_window) =
             (self.create_node_options(index), choose_send_window(&self.machines[index].public_key));
+        // Half of the runs vote like a large committee.
+        let aggregates_votes = self.machines[0].public_key.0[1].is_multiple_of(2);
         match self.create_process(index, options) {
-            Ok(node) => send_window.into_iter().for_each(|bytes| node.set_send_window(bytes)),
+            Ok(node) => {
+                send_window.into_iter().for_each(|bytes| node.set_send_window(bytes));
+                node.set_vote_aggregation(aggregates_votes);
+            }
             Err(error) => {
                 return self.report_violation(Promise::Durability, format!("machine {index} cannot start: {error}"));
             }

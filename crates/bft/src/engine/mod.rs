@@ -1,5 +1,6 @@
 //! The engine's inputs, timers and command forwarding.
 
+mod aggregation;
 mod catch_up;
 mod commit;
 mod proposals;
@@ -18,6 +19,7 @@ use crate::{
     Application, ChainTip, Config, Digest, Error, Input, Message, NodeId, Outputs, Record, Signer, Step, Submission,
     Time, VoteKind,
 };
+use aggregation::{Aggregation, VoteBroadcast};
 use catch_up::{HeightReports, ReadBarriers};
 use commit::{CommittedBlock, create_history};
 use ratifications::Collection;
@@ -33,6 +35,8 @@ pub struct Engine<A> {
     history: BTreeMap<u64, CommittedBlock>,
     /// `None` on a node outside the committee or without the private state, and after a halt.
     state: Option<HeightState>,
+    aggregation: Aggregation,
+    last_vote_broadcast: Option<VoteBroadcast>,
     pool: CommandPool,
     /// See [`Self::propose_commands`].
     own_submissions: Option<Vec<Submission>>,
@@ -78,6 +82,8 @@ impl<A: Application> Engine<A> {
             history: create_history(&tip),
             tip,
             state: None,
+            aggregation: Aggregation::default(),
+            last_vote_broadcast: None,
             pool: CommandPool::default(),
             height_reports: BTreeMap::from([(node_id, HeightReports::new(nonce))]),
             own_submissions: None,
@@ -150,7 +156,11 @@ impl<A: Application> Engine<A> {
 
     /// Returns the monotonic time of the next timeout.
     pub fn get_deadline(&self) -> Duration {
-        let deadlines = [self.get_next_timer().map(|(deadline, _)| deadline), self.get_proposal_time()];
+        let deadlines = [
+            self.get_next_timer().map(|(deadline, _)| deadline),
+            self.get_proposal_time(),
+            self.get_aggregation_deadline(),
+        ];
         deadlines.into_iter().flatten().fold(self.retry_at, Duration::min)
     }
 
@@ -238,6 +248,8 @@ impl<A: Application> Engine<A> {
                 self.cast_vote(subject);
             } else if self.get_proposal_time().is_some_and(|time| time <= self.now.monotonic) {
                 self.propose_block();
+            } else if self.get_aggregation_deadline().is_some_and(|time| time <= self.now.monotonic) {
+                self.abandon_aggregation();
             } else if let Some((_, step)) =
                 self.get_next_timer().filter(|(deadline, _)| *deadline <= self.now.monotonic)
             {
@@ -253,6 +265,7 @@ impl<A: Application> Engine<A> {
             .retain(|node_id, _| *node_id == self.node_id || self.tip.committee.find_index(*node_id).is_some());
         let own_index = self.tip.committee.find_index(self.node_id).filter(|_| self.application.has_private_state());
         self.state = own_index.map(|index| HeightState::new(&self.tip, index, self.now.monotonic));
+        self.aggregation = Aggregation::default();
         let early_votes = std::mem::take(&mut self.early_votes).into_iter().map(|((sender, _), votes)| (sender, votes));
         for (sender, message) in self.early_proposal.take().into_iter().chain(early_votes) {
             // An invalid message is dropped, and the call that delivered it has already returned.

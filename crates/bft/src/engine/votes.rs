@@ -1,4 +1,4 @@
-//! Casting, receiving and aggregating votes.
+//! Casting, receiving and relaying votes.
 
 use super::Engine;
 use crate::config::ROUND_WINDOW;
@@ -11,16 +11,7 @@ impl<A: Application> Engine<A> {
         let set = subject.sign_vote(self.tip.chain_id, state.own_index, self.now.unix_time_ms, &*self.signer);
         self.outputs.requires_sync = true;
         self.record_votes(set.clone());
-        match self.get_aggregator(subject) {
-            Some(aggregator) => self.send_message([aggregator], Message::Votes(set)),
-            None => self.broadcast_message(Message::Votes(set)),
-        }
-    }
-
-    /// Nil votes and later rounds indicate a faulty proposer, so they are broadcast in a committee of any size.
-    fn get_aggregator(&self, subject: VoteSubject) -> Option<NodeId> {
-        let is_wide = self.tip.committee.get_validators().len() > self.config.max_broadcast_validator_count;
-        (is_wide && subject.round == 0 && subject.block_digest.is_some()).then(|| self.tip.get_proposer(0))
+        self.send_own_vote(set);
     }
 
     pub(super) fn handle_votes(&mut self, sender: NodeId, mut set: VoteSet) -> Result<(), Error> {

@@ -24,8 +24,8 @@ use shapeshift_model::compute::{Job, JobError};
 use self::gate::Gate;
 use self::outbox::Outbox;
 use self::record_writes::RecordWrite;
-pub(crate) use self::vote_monitor::NOTICE_INTERVAL;
 use self::vote_monitor::VoteMonitor;
+pub(crate) use self::vote_monitor::{NOTICE_INTERVAL, get_protection_duration};
 use crate::event::Event;
 use crate::held_copies::HeldDatasets;
 use crate::identity::{PublicKey, Signer};
@@ -64,6 +64,8 @@ pub(crate) struct Environment {
     pub consensus_signer: Arc<dyn shapeshift_bft::Signer + Send + Sync>,
     /// See `Node::divert_proposals`.
     pub diverts_proposals: bool,
+    /// See `Node::set_vote_aggregation`.
+    pub always_aggregates_votes: bool,
     /// The validators' median clock at the last block, and when this node saw it. `None` outside the committee, and before a generation's first block.
     pub block_time: Option<(Duration, Instant)>,
     pub public_key: PublicKey,
@@ -110,6 +112,7 @@ impl Environment {
             signer: Signer::clone(&options.secret_key),
             consensus_signer: Arc::new(Signer::clone(&options.secret_key)),
             diverts_proposals: false,
+            always_aggregates_votes: false,
             block_time: None,
             public_key: options.secret_key.get_public_key(),
             addresses: options.addresses.clone(),

@@ -8,8 +8,12 @@ use crate::ledger::{Ledger, MemberId};
 
 /// A validator repeats its consent to an eviction, or its complaint about the coordinator, at this interval.
 pub(crate) const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
-/// A vote protects its sender for this long, or for three quarters of a shorter eviction timeout.
-const PROTECTION_DURATION: Duration = Duration::from_secs(10);
+const MAX_PROTECTION_DURATION: Duration = Duration::from_secs(10);
+
+/// Returns for how long a vote protects its sender from an eviction.
+pub(crate) fn get_protection_duration(ledger: &Ledger) -> Duration {
+    MAX_PROTECTION_DURATION.min(ledger.get_config().membership.eviction_timeout / 4 * 3)
+}
 
 #[derive(Default)]
 pub(crate) struct VoteMonitor {
@@ -43,9 +47,9 @@ impl VoteMonitor {
     }
 
     pub fn remove_expired_peers(&mut self, now: Instant) {
-        self.vote_times.retain(|_, time| now - *time < PROTECTION_DURATION);
+        self.vote_times.retain(|_, time| now - *time < MAX_PROTECTION_DURATION);
         self.complaints.retain(|_, (_, time)| now - *time < 3 * NOTICE_INTERVAL);
-        self.consent_times.retain(|_, time| now - *time < PROTECTION_DURATION);
+        self.consent_times.retain(|_, time| now - *time < MAX_PROTECTION_DURATION);
     }
 
     pub fn has_voted_since(&self, peer: &PublicKey, start_time: Instant) -> bool {
@@ -58,7 +62,7 @@ impl VoteMonitor {
 
     /// Whether `member_id` is a validator that votes, and has not asked for its eviction.
     pub fn protects_member(&self, ledger: &Ledger, member_id: MemberId, now: Instant) -> bool {
-        let duration = PROTECTION_DURATION.min(ledger.get_config().membership.eviction_timeout / 4 * 3);
+        let duration = get_protection_duration(ledger);
         ledger.members.get(&member_id).is_some_and(|member| {
             self.vote_times.get(&member.public_key).is_some_and(|time| now - *time < duration)
                 && !self.consent_times.contains_key(&member.public_key)

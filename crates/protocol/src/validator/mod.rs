@@ -20,7 +20,7 @@ use self::objections::{StallTimer, is_timely};
 use self::proposer::Proposer;
 use self::vote_log::VoteLog;
 pub(crate) use self::vote_log::read_stored_votes;
-use crate::context::Environment;
+use crate::context::{Environment, get_protection_duration};
 use crate::feed::{LedgerFeed, create_chain_tip};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StoredContents};
@@ -62,13 +62,19 @@ pub(crate) struct Validator {
     message_times: BTreeMap<PublicKey, Instant>,
 }
 
-/// Extends the engine's timeouts by `margin`.
-fn create_config(margin: Duration) -> bft::Config {
-    let config = bft::Config::default();
+/// Extends the engine's timeouts by the environment's margin and by `round_trip_time`, that of the link to the proposer.
+fn create_config(environment: &Environment, ledger: &Ledger, round_trip_time: Duration) -> bft::Config {
+    let (config, margin) = (bft::Config::default(), environment.timeout_margin + round_trip_time);
     bft::Config {
         propose_timeout: config.propose_timeout + margin,
         vote_timeout: config.vote_timeout + margin,
         idle_interval: IDLE_INTERVAL,
+        max_broadcast_validator_count: match environment.always_aggregates_votes {
+            true => 0,
+            false => config.max_broadcast_validator_count,
+        },
+        // The next vote follows within an idle interval, which leaves half of its predecessor's protection for delays.
+        vote_broadcast_interval: (get_protection_duration(ledger) / 2).saturating_sub(IDLE_INTERVAL),
         ..config
     }
 }
@@ -220,7 +226,7 @@ impl Validator {
         self.run_engine(environment, feed, |engine, _, now| {
             let link = environment.links.get(&PublicKey(engine.get_proposer().0));
             *engine.get_config_mut() =
-                create_config(environment.timeout_margin + link.map_or(Duration::ZERO, |it| it.round_trip_time));
+                create_config(environment, feed.get_ledger(), link.map_or(Duration::ZERO, |it| it.round_trip_time));
             if now.monotonic >= engine.get_deadline() {
                 engine.handle_timeout(now);
             }
@@ -324,9 +330,8 @@ impl Validator {
         let (signer, nonce) = (Box::new(environment.consensus_signer.clone()), rand::Rng::random(&mut environment.rng));
         let inputs = Vec::from_iter(state.inputs.iter().filter(|input| input.height == tip.height + 1).cloned());
         let now = self.advance_clock(environment);
-        self.engine =
-            Engine::start(create_config(environment.timeout_margin), signer, application, tip, &inputs, nonce, now)
-                .ok();
+        let config = create_config(environment, ledger, Duration::ZERO);
+        self.engine = Engine::start(config, signer, application, tip, &inputs, nonce, now).ok();
         // The engine may relay a stored vote, and a full disk must show before the first one.
         self.log.require_sync();
     }

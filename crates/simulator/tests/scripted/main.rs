@@ -54,5 +54,6 @@ mod undos;
 mod unknown_formats;
 mod validators;
 mod verdicts;
+mod vote_aggregation;
 mod vote_logs;
 mod withholding;

@@ -56,6 +56,7 @@ pub struct Cluster {
     pub command_padding: Vec<u8>,
     /// Whether the real duration of each call delays its outputs. That makes a run irreproducible.
     pub measures_cpu: bool,
+    pub sent_message_count: usize,
     scheme: Scheme,
     /// By time and sequence number: a node index, and a message with its sender or else a timeout.
     events: BTreeMap<(Duration, u64), Event>,
@@ -99,6 +100,7 @@ impl Cluster {
             sync_latency: Duration::from_millis(5),
             command_padding: Vec::new(),
             measures_cpu: false,
+            sent_message_count: 0,
             scheme,
             events: BTreeMap::new(),
             // Command IDs come from this counter, and the adversary uses heights as IDs.
@@ -374,6 +376,7 @@ impl Cluster {
                 continue;
             }
             let node = &mut self.nodes[sender];
+            self.sent_message_count += 1;
             node.sent_byte_count += byte_count;
             node.uplink_free_at = node.uplink_free_at.max(node.disk_free_at).max(self.now) + transmission_time;
             let (sender_id, sent_at) = (node.id, node.uplink_free_at);

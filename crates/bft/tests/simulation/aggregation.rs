@@ -1,0 +1,43 @@
+//! The aggregation of votes in a large committee, with Ed25519.
+
+use std::time::Duration;
+
+use crate::harness::cluster::Cluster;
+
+const VALIDATOR_COUNT: usize = 32;
+
+/// Returns validators that neither poll each other nor repeat their first broadcast of a vote.
+fn start_validators() -> Cluster {
+    let mut cluster = Cluster::start_validators(4, VALIDATOR_COUNT / 4);
+    for index in 0..VALIDATOR_COUNT {
+        cluster.call_engine(index, |engine, _| {
+            let config = engine.get_config_mut();
+            (config.retry_interval, config.vote_broadcast_interval) =
+                (Duration::from_secs(3600), Duration::from_secs(3600));
+        });
+    }
+    cluster.advance_time(cluster.config.retry_interval);
+    cluster.commit_command(0);
+    cluster
+}
+
+#[test]
+fn block_takes_five_messages_a_validator() {
+    let mut cluster = start_validators();
+    cluster.sent_message_count = 0;
+    cluster.commit_command(0);
+    assert_eq!(cluster.sent_message_count, 5 * (VALIDATOR_COUNT - 1));
+}
+
+#[test]
+fn validators_commit_without_a_proposer_that_stops_relaying_votes() {
+    // The proposer has sent its proposal after no one-way delay, and the quorum of prevotes after two.
+    for delay_count in [1, 3] {
+        let mut cluster = start_validators();
+        let id = cluster.submit_command(0, None);
+        cluster.advance_time(delay_count * cluster.network.one_way_delay);
+        cluster.crash_nodes([0]);
+        cluster.wait_for_command("the commit", id).and(cluster.check_safety()).unwrap();
+        assert_eq!(cluster.nodes[1].disk.segments.last().unwrap().certificate.subject.round, 0);
+    }
+}
