@@ -101,6 +101,24 @@ impl AdmissionCommand {
         Self::Vote { round, vote, voter: signer.get_public_key(), signature }
     }
 
+    /// Whether this is a part of a draw or a ratification, which validators repeat until the ledger has it.
+    pub fn is_validator_vote(&self) -> bool {
+        matches!(self, Self::Vote { .. } | Self::Reveal { .. } | Self::Ratify { .. })
+    }
+
+    /// Whether this is a validator's vote that `ledger` has, or no longer needs.
+    pub fn is_obsolete_vote(&self, ledger: &Ledger) -> bool {
+        let draw = &ledger.admission.draw;
+        match *self {
+            Self::Vote { round, vote, voter, .. } => round != draw.round || !draw.awaits_vote(voter, vote),
+            Self::Reveal { round, secret } => {
+                round != draw.round || draw.contributions.values().any(|it| it.secret == Some(secret))
+            }
+            Self::Ratify { validator, .. } => ledger.ratifications.list_missing_signers().all(|it| it != validator),
+            _ => false,
+        }
+    }
+
     /// Whether the coordinator, whose clock shows `unix_time`, proposes this command on behalf of `proposer`.
     pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
         match self {
@@ -134,6 +152,9 @@ impl Ledger {
         match *command {
             AdmissionCommand::Enqueue(ref candidates) => self.enqueue_candidates(candidates),
             AdmissionCommand::Vote { round, vote, voter, signature } => {
+                // Half of the votes follow the majority, and need no verification.
+                let is_late = matches!(vote, DrawVote::Commit { .. }) && self.admission.draw.is_sealed();
+                self.admission.check_draw(round, !is_late)?;
                 let majority_size = self.get_draw_majority_size();
                 if !self.find_member_id(&voter).is_some_and(|member_id| self.is_validator(member_id))
                     || !voter.verify(DRAW_VOTE_DOMAIN, &(self.get_run_id(), round, vote), &signature)
@@ -142,14 +163,11 @@ impl Ledger {
                 }
                 match vote {
                     DrawVote::Commit { commitment, unix_time } => {
-                        let inputs = self.get_draw_inputs();
-                        self.admission.add_contribution(
-                            round,
-                            voter,
-                            Contribution { commitment, unix_time, secret: None },
-                            inputs,
-                            majority_size,
-                        )?;
+                        let contribution = Contribution { commitment, unix_time, secret: None };
+                        self.admission.add_contribution(round, voter, contribution)?;
+                        if self.admission.draw.contributions.len() >= majority_size {
+                            self.admission.draw.inputs = Some(self.get_draw_inputs());
+                        }
                     }
                     DrawVote::ReportAbsence(absent) => {
                         self.admission.report_absence(round, voter, absent, majority_size)?

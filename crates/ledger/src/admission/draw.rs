@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::claim::MachineClaim;
-use super::command::AdmissionRefusal;
+use super::command::{AdmissionRefusal, DrawVote};
 use super::invitation::InvitationTerms;
 use super::stage_capacities::StageCapacities;
 use super::state::AdmissionState;
@@ -55,7 +55,7 @@ pub(super) struct DrawInputs {
 pub struct Draw {
     pub round: u64,
     pub contributions: BTreeMap<PublicKey, Contribution>,
-    inputs: Option<DrawInputs>,
+    pub(super) inputs: Option<DrawInputs>,
     /// For each contributor, the validators that have not received its secret.
     pub absence_reports: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
     /// Validators that withheld a secret since the last completed draw.
@@ -74,6 +74,18 @@ impl Draw {
     /// Whether the contributors are fixed, so that they may reveal their secrets.
     pub fn is_sealed(&self) -> bool {
         self.inputs.is_some()
+    }
+
+    /// Whether `vote` of `voter` would advance this round.
+    pub(super) fn awaits_vote(&self, voter: PublicKey, vote: DrawVote) -> bool {
+        match vote {
+            DrawVote::Commit { .. } => !self.is_sealed() && !self.contributions.contains_key(&voter),
+            DrawVote::ReportAbsence(absent) => {
+                self.contributions.get(&absent).is_some_and(|contribution| contribution.secret.is_none())
+                    && self.absence_reports.get(&absent).is_none_or(|reporters| !reporters.contains(&voter))
+            }
+            DrawVote::ClearExclusions => !self.excluded.is_empty(),
+        }
     }
 
     /// Returns the inputs of a completed draw, its randomness, and the time against which invitations expire.
@@ -96,7 +108,7 @@ impl Draw {
 }
 
 impl AdmissionState {
-    fn check_draw(&self, round: u64, is_expected: bool) -> Result<(), AdmissionRefusal> {
+    pub(super) fn check_draw(&self, round: u64, is_expected: bool) -> Result<(), AdmissionRefusal> {
         let current_round = self.draw.round;
         if round == current_round && is_expected {
             Ok(())
@@ -110,15 +122,10 @@ impl AdmissionState {
         round: u64,
         voter: PublicKey,
         contribution: Contribution,
-        inputs: DrawInputs,
-        majority_size: usize,
     ) -> Result<(), AdmissionRefusal> {
         let (draw, candidate_count) = (&self.draw, self.candidates.len());
         self.check_draw(round, !draw.is_sealed() && !draw.excluded.contains(&voter) && candidate_count > 0)?;
         self.draw.contributions.entry(voter).or_insert(contribution);
-        if self.draw.contributions.len() >= majority_size {
-            self.draw.inputs = Some(inputs);
-        }
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::role::{RETRY_INTERVAL, send_to_validators};
+use super::role::{RETRY_INTERVAL, send_to_validators, take_timeout};
 use crate::context::Context;
 use crate::identity::PublicKey;
 use crate::ledger::admission::{AdmissionCommand, DrawVote, compute_commitment};
@@ -20,6 +20,8 @@ pub(super) struct DrawVoter {
     /// The round, whether it is sealed, and when this voter first saw that.
     phase: Option<((u64, bool), Instant)>,
     proposal_time: Option<Instant>,
+    /// The time in this phase's commitment. It stays the same, so that the coordinator recognizes a repetition.
+    unix_time: u64,
     /// What other voters have sent directly for the current round.
     committed_voters: BTreeSet<PublicKey>,
     secrets: BTreeSet<[u8; 32]>,
@@ -53,13 +55,14 @@ impl DrawVoter {
             return;
         }
         if self.phase.is_none_or(|(previous, _)| previous != phase) {
-            *self = Self { phase: Some((phase, now)), ..Self::default() };
+            let unix_time = context.environment.get_unix_time().as_secs();
+            *self = Self { phase: Some((phase, now)), unix_time, ..Self::default() };
         }
-        if self.proposal_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
+        let margin = context.environment.timeout_margin;
+        if !take_timeout(&mut self.proposal_time, now, RETRY_INTERVAL + margin) {
             return;
         }
-        self.proposal_time = Some(now);
-        let is_overdue = self.phase.is_some_and(|(_, start_time)| now - start_time >= ABSENCE_TIMEOUT);
+        let is_overdue = self.phase.is_some_and(|(_, start_time)| now - start_time >= ABSENCE_TIMEOUT + 2 * margin);
         let secret = context
             .environment
             .signer
@@ -88,8 +91,8 @@ impl DrawVoter {
             return;
         }
         if !draw.contributions.contains_key(&identity) {
-            let unix_time = context.environment.get_unix_time().as_secs();
-            propose_vote(context, DrawVote::Commit { commitment: compute_commitment(&secret), unix_time });
+            let commitment = compute_commitment(&secret);
+            propose_vote(context, DrawVote::Commit { commitment, unix_time: self.unix_time });
         }
         if !draw.excluded.is_empty() {
             send_to_validators(context, VoterMessage::Committed { round: draw.round });
@@ -109,14 +112,19 @@ impl DrawVoter {
         }
         // Otherwise every validator would propose every secret.
         let is_delayed = self.phase.is_some_and(|(_, start_time)| context.now - start_time >= 2 * RETRY_INTERVAL);
+        // One exclusion ends the round, so only the first absent contributor is reported.
+        let mut first_absent = None;
         for (voter, contribution) in draw.contributions.iter().filter(|(_, entry)| entry.secret.is_none()) {
             match self.secrets.iter().find(|secret| compute_commitment(secret) == contribution.commitment) {
                 Some(&secret) if is_delayed || *voter == context.environment.public_key => {
                     context.propose(AdmissionCommand::Reveal { round, secret }.into())
                 }
-                None if is_overdue => propose_vote(context, DrawVote::ReportAbsence(*voter)),
-                _ => {}
+                Some(_) => {}
+                None => first_absent = first_absent.or(Some(*voter)),
             }
+        }
+        if let Some(voter) = first_absent.filter(|_| is_overdue) {
+            propose_vote(context, DrawVote::ReportAbsence(voter));
         }
     }
 }

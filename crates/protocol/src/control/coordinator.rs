@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::bottleneck::find_run_bottleneck;
 use super::certificates::CertificatePool;
+use super::command_queue::CommandQueue;
 use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
@@ -29,7 +30,6 @@ use crate::version::Position;
 /// An entry that has not committed by then is considered lost.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
 /// A longer pause between two calls means that this process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
@@ -45,7 +45,7 @@ pub(crate) struct Coordinator {
     /// The saved position, and when this coordinator first saw it.
     last_save: (Option<Position>, Instant),
     registrations: BTreeMap<MemberId, Registration>,
-    queued_commands: Vec<Submission>,
+    queued_commands: CommandQueue,
     removals: PendingRemovals,
     proposal_time: Option<Instant>,
     /// The last proposal timed out, so this node may have lost its quorum.
@@ -65,7 +65,7 @@ impl Coordinator {
             lead_penalties: LeadPenalties::default(),
             last_save: (ledger.get_saved_position(), now),
             registrations: BTreeMap::new(),
-            queued_commands: Vec::new(),
+            queued_commands: CommandQueue::default(),
             removals: PendingRemovals::default(),
             proposal_time: None,
             is_commit_overdue: false,
@@ -120,8 +120,7 @@ impl Coordinator {
 
     /// The evidence of `submissions` must be valid, or else the voters blame this node for it.
     pub fn queue_commands(&mut self, submissions: impl IntoIterator<Item = Submission>) {
-        let capacity = MAX_QUEUED_COMMAND_COUNT - self.queued_commands.len();
-        self.queued_commands.extend(submissions.into_iter().take(capacity));
+        submissions.into_iter().for_each(|submission| self.queued_commands.push_submission(submission));
     }
 
     /// Returns the targets of each removal that is withheld.
@@ -222,10 +221,10 @@ impl Coordinator {
         entry.extend(self.lead_penalties.take_commands().map(Submission::from));
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_submission(ledger));
+        let mut queued = self.queued_commands.take_submissions(ledger);
         // The replicas of stage 0 repeat a dropped command.
-        self.queued_commands.retain(|it| !is_premature_rollback(ledger, &self.membership, now, &it.command));
-        let queued =
-            self.queued_commands.drain(..).filter(|it| !self.removals.withhold_command(ledger, now, &it.command));
+        queued.retain(|it| !is_premature_rollback(ledger, &self.membership, now, &it.command));
+        let queued = queued.into_iter().filter(|it| !self.removals.withhold_command(ledger, now, &it.command));
         entry.extend(registrations.chain(queued).filter(reserve_bytes));
         // An overdue entry may still commit, and may hold a removal too.
         if !self.is_commit_overdue {

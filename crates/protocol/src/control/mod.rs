@@ -6,6 +6,7 @@ mod bottleneck;
 mod broken_links;
 mod certificates;
 mod clone_detector;
+mod command_queue;
 mod coordinator;
 mod coordinator_route;
 mod delay_monitor;

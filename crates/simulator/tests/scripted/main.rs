@@ -14,6 +14,7 @@ mod credit;
 mod delegation;
 mod deletions;
 mod departures;
+mod draw_votes;
 mod durability;
 mod equivocation;
 mod evidence;
