@@ -27,8 +27,8 @@ pub(super) struct VoteBroadcast {
 impl<A: Application> Engine<A> {
     /// Nil votes and later rounds indicate a faulty proposer, so they are broadcast in a committee of any size.
     pub(super) fn get_aggregator(&self, subject: VoteSubject) -> Option<NodeId> {
-        let is_wide = self.tip.committee.get_validators().len() > self.config.max_broadcast_validator_count;
-        (is_wide && subject.round == 0 && subject.block_digest.is_some()).then(|| self.tip.get_proposer(0))
+        (self.has_large_committee() && subject.round == 0 && subject.block_digest.is_some())
+            .then(|| self.tip.get_proposer(0))
     }
 
     pub(super) fn send_own_vote(&mut self, vote: VoteSet) {

@@ -11,17 +11,23 @@ use crate::{
     Application, Digest, Error, HeightQuery, HeightReport, MAX_VALIDATOR_COUNT, Message, NodeId, SignedDigest, Time,
 };
 
+/// A large committee relays a query only after one retry for this many validators. If all of them start at once, the
+/// relayed queries take `n³` signature verifications, whereas direct answers normally suffice.
+const VALIDATORS_PER_DIRECT_RETRY: usize = 4;
+
 /// The reports for one node's latest query.
 pub(super) struct HeightReports {
     nonce: u64,
     /// If positive, this node sends the query to some peers at its next retry.
     hop_count: usize,
+    /// How often this node has sent the query, if it is its own.
+    request_count: usize,
     reports: BTreeMap<NodeId, HeightReport>,
 }
 
 impl HeightReports {
     pub fn new(nonce: u64) -> Self {
-        Self { nonce, hop_count: 0, reports: BTreeMap::new() }
+        Self { nonce, hop_count: 0, request_count: 0, reports: BTreeMap::new() }
     }
 
     fn hash_reporters(&self) -> Digest {
@@ -76,9 +82,12 @@ impl<A: Application> Engine<A> {
     /// Queries the validators that have not reported, and forwards other validators' queries to `relays`.
     pub(super) fn request_heights(&mut self, relays: &[NodeId]) {
         let is_required = self.state.is_some() || self.barriers.queried_id.is_some();
-        if let Some(own) = self.height_reports.get(&self.node_id).filter(|_| is_required) {
+        let is_large = self.has_large_committee();
+        if let Some(own) = self.height_reports.get_mut(&self.node_id).filter(|_| is_required) {
             let mut recipients = self.tip.committee.get_validators().to_vec();
-            let request = own.create_request(self.node_id, recipients.len());
+            let is_direct = is_large && own.request_count < recipients.len() / VALIDATORS_PER_DIRECT_RETRY;
+            own.request_count += 1;
+            let request = own.create_request(self.node_id, if is_direct { 0 } else { recipients.len() });
             recipients.retain(|peer| relays.contains(peer) || !own.reports.contains_key(peer));
             self.send_message(recipients, request);
         }

@@ -199,6 +199,10 @@ impl<A: Application> Engine<A> {
         self.state.is_some() && self.has_caught_up
     }
 
+    fn has_large_committee(&self) -> bool {
+        self.tip.committee.get_validators().len() > self.config.max_broadcast_validator_count
+    }
+
     fn check_not_halted(&self) -> Result<(), Error> {
         self.halted_height.map_or(Ok(()), |height| Err(Error::Halted { height }))
     }

@@ -1,9 +1,9 @@
 //! Tests of real engines on a simulated network.
 
-mod aggregation;
 // The examples use the remaining parts of the harness.
 #[allow(dead_code)]
 mod harness;
 mod invalid_input;
+mod large_committee;
 mod random;
 mod scripted;

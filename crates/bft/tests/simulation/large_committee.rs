@@ -1,4 +1,4 @@
-//! The aggregation of votes in a large committee, with Ed25519.
+//! The number of messages in a large committee, with Ed25519.
 
 use std::time::Duration;
 
@@ -40,4 +40,23 @@ fn validators_commit_without_a_proposer_that_stops_relaying_votes() {
         cluster.wait_for_command("the commit", id).and(cluster.check_safety()).unwrap();
         assert_eq!(cluster.nodes[1].disk.segments.last().unwrap().certificate.subject.round, 0);
     }
+}
+
+#[test]
+fn simultaneous_start_takes_a_few_messages_for_each_pair() {
+    let mut cluster = Cluster::start_validators(4, VALIDATOR_COUNT / 4);
+    cluster.advance_time(Duration::from_secs(10));
+    let messages_per_pair = cluster.sent_message_count / VALIDATOR_COUNT.pow(2);
+    assert!(messages_per_pair <= 8, "messages_per_pair={messages_per_pair}");
+}
+
+#[test]
+fn validator_with_links_to_a_minority_catches_up_through_relays() {
+    let mut cluster = Cluster::start_validators(4, VALIDATOR_COUNT / 4);
+    let last_index = VALIDATOR_COUNT - 1;
+    cluster.crash_nodes([last_index]);
+    let is_cut = |sender: usize, receiver: usize| sender.max(receiver) == last_index && sender.min(receiver) >= 8;
+    cluster.network.cut_links_where(VALIDATOR_COUNT, is_cut);
+    cluster.start_nodes([last_index]);
+    cluster.wait_until("catch-up", |cluster| cluster.get_engine(last_index).is_voting()).unwrap();
 }
