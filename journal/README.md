@@ -83,6 +83,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Election timing](consensus-elections.md)
 - [Tendermint, or signatures on top of Raft](bft-engine.md)
 - [The switch to Tendermint: storage, catch-up, restarts and upgrades](tendermint-switch.md)
+- [The cost of 80 validators](vote-aggregation.md)
 - [Tests that the switch changed](switch-tests.md)
 - [One committee instead of five quorum protocols](ratifications.md)
 - [Failover on long links](failover.md)
