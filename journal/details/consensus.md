@@ -8,6 +8,10 @@ A block has at most one entry, of up to 1 MiB and 3 MiB of [evidence](security.m
 sends an empty block every idle second. After a failed round, the next proposer names another voter of stage 0. The block's time is
 the median of the validators' clocks.
 
+Above 24 validators, votes for a block of round 0 go to the proposer, which relays each quorum. A validator broadcasts them if no
+quorum returns within 500 ms, plus the overload margin and a round trip. It also broadcasts its first vote in a new committee, and one
+every 4 s, or more often under an eviction timeout below 14 s.
+
 Each validator checks the evidence and applies the entry to a copy of the ledger before it votes. The header names the resulting
 state: the hash chain of all entries, the digest of the ledger, and the next committee. A header with `q` precommits is an
 *endorsement* of that state, which any member can relay. No node stores blocks.
