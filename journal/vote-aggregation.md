@@ -46,3 +46,12 @@ the code; a profile of 4 x 20 with churn showed the verifications and the draw's
 A started validator asks all others for their heights. Every receiver relayed that query for up to `n` hops, and verified the reports that
 it collected for it, although the direct answers had long sufficed. When a run forms or restarts, that is up to `n³` verifications.
 A large committee now relays only after `n / 4` retries, so a validator without links to a quorum starts voting 10 s later at 80.
+In the engine's simulation, the first 10 s of 80 validators take these messages, in one deterministic run each:
+
+| Failed rounds | Before | After |
+| --- | --- | --- |
+| 0 | 50,808; 15 MB | 29,524; 10 MB |
+| 1 | 135,759; 47 MB | 48,277; 13 MB |
+| 3 | 394,061; 424 MB | 65,913; 13 MB |
+
+A stalled validator relays to four peers instead of one, so this cost rose when the machine was already overloaded.

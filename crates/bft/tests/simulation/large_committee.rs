@@ -1,8 +1,9 @@
-//! The number of messages in a large committee, with Ed25519.
+//! The number of messages in a large committee.
 
 use std::time::Duration;
 
-use crate::harness::cluster::Cluster;
+use crate::harness::cluster::{Cluster, create_committee};
+use crate::harness::signers::Scheme;
 
 const VALIDATOR_COUNT: usize = 32;
 
@@ -43,11 +44,15 @@ fn validators_commit_without_a_proposer_that_stops_relaying_votes() {
 }
 
 #[test]
-fn simultaneous_start_takes_a_few_messages_for_each_pair() {
-    let mut cluster = Cluster::start_validators(4, VALIDATOR_COUNT / 4);
+fn simultaneous_start_with_failed_rounds_takes_a_few_messages_for_each_pair() {
+    let committee = create_committee(Scheme::Hash, 0..VALIDATOR_COUNT, VALIDATOR_COUNT / 4);
+    let mut cluster = Cluster::new(0, Scheme::Hash, VALIDATOR_COUNT, committee);
+    let absent_indices = [0, 1, 2].map(|round| cluster.find_node(cluster.genesis.get_proposer(round)));
+    cluster.start_nodes((0..VALIDATOR_COUNT).filter(|index| !absent_indices.contains(index)));
     cluster.advance_time(Duration::from_secs(10));
     let messages_per_pair = cluster.sent_message_count / VALIDATOR_COUNT.pow(2);
-    assert!(messages_per_pair <= 8, "messages_per_pair={messages_per_pair}");
+    // The votes of four rounds take eight.
+    assert!(messages_per_pair <= 12, "messages_per_pair={messages_per_pair}");
 }
 
 #[test]
