@@ -89,6 +89,9 @@ No run fell away, nor did a fourth unrounded one, so that drop occurred in two o
 chance explains. On GCIDE, one pair of the screen without shifts gave 3.493 twice. A cost of 3% did not recur, so the spacing stays:
 halving it would add 28 MB to a snapshot, which is then above the required size. Other spacings, and the loss of a rounded import, were not measured.
 
+With the [recipe that ships](recipe.md#what-ships), which has key shift and masks, three pairs of the screen on GCIDE gave 3.614, 3.597 and
+3.597 unrounded, and 3.611, 3.601 and 3.602 rounded. That is **0.06%**, with a standard error of 0.07%. Source code had no such pairs.
+
 ## Not built
 
 - **Three owners of each matrix, who broadcast rounded changes,** would reach 7 bits a parameter. The first design meets the required

@@ -4,8 +4,8 @@
 
 A boundary of an eighth of the width, the codecs and staleness waste most of a scale model's tokens
 ([balanced-8b.md](balanced-8b.md)). The goal was the final loss of 0.4.0's recipe in half the time, at equal parameters. Time is the
-scale model's tokens over the recipe's rate at 8B. **It was met on source code, and missed on a dictionary. The 8B configuration has
-the result, except in [its first two stages](shifts-and-audit.md).**
+scale model's tokens over the recipe's rate at 8B. **It was met on source code, and missed on a dictionary.** The best recipe found
+[made a copy cheaper](shifts-and-audit.md), so the configurations have [only a part of it](#what-ships). "The new recipe" below has both shifts.
 
 ## Method
 
@@ -56,7 +56,7 @@ probably help by making the model learn to copy earlier. At rates of 0.03, 0.1 a
 At the lower rates and without key shift, a gain of 1 gave 3.483, and shifts of 1 and 5 gave 3.436 and 3.480, against 3.401. The embedding is not
 shifted, since that gains nothing beside key shift. A shift of 1 may do as well as 2; only 2 was confirmed.
 
-Masks between documents were built but not measured: these documents average 60 sequences.
+These documents average 60 sequences, so masks between them were measured [on another corpus](#what-ships).
 
 ## The reduction, staleness and the optimizer
 
@@ -127,7 +127,7 @@ seeds differed by 0.5% on this corpus before. [patches/recipe-screen-2.patch](pa
 | --- | --- |
 | 0.4.0's recipe, 1,000 steps: the target | 3.259 |
 | No shift; key shift; both | 3.493; 3.464; 3.414 |
-| **Both from stage 2, which ships**; in 700 steps | **3.418**; 3.261 |
+| **Both from stage 2**; in 700 steps | **3.418**; 3.261 |
 | Both, and SOAP's normalization before the orthogonalization | 3.417 |
 | Both, and a stage's first FFN and second attention run twice, at 1.5 times the passes | 3.422 |
 | Both, and weights averaged over the last 2%; 10% of the steps | 3.416; 3.419 |
@@ -135,8 +135,41 @@ seeds differed by 0.5% on this corpus before. [patches/recipe-screen-2.patch](pa
 | Both, and a quarter of the FFN's gates from the preceding position | 3.398 |
 | Both, and whitened columns in the gradients of the embedding and the head | 3.387 |
 
-**The shipped recipe needs 70% of the time, so half is still missed.** The gap is 0.16, and the last three rows together would close
+**With both shifts, the recipe needs 70% of the time, so half is still missed.** The gap is 0.16, and the last three rows together would close
 0.06 if they added up. None ships: each is one seed, and the last has 32 columns here and 1,024 at 8B. SOAP's rate was not tuned. I expected it to gain most.
+
+## What ships
+
+`configs/` and `recipe-small.toml` have key shift from stage 2, masks between documents, a stale share of 0.66 with a
+`stale_gradient_weight` of 4, and the rounded state. They have no token shift and no QK-norm, and keep 0.4.0's FFN.
+
+These runs are of the screen through `reference --emulate-cluster`, with an FFN of 232, seven stale stages, and the default optimizer
+of 1,000 steps on both sides. The dictionary is GCIDE's 126,300 entries in random order, each a document, with a mean of 109 and a median of
+64 BPE tokens. The source code is `source_corpus.py` with 2,500 files. Neither is comparable with the figures above.
+
+| Recipe | Steps | Dictionary, seeds 1 to 3 | Source code, seeds 1 to 3 |
+| --- | --- | --- | --- |
+| 0.4.0's: the target | 1,000 | 3.399, 3.399, 3.397 | 3.454, 3.440, 3.466 |
+| A stale share of 0.66 | 500 | 3.642, 3.640, 3.650 | |
+| That with QK-norm | 500 | 3.657, 3.653, 3.651 | |
+| That with masks | 500 | 3.615, 3.606, 3.604 | |
+| Masks and key shift | 500 | 3.614, 3.597, 3.597 | |
+| **Also the rounded state, which ships** | 500 | 3.611, 3.601, 3.602 | 3.367, 3.317, 3.317 |
+| | 750 | 3.451, 3.442 | |
+| | 900 | 3.380, none, 3.377 | |
+
+**It needs under half of 0.4.0's time on source code, and 85% on the dictionary,** interpolated in the logarithm of the steps.
+`estimate` gives both recipes the same rate at 8B, so steps are time. The 32 stages of `recipe-small.toml` were not run with this recipe.
+
+- **Masks gain 1.0%** on every seed. They cost a bit a token, and add 0.15 GB to the memory that an 8B stage demands.
+- **Key shift gains 0.15% on the dictionary,** which is within the seeds' spread. I expected the 0.8% of the second search; there, neighboring
+  entries were related and could be copied from. It ships for its [gain on source code](#the-model), which was not measured apart again.
+- **QK-norm loses 0.3%, and does not ship.** Each of its runs is worse than each without it.
+  In the audit's model, whose heads have 16 channels, it lost 1.8% on two seeds. Without a gain it bounds a score by the root of
+  the head's width, so the 8B model's 128 channels may lose nothing. That was not measured, and neither was the stability for which it exists.
+- **The separator comes from the tokenizer.** A fixed ID in `configs/` would mask at an arbitrary token of a founder's tokenizer.
+  A default for every run with a tokenizer would take the fused kernels from small stages. So the files say `"auto"`, and `init`
+  refuses a tokenizer without a suitable token, since a warning would let a run of weeks start without masks.
 
 ## Scores of the stand-in
 

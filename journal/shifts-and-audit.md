@@ -27,17 +27,30 @@ stage 1 then does work that later stages would have done, and its output teaches
 share is no lower than without any, and the served loss keeps the whole gain. All of the audit's methods
 gave it 77% on seed 1, where the model without shifts had 74%.
 
-`model.first_shifted_stage` is therefore 2 in every shipped configuration. It is no default, because a model's shape must not depend on
+`model.first_shifted_stage` is therefore 2 in the shipped configurations. It is no default, because a model's shape must not depend on
 the placement, and it must be raised by hand if more stages are open.
 
 ## A late stage did get cheaper
 
 I measured this only after the choice. With stage 6 of 8, which only a vetted member can hold, the same method gives 76, 69 and 78
-without shifts, and 67, 67 and 66 with both from stage 2: **74% against 67%**. So the shipped recipe keeps the share of open identities,
-but not that of a vetted one. Key shift alone, which did not change stage 1's share, is the next candidate; it has over a third of the gain on
-GCIDE. Neither it nor the full audit was run for stage 6.
+without shifts, and 67, 67 and 66 with both from stage 2: **74% against 67%**. So both shifts keep the share of open identities,
+but not that of a vetted one. The new recipe must not make the audit cheaper, so token shift does not ship.
 
-## Not shipped
+## Key shift alone
 
-The new recipe must not make the audit cheaper, and for a vetted holder of a late stage it does. The three configurations in `configs/`
-therefore have neither shift again, and their wider FFN. The rehearsals, `recipe-small.toml` and the [runs at the real size](whole-collective.md) have the shifts.
+The same method with an FFN of 112, on the bytes of GCIDE's entries in random order, each followed by a separator byte.
+[patches/recipe-screen-3.patch](patches/recipe-screen-3.patch) has the program, and applies to e20da35e. Differences are from the first row,
+paired by seed, with their standard errors.
+
+| Model | Seeds | Served loss | Stage 1, by seed | Mean | Stage 6, by seed | Mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| No shift | 9 | 1.563 | 68, 67, 66, 65, 73, 63, 69, 65, 80 | 68.3% | 76, 69, 73, 67, 78, 70, 77, 70, 78 | 73.1% |
+| Key shift from stage 2 | 7 | 1.555 | 67, 70, 69, 70, 70, 66, 74 | 69.3% (+2.1 ± 1.3) | 73, 68, 72, 68, 73, 68, 79 | 71.9% (-0.9 ± 0.9) |
+| **Key shift and masks** | 9 | 1.555 | 68, 69, 73, 68, 71, 68, 75, 67, 76 | 70.6% (+2.3 ± 1.2) | 72, 70, 75, 68, 72, 72, 74, 71, 78 | 72.4% (-0.7 ± 0.9) |
+| Also QK-norm | 2 | 1.582 | 66, 68 | 66.9% | 68, 67 | 67.7% |
+
+**Key shift and masks ship.** Stage 6's mean is lower by less than its standard error. The seeds exclude the 7 points that both shifts cost,
+and a loss of 3, but not one of 1 or 2. The full audit was not run for this model.
+
+`configs/`, `recipe-small.toml` and `audit-narrow.toml` have key shift from stage 2 and no token shift. The [runs at the real size](whole-collective.md)
+had both shifts and an FFN of 7,040.

@@ -88,14 +88,14 @@ of them held no other stage under any strategy. `unguarded_stages = []` refuses 
 | 32 stages, width 32 | `audit.toml` | 93% | 80% | 84% | 78% | **78%** |
 | 8 stages, width 32 | `audit.toml --stages 8` | 95% | 78% | 84% | 81% | **81%** |
 | 8 stages, width 64 | `audit-wide.toml` | 90% | 75% | 73% | 66% | **63%** |
-| Width 64 with the 8B model's narrow boundary | `audit-narrow.toml` without shifts, and with `ffn_width = 112` | 98% | 86% | 73% | 73% | **69%** |
+| Width 64 with the 8B model's narrow boundary | `audit-narrow.toml` without `key_shift` | 98% | 86% | 73% | 73% | **69%** |
 | The same with `boundary_kind = "token_features"` | | 95% | 81% | 90% | 84% | **84%** |
-| The narrow boundary with shifts from stage 2, completed without a cluster | `audit-narrow.toml` | | | 82% | 77% | **77%** |
-| The narrow boundary with shifts in all stages | `audit-narrow.toml` with `first_shifted_stage = 0` | 94% | 82% | 68% | 63% | **63%** |
+| The narrow boundary with shifts from stage 2, completed without a cluster | `audit-narrow.toml` with `token_shift_count = 2` and `ffn_width = 106` | | | 82% | 77% | **77%** |
+| The narrow boundary with shifts in all stages | The same with `first_shifted_stage = 0` | 94% | 82% | 68% | 63% | **63%** |
 
 - **The wider model's share is lower,** so the first row is no bound for a real model.
 - **A narrow boundary does not protect a stage.** Token features raise the share, but give every stage the text.
-- **Token shift in stage 1 lowers the share** by about 6 points. With `first_shifted_stage = 2`, the shifts [do not](../shifts-and-audit.md). They still lower a vetted member's share with stage 6 of 8, from 74% to 67% (one method, three seeds), so `configs/` omits them.
+- **Token shift in stage 1 lowers the share** by about 6 points. With `first_shifted_stage = 2`, the shifts [do not](../shifts-and-audit.md). They still lower a vetted member's share with stage 6 of 8, from 74% to 67% (one method, three seeds), so `configs/` has only key shift, which [does not](../shifts-and-audit.md#key-shift-alone).
 - **The grant of 20 top log-probabilities** saves 14% to 25% without any stage, which is about what stage 1 saves.
 
 A copy starts with a larger embedding than the run's, which can shorten training by itself, so the baseline is the better of

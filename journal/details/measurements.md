@@ -145,7 +145,7 @@ The configuration has 7.2B parameters, 222M to 226M in every stage: width 4,096,
 head of 1,024. It uses whitened rows at 6 and 5 bits, a 1.87-bit reduction, two steps in flight and a batch of 8.4M tokens.
 The uplink limits a step to 35 s, which is **242,000 tokens/s**. Senders collide at a symmetric link's downlink, so
 `estimate` prints **147,000**. A third of the passes are stale. **No run of 32 stages has reached that, and none has had 640 machines.**
-These runs had emulated passes, so they have no loss. All but the first build's had the shifts and an FFN of 7,040, which the configuration omits. Each VM had three vCPUs, of which the hypervisor took up to one ([method](../whole-collective.md)).
+These runs had emulated passes, so they have no loss. All but the first build's had token shift and an FFN of 7,040, which the configuration has not. Each VM had three vCPUs, of which the hypervisor took up to one ([method](../whole-collective.md)).
 
 | Run | Share of the link limit | What binds |
 | --- | --- | --- |
@@ -166,4 +166,4 @@ scale model of width 256 with the same ratios at 3 tokens a parameter ([journal]
 
 The codecs and stale weights cost another 21% of loss in a 32-stage model over 1,248 steps, which leaves about **60,000**
 equivalent tokens/s. The costs of the narrow embedding and of the large batch are not included, and no loss was measured at
-full size. It omits the [shifts](model.md#trying-a-setting), which make a token worth 1.2 to over 2 times as much in scale models.
+full size. That figure is of 0.4.0's recipe. The [present one](../recipe.md#what-ships) makes a token worth about 1.2 to over 2 times as much in scale models.

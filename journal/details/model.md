@@ -158,7 +158,7 @@ bit-identical. Versions hold the entropy-coded matrices, which are also their sn
 | Momentum | 1/16 of the RMS of a matrix, or of a row of the embedding or the head | Up to 6 |
 | Frozen matrices, once | 2⁻¹⁵ of the largest value | About 14 |
 
-Rounding raised the loss of a scale model by 0.3% (six seeds), and by 0.5% without the shifts (three). A middle stage of `configs/dorado-8b.toml` takes 420 MB, which a joiner
+Rounding raised the loss of a scale model by 0.06% with the shipped recipe (three seeds), by 0.3% with both shifts (six), and by 0.5% with neither (three). A middle stage of `configs/dorado-8b.toml` takes 420 MB, which a joiner
 copies in 44 s at 100 Mbit/s, and its replicas peaked at 6.0 GB of memory with emulated GPUs (`benchmarks/measure_stage.py`).
 
 A weight without an update keeps its value, and an import is not rounded before its first update. Runs created by 0.4.0 or
@@ -223,12 +223,13 @@ shapeshift reference --emulate-cluster --config benchmarks/configs/recipe-small.
   --corpus corpus/linux/training.jsonl --validation-corpus corpus/linux/validation.jsonl --tokenizer corpus/linux
 ```
 
-These losses are with all microbatches stale, at the default rates of 1,000 steps:
+The file's present recipe has run only [with 8 stages](../recipe.md#what-ships). These losses are with all microbatches stale, without masks or the
+rounded state, and at the default rates of 1,000 steps:
 
 | Model | Steps | Validation loss, seeds 1 to 3 |
 | --- | --- | --- |
-| With `first_shifted_stage = 0` | 500 | 3.326, 3.335, 3.293 |
-| Without the two shifts, and with `ffn_width = 232` | 1,000 | 3.423, 3.427, 3.416 |
+| Both shifts in all stages, and `ffn_width = 220` | 500 | 3.326, 3.335, 3.293 |
+| No shift | 1,000 | 3.423, 3.427, 3.416 |
 
 A real cluster of four replicas a stage, with churn and rotation, ended 0.75% above its emulation ([journal](../recipe-small.md#against-a-real-cluster)).
 The shifts save less in longer runs, and a fifth to a third of the tokens on a dictionary ([journal](../recipe.md)).
