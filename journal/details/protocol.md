@@ -78,7 +78,7 @@ A failure is one ledger entry: it marks the replica's shares inactive and raises
 Every node then computes the same new owners by rendezvous hashing, weighted by capacity. Neighbors keep what they sent
 until the step is saved, and send it again to the new owners, who redo only those microbatches.
 
-In overlapped steps whose shares take at least 5 s to upload, each replica has at least three neighbors on each side, so that no single uplink
+In overlapped steps whose shares take at least 5 s to upload, and after more than 0.35 departures a step, each replica has at least three neighbors on each side, so that no single uplink
 resends a whole share. A replica that falls behind its inputs gets a smaller share ([journal](../interleaved-shares.md)).
 
 A revision is the reduction's manifest, and an owner adds only parts of one revision, so each microbatch counts

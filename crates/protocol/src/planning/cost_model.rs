@@ -99,6 +99,8 @@ pub(super) struct CostModel {
     pub lags: Vec<u64>,
     /// For each stage, the fraction of the microbatches that have its lag. Empty if all have it.
     pub stale_fractions: Vec<f64>,
+    /// Whether so many replicas fail that shorter repairs outweigh slower steps.
+    pub has_frequent_departures: bool,
 }
 
 impl CostModel {

@@ -15,7 +15,7 @@ use crate::message::PassLag;
 
 /// In shorter steps, round trips and handshakes cost more than uneven shares do.
 const MIN_SHARE_UPLOAD_SECONDS: f64 = 5.0;
-/// More rounds shorten the repair of a crash, but senders then collide on downlinks in every step.
+/// More rounds shorten the repair of a crash, but slow down every step.
 const MAX_ROUND_COUNT: usize = 3;
 const SHARD_WEIGHT_PER_REPLICA: usize = 16;
 /// The part of a share's duration by which a replica may lag more than its stage's median.
@@ -36,7 +36,8 @@ pub(super) fn has_long_steps(model: &CostModel) -> bool {
 
 /// Returns the number of rounds in which the shares are interleaved, or `None` if the steps are short.
 pub(super) fn choose_round_count(model: &CostModel) -> Option<NonZeroU8> {
-    NonZeroU8::new(model.get_max_replica_count().min(MAX_ROUND_COUNT) as u8).filter(|_| has_long_steps(model))
+    let max_count = if model.has_frequent_departures { MAX_ROUND_COUNT } else { 1 };
+    NonZeroU8::new(model.get_max_replica_count().min(max_count) as u8).filter(|_| has_long_steps(model))
 }
 
 /// Gives each microbatch to the replica that would be the least busy with it.

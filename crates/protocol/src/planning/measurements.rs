@@ -255,6 +255,7 @@ impl MeasurementHistory {
             has_compute_times,
             lags: list_lags(config, *ledger.get_depth_range().end()),
             stale_fractions: list_stale_fractions(config),
+            has_frequent_departures: false,
         }
     }
 }

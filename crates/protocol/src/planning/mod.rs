@@ -6,6 +6,7 @@
 mod balancing;
 mod candidate;
 mod cost_model;
+mod departures;
 mod depth;
 mod groups;
 mod link_survey;
@@ -29,9 +30,10 @@ use rand::Rng;
 use self::candidate::{Candidate, list_previous_owners};
 use self::cost_model::CostModel;
 pub use self::cost_model::UploadSizes;
+use self::departures::DepartureRate;
 use self::depth::{DepthSelector, find_sufficient_depth, list_lags};
 pub(crate) use self::link_survey::LinkSurvey;
-use self::long_steps::{Slowdowns, has_long_steps};
+use self::long_steps::{Slowdowns, choose_round_count, has_long_steps};
 use self::measurements::{MeasurementHistory, Performances};
 pub use self::projection::{MachineSpeed, project_step_seconds};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
@@ -65,6 +67,7 @@ pub(crate) struct Planner {
     plan_time: Option<Instant>,
     history: MeasurementHistory,
     slowdowns: Slowdowns,
+    departures: Option<DepartureRate>,
     /// Those of the newest plan, from a review that kept it until the next decision about the depth.
     reviewed_bounds: Option<PeriodBounds>,
     depth: DepthSelector,
@@ -92,8 +95,11 @@ impl Planner {
             return None;
         }
         self.history.record_step(ledger.get_saved_step(), performances);
-        let is_interleaved = ledger.plans.last().is_some_and(|plan| plan.stages[0].interleaving.is_some());
-        self.history.sample_uplinks(now, is_interleaved.then_some(performances));
+        let round_count = ledger.plans.last().and_then(|plan| Some(plan.stages[0].interleaving?.round_count));
+        self.history.sample_uplinks(now, round_count.map(|_| performances));
+        self.departures
+            .get_or_insert_with(|| DepartureRate::new(round_count.is_some_and(|count| count.get() > 1)))
+            .record_step(ledger.get_saved_step(), stage_indices().flat_map(get_available));
         let routing = ledger.get_config().training.routing;
         let is_depleted = |plan: &Plan| {
             stage_indices().any(|index| {
@@ -134,7 +140,9 @@ impl Planner {
         let model = self.build_cost_model(ledger, performances);
         let candidate = choose_candidate(&model, routing, Some(newest), rng);
         let is_young = self.plan_time.is_some_and(|time| now - time < MIN_PLAN_AGE);
+        let has_other_rounds = round_count.zip(choose_round_count(&model)).is_some_and(|(old, new)| old != new);
         if !is_outdated
+            && !has_other_rounds
             && let current = Candidate::from_plan(&model, newest)
             && !should_replace_plan(&model, &current, &candidate, is_young, step_duration)
         {
@@ -147,6 +155,7 @@ impl Planner {
 
     fn build_cost_model(&mut self, ledger: &Ledger, performances: &Performances) -> CostModel {
         let mut model = self.history.build_cost_model(ledger, performances);
+        model.has_frequent_departures = self.departures.as_ref().is_some_and(|rate| rate.is_frequent);
         if has_long_steps(&model) {
             self.slowdowns.apply_lags(&mut model, performances);
         }

@@ -51,6 +51,15 @@ fn interleave_in_the_order_in_which_microbatches_start() {
 }
 
 #[test]
+fn use_several_rounds_only_with_frequent_departures() {
+    for (has_frequent_departures, expected_count) in [(false, 1), (true, 3)] {
+        let model = CostModel { has_frequent_departures, ..create_long_model(|_| 1.0) };
+        let plan = build_plan(&model, choose_routes(&model, Routing::Measured), 1);
+        assert!(plan.stages.iter().all(|stage| stage.interleaving.unwrap().round_count.get() == expected_count));
+    }
+}
+
+#[test]
 fn reduce_the_share_of_a_lagging_replica_once_and_restore_it_slowly() {
     let slowdowns = &mut Slowdowns::default();
     assert!(plan_after_lag(slowdowns, 1, 102, 2)[0] >= 102);

@@ -48,6 +48,7 @@ fn create_model(
         has_compute_times: true,
         lags: vec![0; stage_count],
         stale_fractions: Vec::new(),
+        has_frequent_departures: false,
     }
 }
 
