@@ -43,5 +43,27 @@ with interleaving it was the one that lagged behind its own inputs.
 | **3** | 9% | 19% | 1.30 |
 | 8 | 20% | 12% | 1.34 |
 
-Only the first and last crash costs rest on runs, and no run had that churn, so three is a judgment. **A run with few departures a step loses about 9% by it.**
-The number should follow the observed departures, which was not built. The gain of the smaller shares for late replicas has not been measured by itself.
+Only the first and last crash costs rest on runs, and no run had that churn, so three is a judgment.
+The gain of the smaller shares for late replicas has not been measured by itself.
+
+## Rounds that follow each other in time
+
+Later pairs put the cost of three rounds at a sixth. The rounds were ranges of indices, so that a replica would change its neighbor twice a step.
+But a [partly stale](partial-staleness.md) run starts its microbatches in the order of a hash. Every replica therefore sent to three neighbors and
+received from six at all times. Neither of the two suspects in the network was the cause: the rehearsal's tensors are too small to alternate by
+slices, and a shorter backlog [gained nothing](step-skew.md#where-a-hop-goes).
+
+A round is now the next third in the order of starting, and it is rotated by whole shares, which keeps equal stages aligned. No neighbor resends more than before.
+These are shares of the link limit in three runs each, side by side on an otherwise idle 32-core AMD EPYC, of which they used 18 to 25 cores.
+The clusters are `rehearsal-deep`, and cuts of it with 51 microbatches a replica. The passes were emulated.
+
+| Plan | 32 stages of 3 | 16 stages of 3 | 8 stages of 8 |
+| --- | --- | --- | --- |
+| Rounds by index, and tensors that alternate as at the real size | 58%, 57%, 58% | 60%, 62%, 60% | 64%, 66%, 67% |
+| Rounds by index | | 58%, 62%, 59% | |
+| **Rounds in time** | 63%, 63%, 64% | 67%, 67%, 64% | 69%, 68%, 71% |
+| **One round** | | 71%, 72%, 72% | |
+
+I expected rounds in time to cost nothing, and they still cost 7%, probably because replicas reach the end of a round at different times.
+The planner therefore uses one round until a moving average of about ten steps exceeds 0.35 departures a step, and again below half of that. At 0.35,
+the 7% equal a saving of a fifth of a step for each crash, which is the estimate of the table above. The switch has unit tests, but no rehearsal has had enough churn to trigger it.

@@ -41,10 +41,8 @@ The same cluster with the shipped stale shares, in two alternating pairs for eac
 | 0ff5425a; 04cca9b5, which interleaves shares in three rounds | 70%, 65% | **59%, 57%** |
 | One round; two rounds | 69%, 68% | 57%, 59% |
 
-So interleaving costs about a sixth of the rate without faults, even in two rounds. `estimate` now adds 20% to such a step. That is fitted, and leaves it
-within 7% of these runs and 35% above [32 stages of the real size](whole-collective.md#32-stages-of-three-replicas), whose row codec it does not count.
-Two suspects are untested: each path has a whole window and 400 ms of backlog outside the order of sending, and tensors of equal rank to different
-peers alternate by slices, so that all of them arrive late.
+So interleaving cost about a sixth of the rate without faults, even in two rounds. I suspected each path's window and 400 ms of backlog, and tensors that
+alternate by slices. [The cause](interleaved-shares.md#rounds-that-follow-each-other-in-time) was neither.
 
 Two rounds side by side on a saturated 32-core machine. They only compare variants, and each differs from "All changes" as stated.
 
@@ -61,6 +59,43 @@ contributor delegated up to 90% of its sums. But it was late because of its CPU,
 **Uneven links.** The limit is now that of the drawn stages, where it used to be that of the mean uplink. A card of 30 TFLOP/s fills only
 about 100 Mbit/s, so it cannot use an uplink of 200. In the draw above, the links allow a step of 10.3 s, and links and GPUs together about
 13.1 s, which is 78%. The runs reached 77% and 82% of that joint limit, and the required 75% of the link limit would need 96%.
+
+## Where a hop goes
+
+The trace of the last microbatch to return to stage 0, in `rehearsal-deep` with three rounds in time. Figures are means of three runs, whose steps took 22.8 s.
+All times are half of the real ones. The row codec is a `host_delay` of 30 ms in each pass.
+
+| Part | A hop | Without queues | A step |
+| --- | --- | --- | --- |
+| From stage 0's update to its last activation | | | 1.1 s |
+| **The activation, from its queue to its arrival** | **0.40 s** | 0.09 s | 12.3 s |
+| The forward pass | 0.08 s | 0.06 s | 2.4 s |
+| The gradient, from its queue to its arrival | 0.10 s | 0.08 s | 3.1 s; 5.3 s with rounds by index |
+| The backward pass | 0.09 s | 0.06 to 0.10 s | 2.6 s |
+| Stage 0's reduction and update | | | 1.2 s |
+
+So the queue is on the links, not at the GPU. The last activation follows all fresh ones, and those share each downlink with the returning gradients.
+In one trace, a microbatch passed a middle stage every 0.19 s during that phase, where its bytes take 0.13 s.
+
+Each row below changes one thing, on 16 stages of 3 in the same runs. None gained.
+
+| Change | Share of the link limit | Kept |
+| --- | --- | --- |
+| None | 67%, 67%, 64% | |
+| [A backlog of 20 ms](patches/exact-backlog.patch) instead of 400 | 64%, 64%, 64% | No |
+| Forward passes before the backward passes of their step | 65%, 66%, 65% | No |
+| Stale from 75% at stage 0 to none at stage 13, with the same mean | 64%, 67%, 68% | No |
+| Jobs in the order of positions; windows of 48 ms instead of 80. One run each on a loaded machine, against 63% | 63%; 61% | No |
+| Whole tensors instead of alternating slices, both with rounds by index | 58%, 62%, 59% against 60%, 62%, 60% | Yes |
+
+Whole tensors were kept without a measured gain. Three tensors that alternate all arrive when the last one would, which at the real size is up to 0.26 s later.
+
+**The row codec** takes 25 ms to encode and 12.5 ms to decode 4,096 rows of 512 values on one core, and about half of that is matrix products. Panels of 128 vectors
+around those of 16 would let the encoder's products use all threads. They took 27 ms on one thread. The machine was too loaded to time three, and at most
+about 15 ms of a hop's 750 are at stake, so the codec is unchanged.
+
+**`estimate`** now adds the codec's time to each hop, and no longer adds 20% for interleaving. Nothing was fitted to these runs. With one round, which it assumes,
+16 stages reached 97%, 99% and 98% of its rate. With three rounds, the three clusters reached 86% to 97%.
 
 ## The limit of whole sequences
 
