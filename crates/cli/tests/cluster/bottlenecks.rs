@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::Workspace;
+use crate::harness::{Process, Workspace};
 
 /// Each tensor has several packets, so that its reception takes time.
 const CONFIG: &str = "
@@ -12,9 +12,8 @@ training = { batch_tokens = 3072, microbatch_sequences = 4, steps = 1000000 }
 /// Far above any resource's time without the slowdown.
 const MIN_MILLISECONDS: u64 = 400;
 
-/// Restarts the replicas of stage 1 with `value` at the JSON `pointers` of their settings.
-fn assert_bottleneck(resource: &str, pointers: &[&str], value: Value) {
-    let workspace = Workspace::new();
+/// Starts a run, and restarts the replicas of stage 1 with `value` at the JSON `pointers` of their settings.
+fn start_slow_run(workspace: &Workspace, pointers: &[&str], value: Value) -> Vec<Process> {
     workspace.write_file("config.toml", CONFIG);
     let mut local = workspace.spawn_local("--link 100mbit,40ms");
     local.wait_for_step(1);
@@ -28,7 +27,12 @@ fn assert_bottleneck(resource: &str, pointers: &[&str], value: Value) {
         workspace.write_file(&path, &file.to_string());
         workspace.restart_node(node)
     };
-    let _processes = Vec::from_iter(workspace.read_stage_nodes(1).iter().map(restart_node));
+    workspace.read_stage_nodes(1).iter().map(restart_node).chain([local]).collect()
+}
+
+fn assert_bottleneck(resource: &str, pointers: &[&str], value: Value) {
+    let workspace = Workspace::new();
+    let _processes = start_slow_run(&workspace, pointers, value);
     let is_expected = |status: &Value| {
         let bottleneck = &status["bottleneck"];
         bottleneck["stage_index"] == 1
@@ -53,6 +57,28 @@ fn names_a_slow_uplink() {
         &["/uplink_bits_per_second", "/supervision/link/uplink_bits_per_second"],
         json!(1_500_000),
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an overstated --uplink hides a slow uplink")]
+fn known_issue_slow_uplink_is_named_despite_a_far_too_high_uplink_option() {
+    let workspace = Workspace::new();
+    let _processes = start_slow_run(&workspace, &["/supervision/link/uplink_bits_per_second"], json!(1_500_000));
+    let mut step = 0;
+    for _ in 0..8 {
+        let status = workspace.wait_for_status("cluster", |status| {
+            let bottleneck = &status["bottleneck"];
+            status["saved_step"].as_u64() > Some(step)
+                && ["uplink", "downlink"].iter().any(|resource| bottleneck["resource"] == *resource)
+                && bottleneck["milliseconds"].as_u64() > Some(MIN_MILLISECONDS)
+        });
+        let bottleneck = &status["bottleneck"];
+        assert!(
+            bottleneck["stage_index"] == 1 && bottleneck["resource"] == "uplink",
+            "known issue: an overstated --uplink hides a slow uplink: {bottleneck}"
+        );
+        step = status["saved_step"].as_u64().unwrap();
+    }
 }
 
 #[test]

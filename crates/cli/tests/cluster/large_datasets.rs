@@ -326,6 +326,39 @@ fn last_local_copy_waits_until_every_shard_at_the_url_is_intact() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a restart forgets that the store was verified")]
+fn known_issue_restarted_members_do_not_download_a_verified_store_again() {
+    let workspace = Workspace::new();
+    workspace.append_config("[rotation]\ninterval = \"1s\"");
+    let (shard_name, directory) = (prepare_dataset_with_distinct_shards(&workspace), workspace.get_path("dataset"));
+    let (listener, (request_sender, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    // The limit leaves less space than a copy needs.
+    let options =
+        format!("--max-disk 69MB --dataset-url http://{}/corpus/?signature=1", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let mut served = listener.incoming().flatten().filter_map(|stream| serve_range(stream, &directory, false));
+        served.try_for_each(|request| request_sender.send(request))
+    });
+    let count_downloads = || requests.try_iter().filter(|(name, length)| *name == shard_name && *length > 1).count();
+    let has_verified_store = || {
+        let ledger = read_ledger(&workspace);
+        ledger.list_verified_sources(ledger.list_usable_datasets()[0]).count() > 1
+    };
+    let mut nodes = start_run_with_one_source(&workspace, &options);
+    wait_until("a verified store", has_verified_store);
+    nodes.drain(1..3);
+    assert!(count_downloads() > 0);
+
+    for name in ["voter-1", "voter-2"] {
+        nodes.push(workspace.spawn_process(&format!("node --data-dir {name}")));
+    }
+    workspace.wait_for_progress("voter-1");
+    workspace.wait_for_progress("voter-2");
+    wait_until("a verified store", has_verified_store);
+    assert_eq!(count_downloads(), 0, "known issue: a restart forgets that the store was verified");
+}
+
+#[test]
 fn member_without_shards_leaves_while_the_url_is_unverified() {
     let workspace = Workspace::new();
     let ((directory, _), option) = (prepare_large_dataset(&workspace), start_empty_store(&workspace));
