@@ -51,7 +51,7 @@ One run of 04cca9b5, with Tendermint and three rounds. The hypervisor took about
 | Figure | Value |
 | --- | --- |
 | Steps 1 to 7 | 113, 79, 74, 71, 72, 71 and 73 s |
-| Link limit of this shape; `estimate` | 31.9 s; 44.5 s. Steps 3 to 7 reached **44%** of the limit, and `estimate` was 62% too fast. It now adds a fitted 20% for interleaving, and is 35% too fast |
+| Link limit of this shape; `estimate` | 31.9 s; 44.5 s. Steps 3 to 7 reached **44%** of the limit, and `estimate` was 62% too fast. With the row codec it gives 47.8 s, for a build with [one round and whole tensors](step-skew.md#where-a-hop-goes) |
 | Uplink of a middle stage | 44 of 100 Mbit/s |
 | The coordinator's crash, in step 7 | A successor after 2 s. It took a third of stage 0, and the step was 2 s longer |
 | Peak memory | 4.9 to 5.8 GB in the middle stages, 6.0 GB in stage 0 |

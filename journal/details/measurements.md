@@ -144,7 +144,7 @@ shapeshift estimate --config configs/dorado-8b.toml --scenario scenarios/dorado-
 The configuration has 7.2B parameters, 222M to 226M in every stage: width 4,096, boundaries of 512, and an embedding and a
 head of 1,024. It uses whitened rows at 6 and 5 bits, a 1.87-bit reduction, two steps in flight and a batch of 8.4M tokens.
 The uplink limits a step to 35 s, which is **242,000 tokens/s**. Senders collide at a symmetric link's downlink, so
-`estimate` prints **147,000**. A third of the passes are stale. **No run of 32 stages has reached that, and none has had 640 machines.**
+`estimate` prints **169,000**. A third of the passes are stale. **No run of 32 stages has reached that, and none has had 640 machines.**
 These runs had emulated passes, so they have no loss. All but the first build's had token shift and an FFN of 7,040, which the configuration has not. Each VM had three vCPUs, of which the hypervisor took up to one ([method](../whole-collective.md)).
 
 | Run | Share of the link limit | What binds |

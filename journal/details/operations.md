@@ -12,7 +12,7 @@ output lists each factor and its evidence. `configs/` also has a 1B and a 3B mod
 A GPU with too little memory for its stage is an error. Churn, faults,
 packet loss and machines whose CPU is busy are left out. Set `model.vocabulary_size` to the tokenizer's size, because no
 dataset is read. With overlapped steps, 73% of a downlink counts as usable. The estimate was 15% below to 35% above the
-rates of four small [runs](../rehearsal.md#the-estimate), and 35% above [32 stages of the real size](../whole-collective.md#32-stages-of-three-replicas).
+rates of four small [runs](../rehearsal.md#the-estimate), and 51% above an earlier build on [32 stages of the real size](../whole-collective.md#32-stages-of-three-replicas).
 
 ## Formation
 
