@@ -66,4 +66,5 @@ The clusters are `rehearsal-deep`, and cuts of it with 51 microbatches a replica
 
 I expected rounds in time to cost nothing, and they still cost 7%, probably because replicas reach the end of a round at different times.
 The planner therefore uses one round until a moving average of about ten steps exceeds 0.35 departures a step, and again below half of that. At 0.35,
-the 7% equal a saving of a fifth of a step for each crash, which is the estimate of the table above. The switch has unit tests, but no rehearsal has had enough churn to trigger it.
+the 7% equal a saving of a fifth of a step for each crash, which is the estimate of the table above. The switch has unit tests, and its gain under churn is unmeasured. Three stages of seven replicas that lost four in two steps,
+and one more later, saved all 12 steps and passed `check-history`; no event shows the number of rounds.
