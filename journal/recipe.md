@@ -154,11 +154,12 @@ of 1,000 steps on both sides. The dictionary is GCIDE's 126,300 entries in rando
 | That with QK-norm | 500 | 3.657, 3.653, 3.651 | |
 | That with masks | 500 | 3.615, 3.606, 3.604 | |
 | Masks and key shift | 500 | 3.614, 3.597, 3.597 | |
-| **Also the rounded state, which ships** | 500 | 3.611, 3.601, 3.602 | 3.367, 3.317, 3.317 |
+| **Also the rounded state, which ships** | 400 | | 3.451, 3.533, 3.494 |
+| | 500 | 3.611, 3.601, 3.602 | 3.367, 3.317, 3.317 |
 | | 750 | 3.451, 3.442 | |
-| | 900 | 3.380, none, 3.377 | |
+| | 900 | 3.380, 3.369, 3.377 | |
 
-**It needs under half of 0.4.0's time on source code, and 85% on the dictionary,** interpolated in the logarithm of the steps.
+**It needs 42% of 0.4.0's time on source code, and 85% on the dictionary,** interpolated in the logarithm of the steps.
 `estimate` gives both recipes the same rate at 8B, so steps are time. The 32 stages of `recipe-small.toml` were not run with this recipe.
 
 - **Masks gain 1.0%** on every seed. They cost a bit a token, and add 0.15 GB to the memory that an 8B stage demands.

@@ -38,18 +38,18 @@ but not that of a vetted one. The new recipe must not make the audit cheaper, so
 
 ## Key shift alone
 
-The same method with an FFN of 112, on the bytes of GCIDE's entries in random order, each followed by a separator byte.
+The same method with an FFN of 112, on the bytes of GCIDE's entries in random order, each followed by the byte 30, which is the masks' separator.
 [patches/recipe-screen-3.patch](patches/recipe-screen-3.patch) has the program, and applies to e20da35e. Differences are from the first row,
 paired by seed, with their standard errors.
 
 | Model | Seeds | Served loss | Stage 1, by seed | Mean | Stage 6, by seed | Mean |
 | --- | --- | --- | --- | --- | --- | --- |
-| No shift | 9 | 1.563 | 68, 67, 66, 65, 73, 63, 69, 65, 80 | 68.3% | 76, 69, 73, 67, 78, 70, 77, 70, 78 | 73.1% |
+| No shift | 12 | 1.563 | 68, 67, 66, 65, 73, 63, 69, 65, 80, 67, 68, 66 | 68.0% | 76, 69, 73, 67, 78, 70, 77, 70, 78, 71, 72, 69 | 72.5% |
 | Key shift from stage 2 | 7 | 1.555 | 67, 70, 69, 70, 70, 66, 74 | 69.3% (+2.1 ± 1.3) | 73, 68, 72, 68, 73, 68, 79 | 71.9% (-0.9 ± 0.9) |
-| **Key shift and masks** | 9 | 1.555 | 68, 69, 73, 68, 71, 68, 75, 67, 76 | 70.6% (+2.3 ± 1.2) | 72, 70, 75, 68, 72, 72, 74, 71, 78 | 72.4% (-0.7 ± 0.9) |
+| **Key shift and masks** | 12 | 1.556 | 68, 69, 73, 68, 71, 68, 75, 67, 76, 68, 67, 71 | 70.1% (+2.1 ± 1.0) | 72, 70, 75, 68, 72, 72, 74, 71, 78, 71, 67, 71 | 71.7% (-0.8 ± 0.8) |
 | Also QK-norm | 2 | 1.582 | 66, 68 | 66.9% | 68, 67 | 67.7% |
 
-**Key shift and masks ship.** Stage 6's mean is lower by less than its standard error. The seeds exclude the 7 points that both shifts cost,
+**Key shift and masks ship.** Stage 6's mean is lower by one standard error. The seeds exclude the 7 points that both shifts cost,
 and a loss of 3, but not one of 1 or 2. The full audit was not run for this model.
 
 `configs/`, `recipe-small.toml` and `audit-narrow.toml` have key shift from stage 2 and no token shift. The [runs at the real size](whole-collective.md)
