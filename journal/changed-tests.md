@@ -150,3 +150,25 @@ Counting the open members of a run of 0.1.0 as one operator was tried and undone
 could then neither be probed nor answer. `FoldKind::Full` remains in the model, whose tests create the states of old releases with it.
 
 An independent review found the adapted `promises/05` less strict: it allows 1.56 times the healthy loss, instead of 1.25. It does not count as a pass.
+
+## The reproductions of earlier bugs under Tendermint
+
+Of 130 scripts, 117 passed unchanged, in one run at fdf997dd on four overloaded cores. Nobody else has checked the adapted copies.
+
+| Script | Why it failed | Result |
+| --- | --- | --- |
+| Throttled UDP | An open bug | An expected failure |
+| A recovery from minorities | The recovery is refused | A copy that accepts the refusal keeps the deposit |
+| A revoked key on a superseded side | The recovery is refused | With `--accept-loss`, it is a known issue |
+| Second machines in a recovery; reused positions | The recovery is refused | They pass with `--accept-loss` |
+| A false fork after a recovery | The recovery is refused, and the script reads `raft.log` | Not adapted |
+| A forgotten previous replica set | Three of ten validators cannot evict | Not adapted |
+| Answers after an eviction | Five of ten validators are no quorum | Passes with three stages |
+| A renewed allowance | Two voters cannot commit | Passes if only the submitter's incoming links are cut |
+| The backup of a departed member | The lost stage is a third of the validators, so no newcomer is admitted | Passes after one `propose recover` |
+| An overlapping retry | A prefix cache keeps the pin for which the script waits | Passes without prefix caches |
+| Undone steps in TensorBoard | The validation's tag names 16,384 tokens | Passes with that tag |
+| Concatenated Parquet files | `pyarrow` was not installed | Passes unchanged |
+
+`names_stay_unique_between_the_treasurer_and_every_founder` required that a founders' creation changes the treasurer's account. It now requires a refusal,
+and makes the change with an update.

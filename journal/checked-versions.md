@@ -58,3 +58,7 @@ loss, and failed in 3 of 6 runs. That loss varied from 0.54 to 0.60 on a plateau
 Only keeping every checkpoint that no later one beats meets every such threshold. In these runs that is 7 to 11 instead of 3,
 beyond the disk space that `periodic_count` promises, for checkpoints that are worse than the recommended one. The rule is unchanged.
 The adapted script takes its threshold from the recommended checkpoint, and also requires that one to be within 25% of step 300's loss.
+A second copy computes the best checkpoint from the logged losses, and requires it and exactly the last healthy one. It passed 6 of 6 runs, of which the
+original's condition held in 4. In 4 of them, the five checkpoints from step 180 to 300, taken as references, required two or three different
+checkpoints for one slot. On 0.4.0, which had retained only losses of 0.77 to 1.46, the copy failed, but the original's condition held (one run).
+The copy's threshold can still lie above the original's, by the noise between two batches of the plateau.
