@@ -19,7 +19,7 @@ state: the hash chain of all entries, the digest of the ledger, and the next com
 | A node receives | It requires |
 | --- | --- |
 | Entries | An endorsement of the last one by the committee of its own ledger. A batch ends at each change of the committee |
-| A snapshot | An endorsement, and [ratifications](#ratifications) that continue its own. More than `f`, and more than a third, of the last ratified committee or of its own must have signed |
+| A snapshot | An endorsement, and [ratifications](#ratifications) that continue its own. More than `f`, and more than a third, of the last ratified committee, of its own or of the one after its locked entry must have signed. A majority always suffices |
 | A snapshot of a later generation | Also the founders' signatures of the restart, and its seal. Ratifications begin at the voters that it names |
 | A later empty block, if it validates | An endorsement by the committee of its own ledger |
 

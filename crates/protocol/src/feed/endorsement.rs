@@ -89,11 +89,13 @@ impl Endorsement {
     }
 
     /// Whether the verified certificate of `committee` has more members of `trusted` than may be faulty, and more than a third.
+    /// A majority suffices, or else one of three validators could not replace its disk.
     fn has_trusted_signers(&self, committee: &Committee, trusted: &Committee) -> bool {
         let signers =
             self.certificate.votes.iter().map(|it| committee.get_validators()[usize::from(it.validator_index)]);
+        let validator_count = trusted.get_validators().len();
         signers.filter(|signer| trusted.find_index(*signer).is_some()).count()
-            > trusted.get_fault_tolerance().max(trusted.get_validators().len() / 3)
+            > trusted.get_fault_tolerance().clamp(validator_count / 3, validator_count / 2)
     }
 }
 

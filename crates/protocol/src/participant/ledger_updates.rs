@@ -78,7 +78,8 @@ impl Participant {
     }
 
     pub(super) fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
-        match self.process.feed.verify_snapshot(environment, snapshot) {
+        let result = self.process.feed.verify_snapshot(environment, snapshot.clone());
+        match result.or_else(|error| self.verify_after_locked_entry(environment, snapshot).map(Some).ok_or(error)) {
             Ok(Some(other)) if self.process.feed.conflicts_with(&other.ledger) => {
                 self.record_fork(environment, other);
             }
@@ -89,6 +90,20 @@ impl Participant {
             Ok(None) => {}
             Err(error) => environment.reject_message(peer, error),
         }
+    }
+
+    /// Returns the ledger in `snapshot` if it continues this validator's locked entry, whose committee authenticates it.
+    ///
+    /// That committee can commit without the previous one, whose ratification it needs to be known otherwise.
+    fn verify_after_locked_entry(&self, environment: &Environment, snapshot: Snapshot) -> Option<EndorsedLedger> {
+        let own = self.get_ledger();
+        let next = self.validator.find_locked_entry(own)?.apply_entry(environment, own)?;
+        let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
+        let is_descendant = next.compare_generation(ledger.index).is_eq()
+            && ledger.index >= next.index
+            && !ledger.conflicts_with(&next);
+        (is_descendant && snapshot.verify(environment, &ledger, own.get_run_id(), Some(&next)).is_ok())
+            .then_some(EndorsedLedger { ledger, endorsement: snapshot.endorsement })
     }
 
     pub(super) fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {

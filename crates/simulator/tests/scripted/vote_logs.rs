@@ -232,3 +232,52 @@ fn recovery_that_accepts_a_loss_drops_a_locked_save_whose_holders_are_lost() {
     cluster.invite_node(true);
     cluster.wait_for_steps(2);
 }
+
+/// Returns a run whose later stages have just joined the committee, and `absent_count` stopped first voters that have only
+/// precommitted that entry. The other nodes have restarted since, so they can supply only a snapshot.
+fn enlarge_committee_without_voters(absent_count: usize) -> (TestCluster, Vec<usize>) {
+    let mut cluster = TestCluster::start(create_config(2, 3));
+    cluster.wait_until(|cluster| cluster.leader.is_some());
+    let absent = Vec::from_iter((0..3).filter(|index| Some(*index) != cluster.leader).take(absent_count));
+    let (uninformed, mut block_digest) = (absent.clone(), None);
+    cluster.interceptor = Box::new(move |_, recipient, message| {
+        let is_needed = match message {
+            Message::Consensus(bft::Message::Proposal(proposal)) => {
+                let header = &proposal.block.header;
+                let is_enlarged = header.next_committee.as_ref().is_some_and(|it| it.get_validators().len() > 3);
+                block_digest = block_digest.or(is_enlarged.then(|| header.compute_digest()));
+                is_enlarged
+            }
+            Message::Consensus(bft::Message::Votes(set)) => {
+                set.subject.kind == VoteKind::Prevote || set.subject.block_digest != block_digest
+            }
+            _ => false,
+        };
+        is_needed || block_digest.is_none() || !uninformed.contains(&recipient)
+    });
+    (0..3).for_each(|_| _ = cluster.invite_node(true));
+    cluster.wait_until(|cluster| cluster.list_validators().len() == 6);
+    absent.iter().for_each(|index| cluster.stop_node(*index));
+    let others = Vec::from_iter((0..6).filter(|index| !absent.contains(index)));
+    assert!(cluster.pass_read_barrier(others[0]));
+    others.iter().for_each(|index| cluster.restart_node(*index));
+    assert!(cluster.pass_read_barrier(others[0]));
+    cluster.interceptor = Box::new(|_, _, _| true);
+    (cluster, absent)
+}
+
+#[test]
+fn voters_that_have_only_precommitted_a_larger_committee_accept_its_snapshot() {
+    let (mut cluster, absent) = enlarge_committee_without_voters(2);
+    absent.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn wiped_first_voter_accepts_a_snapshot_that_the_other_two_have_signed() {
+    let (mut cluster, absent) = enlarge_committee_without_voters(1);
+    cluster.wipe_disk(absent[0]);
+    cluster.restart_node(absent[0]);
+    cluster.wait_until(|cluster| cluster.is_serving(absent[0]));
+    cluster.wait_for_steps(2);
+}
