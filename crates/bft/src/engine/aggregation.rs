@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Engine;
-use crate::{Application, Committee, Message, NodeId, VoteSet, VoteSubject};
+use crate::{Application, Committee, Message, NodeId, VoteKind, VoteSet, VoteSubject};
 
 /// The aggregation of one height.
 #[derive(Default)]
@@ -46,6 +46,19 @@ impl<A: Application> Engine<A> {
                 self.last_vote_broadcast = Some(VoteBroadcast { committee: self.tip.committee.clone(), sent_at: now });
                 self.broadcast_message(Message::Votes(vote));
             }
+        }
+    }
+
+    /// Broadcasts an empty vote if this validator follows the chain without having voted. A proposer could otherwise
+    /// withhold its proposals from a validator, and evict it for its silence.
+    pub(super) fn broadcast_overdue_vote(&mut self) {
+        let timeout = self.config.vote_broadcast_interval + self.config.idle_interval;
+        let is_overdue = self.last_vote_broadcast.as_ref().is_none_or(|it| self.now.monotonic >= it.sent_at + timeout);
+        if let Some(state) = self.state.as_ref().filter(|_| is_overdue && self.is_voting()) {
+            self.send_own_vote(VoteSet {
+                subject: state.create_subject(0, VoteKind::Prevote, None),
+                votes: Vec::new(),
+            });
         }
     }
 

@@ -123,5 +123,6 @@ impl<A: Application> Engine<A> {
         (self.committed_at, self.own_submissions) = (self.now.monotonic, self.successor.map(|_| Vec::new()));
         self.outputs.rejected_commands.extend(self.pool.remove_invalid(&self.application));
         self.start_height();
+        self.broadcast_overdue_vote();
     }
 }

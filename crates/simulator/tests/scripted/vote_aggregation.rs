@@ -82,3 +82,29 @@ fn training_continues_after_a_crash_of_the_coordinator_before_it_relays_a_quorum
         cluster.wait_for_steps(3);
     }
 }
+
+#[test]
+fn coordinator_cannot_evict_a_validator_from_which_it_withholds_proposals() {
+    for replica_count in [4, REPLICA_COUNT] {
+        let mut config = create_config(4, replica_count);
+        config.membership.eviction_timeout = Duration::from_secs(60);
+        let mut cluster = TestCluster::form(config);
+        cluster.wait_for_steps(2);
+        let (coordinator, victim) = (cluster.leader.unwrap(), cluster.list_replicas(1)[replica_count - 1]);
+        let victim_id = cluster.get_member_id(victim).unwrap();
+        cluster.interceptor = Box::new(move |sender, recipient, message| {
+            (sender, recipient) != (coordinator, victim) || !matches!(message, Message::Consensus(_))
+        });
+        cluster.run_for(Duration::from_secs(15));
+        let reasons = propose_forgery(&mut cluster, move |ledger, _| {
+            let (mut replicas, position) = (ledger.replicas[1].clone(), ledger.get_saved_position());
+            replicas.remove(&victim_id);
+            let holders = &ledger.saved.as_ref()?.stages[1].holders & &replicas;
+            let command =
+                Command::SetReplicas { stage_index: 1, replicas, position, holders, ledger_index: ledger.index };
+            Some(Submission { command, evidence: Evidence::None })
+        });
+        let objection_count = reasons.iter().filter(|it| it.contains("whose votes this validator receives")).count();
+        assert!(objection_count >= 4 * replica_count - 2, "replica_count={replica_count}: {reasons:?}");
+    }
+}
