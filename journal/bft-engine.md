@@ -53,6 +53,7 @@ the budget of one round trip for a first token. And the proposer sends each bloc
 
 - We expected 80 validators to need aggregation. It adds two one-way delays and loads the busiest uplink, so votes are
   broadcast up to 128 validators. That limit is an estimate. Aggregation through several leads was not built.
+  Real sockets [lowered it to 24](vote-aggregation.md).
 - `ed25519-zebra` verifies by ZIP 215, under which a vote that is valid alone is also valid in a batch.
 - Malachite ignores an equivocator's second vote, so the engine stores votes itself and passes it whole quorums.
 - A block's time is the median of its parent's precommits. It lags by one block, about 2 s when idle.

@@ -42,7 +42,7 @@ The last two rows shared it with compilers, and their builds differ in other com
 | First token, 4 stages, 80 ms round trips, verified, 1 and 10 clients | 378 ms, 559 ms | 385 ms, 577 ms |
 
 **`dorado` missed the limit of 5%.** Its `local` process took 127 s instead of 85, and half of one stage was suspected. A 2x80 run
-on four overloaded cores did not commit its first seeds within 100 s. Neither was profiled.
+on four overloaded cores did not commit its first seeds within 100 s. [vote-aggregation.md](vote-aggregation.md) has the profile and the later figures.
 
 | Check, on real processes | Result |
 | --- | --- |
@@ -69,8 +69,6 @@ on four overloaded cores did not commit its first seeds within 100 s. Neither wa
 
 ## Remaining work
 
-- Profile `dorado` and 2x80 on few cores. At 80 validators a block has 12,640 vote messages, so try aggregated votes and a minimum
-  interval between blocks first.
 - `benchmarks/verified_answers.py --stages 4` failed with an empty median of later tokens, under Raft too. It discarded tokens within 0.2 s
   of the first, and four stages take less. It now takes the median of all intervals.
 - Send proposals through the relay tree. The proposer sends each block to every validator.

@@ -55,3 +55,50 @@ In the engine's simulation, the first 10 s of 80 validators take these messages,
 | 3 | 394,061; 424 MB | 65,913; 13 MB |
 
 A stalled validator relays to four peers instead of one, so this cost rose when the machine was already overloaded.
+
+## Withheld proposals
+
+The review of the periodic broadcast exposed an older hole. A validator that gets no proposals follows the chain through its peers' tips
+and never votes, so after 10 s nobody objected to its eviction. A validator that reaches a new height without a broadcast for 5 s now
+broadcasts an empty vote. A timer alone was rejected: it would protect a validator that can send but not receive.
+
+## Results
+
+Three alternating runs of each pair of release builds on a 32-vCPU EPYC without other processes. 68afbbf3 is the last build with Raft.
+
+```sh
+benchmarks/measure_cpu.py --data-dir DIR --first-step 2 --last-step 9 --config benchmarks/configs/dorado.toml \
+    --scenario scenarios/dorado.toml --corpus corpus/gcide.txt --keep-blank-lines --seed 1
+```
+
+| Build | Steps | Tokens/s | 68afbbf3 | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| Aggregation alone | 3 to 7 | 11,530, 7,064, 13,221 | 16,582, 18,027, 18,772 | 0.64 |
+| 2088741f, with the changes to joins and starts | 3 to 9 | 16,742, 16,593, 13,704 | 15,675, 17,812, 17,873 | **0.93** |
+
+**The limit of 5% is missed.** The ranges overlap, but the slowest run of each side in the second row waited longest for its host's
+processors, and the other runs differ by 6 to 7%. The second row's build also has unrelated changes. The first row shows that the
+fixes for joins were needed, but aggregation was not timed against broadcast votes: its own gain is known only in messages.
+
+| In the second row | 68afbbf3 | 2088741f |
+| --- | --- | --- |
+| Longest step, s | 9.7, 8.4, 8.4 | 9.0, 9.2, 10.5 |
+| A save's commit on the coordinator, typical, s | 0.13 to 0.20 | 0.38 to 0.60 |
+| CPU ms a step outside the passes and updates, stages 1 to 3 | 153, 126, 126 | 271, 269, 343 |
+| The same beyond stage 3 | 152, 127, 129 | 136, 137, 182 |
+| First seeds, s after the first event | 6, 6, 6 | 8, 8, 8 |
+| The coordinator's connections | 138, 132, 146 | 181, 180, 180 |
+| Anonymous MB a node | 101, 102, 102 | 101, 101, 101 |
+
+A synchronous step waits for its save, and a rotation for another. So the 0.3 s that each commit has gained explains about 5 of the 7
+points. The proposer sends some 25 KB of evidence to 79 validators, which should take 0.16 s at 100 Mbit/s, and the votes take two
+round trips. The validators' CPU time is about 5% of the total.
+
+The 77 s for the first seeds did not recur on this machine. 2 x 80 was not run again. The goals of 1.6 times a330217 and of 28 MB
+remain [missed](cpu-cost.md#amx), and nothing here addresses them.
+
+## Remaining work
+
+- Send proposals through the stage leads, which would remove most of the proposer's upload from a commit.
+- A block with a save waits for an idle block that is in progress. A longer idle interval would avoid that, but delay failovers.
+- Each validator's secret in a draw still goes to all others twice a second, and validators keep a connection to each other.

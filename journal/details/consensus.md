@@ -10,7 +10,8 @@ the median of the validators' clocks.
 
 Above 24 validators, votes for a block of round 0 go to the proposer, which relays each quorum. A validator broadcasts them if no
 quorum returns within 500 ms, plus the overload margin and a round trip. It also broadcasts its first vote in a new committee, and one
-every 4 s, or more often under an eviction timeout below 14 s.
+every 4 s, or more often under an eviction timeout below 14 s. In a committee of any size, a validator that reaches a new
+height without a broadcast for 5 s broadcasts an empty vote.
 
 Each validator checks the evidence and applies the entry to a copy of the ledger before it votes. The header names the resulting
 state: the hash chain of all entries, the digest of the ledger, and the next committee. A header with `q` precommits is an
@@ -81,4 +82,4 @@ of one generation halt a node. A node that the new ledger does not name exits wi
 
 - A first voter without files waits 6 s before it helps to form a run, so that an existing run can reach it.
 - Every validator holds the ledger twice, and every node receives `q` signatures with each batch of entries.
-- 80 validators have run only on one overloaded machine, where one short `dorado` run was 22% slower than with Raft.
+- 80 validators have run only on one machine, where `dorado` is [7% slower](../vote-aggregation.md#results) than with Raft.
