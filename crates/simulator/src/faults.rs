@@ -309,8 +309,9 @@ impl World {
             self.faults.next_fault_time = self.now + FORMATION_JOIN_INTERVAL;
             self.add_joiner(true);
         }
-        if let Some(leader) =
-            self.consensus.leader.filter(|_| self.consensus.ledger.is_paused && self.rng.random_bool(0.02))
+        if self.consensus.ledger.is_paused
+            && let Some(leader) = self.consensus.leader.or_else(|| self.find_running_coordinator())
+            && self.rng.random_bool(0.02)
         {
             self.submit_proposal(leader, FounderAction::Resume);
         }
@@ -321,6 +322,12 @@ impl World {
         }
         self.apply_lasting_cuts();
         (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));
+    }
+
+    /// `consensus.leader` misses the coordinator if a restarted node has announced an earlier term since, and has stopped.
+    fn find_running_coordinator(&self) -> Option<MachineIndex> {
+        let mut processes = self.machines.iter().map(|machine| machine.process.as_ref());
+        processes.position(|process| process.is_some_and(|process| process.node.get_status().is_coordinator))
     }
 
     fn kill_machines(&mut self) {
