@@ -62,7 +62,10 @@ The clusters are `rehearsal-deep`, and cuts of it with 51 microbatches a replica
 | Rounds by index, and tensors that alternate as at the real size | 58%, 57%, 58% | 60%, 62%, 60% | 64%, 66%, 67% |
 | Rounds by index | | 58%, 62%, 59% | |
 | **Rounds in time** | 63%, 63%, 64% | 67%, 67%, 64% | 69%, 68%, 71% |
-| **One round** | | 71%, 72%, 72% | |
+| **One round** | 67%, 67%, 68% | 71%, 72%, 72% | 65% |
+
+The last row's first and last figures are of the final build, in four simultaneous runs whose virtual CPUs waited for the host for a fifth of the time.
+They did not alternate with the other rows, and the run of 8 stages had a quarantine. **So one round has no measured gain in wide stages.**
 
 I expected rounds in time to cost nothing, and they still cost 7%, probably because replicas reach the end of a round at different times.
 The planner therefore uses one round until a moving average of about ten steps exceeds 0.35 departures a step, and again below half of that. At 0.35,

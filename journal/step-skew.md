@@ -95,7 +95,7 @@ around those of 16 would let the encoder's products use all threads. They took 2
 about 15 ms of a hop's 750 are at stake, so the codec is unchanged.
 
 **`estimate`** now adds the codec's time to each hop, and no longer adds 20% for interleaving. Nothing was fitted to these runs. With one round, which it assumes,
-16 stages reached 97%, 99% and 98% of its rate. With three rounds, the three clusters reached 86% to 97%.
+16 stages reached 97%, 99% and 98% of its rate, 32 stages 91%, 92% and 94%, and one run of 8 stages of 8 reached 89%. With three rounds, the three clusters reached 86% to 97%.
 
 ## The limit of whole sequences
 
