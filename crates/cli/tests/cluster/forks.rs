@@ -167,14 +167,14 @@ fn founders_return_to_the_history_that_a_recovery_without_holders_has_replaced()
     let (run, _local) = PartitionedRun::start();
     let (workspace, voter) = (&run.workspace, &run.majority[0]);
     let confirmed_step = run.train_majority();
-    // A paused run still saves rotations, which would follow the seal.
-    for action in ["rotation-interval 1h", "pause"] {
-        propose_action(workspace, voter, action);
-    }
+    // Generation 0 has no quorum from here on, so none of its entries follows the seal.
+    run.majority.iter().for_each(|node| set_partition(node, 2));
+    set_partition(voter, 3);
     run.recover_minority();
 
     set_partition(&run.minority[0], 0);
     for node in &run.majority {
+        set_partition(node, 0);
         let status =
             workspace.wait_for_status(&node.data_dir, |status| status["ledger_index"].as_u64() >= Some(1 << 40));
         assert!(get_saved_step(&status) < confirmed_step, "{status}");
@@ -182,7 +182,6 @@ fn founders_return_to_the_history_that_a_recovery_without_holders_has_replaced()
     let report = propose_action(workspace, voter, "recover --dry-run");
     let ledger = report.lines().skip_while(|line| !line.starts_with("Archived history")).nth(1).expect(&report);
     run.recover_majority(ledger, confirmed_step);
-    propose_action(workspace, voter, "resume");
     workspace.wait_for_progress(&voter.data_dir);
 }
 
