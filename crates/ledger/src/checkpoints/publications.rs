@@ -147,6 +147,12 @@ impl CheckpointState {
         }
     }
 
+    fn cancel_pending_publication(&mut self, name: &str) {
+        if let Some((publication, proposal_id)) = self.publications.pending.remove(name) {
+            self.cancelled_proposals.insert(proposal_id, Cancellation::from_publication(publication.checkpoint.step));
+        }
+    }
+
     pub(super) fn check_unpublished(&self, position: Position) -> Result<(), PublicationRefusal> {
         let name = self.publications.find_name(position);
         name.map_or(Ok(()), |name| Err(PublicationRefusal::Published { step: position.step, name: name.to_owned() }))
@@ -243,6 +249,7 @@ impl Ledger {
         if !state.publications.by_name.get(name).is_some_and(|it| state.is_served_publication(it.checkpoint)) {
             state.publications.by_name.insert(name.to_owned(), publication);
         }
+        state.cancel_pending_publication(name);
         state.publications.pending.insert(name.to_owned(), (publication, proposal.terms.id));
         state.publications.checks_names = true;
         state.settle_publications();
@@ -272,7 +279,7 @@ impl Ledger {
 
     /// The checkpoint stays pinned, and answers in progress finish.
     pub(crate) fn unpublish_model(&mut self, name: &str) -> Result<(), CheckpointRefusal> {
-        self.checkpoints.publications.pending.remove(name);
+        self.checkpoints.cancel_pending_publication(name);
         let publication = self.checkpoints.publications.by_name.remove(name);
         publication.map(drop).ok_or_else(|| PublicationRefusal::UnknownName(name.to_owned()).into())
     }

@@ -61,7 +61,7 @@ impl Cancellation {
 impl fmt::Display for Cancellation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.is_publication {
-            let cause = "its checkpoint can no longer pass a check, or is no longer pinned";
+            let cause = "its checkpoint can no longer pass a check, or a later proposal has released or replaced it";
             return write!(formatter, "the publication of step {} was cancelled, because {cause}", self.step);
         }
         let subject = if self.is_pin { "the pin of" } else { "the rollback to" };

@@ -39,3 +39,16 @@ fn name_keeps_its_checkpoint_until_the_next_one_has_passed_its_check() {
         assert_eq!(run.ledger.find_cancellation(&proposal).is_some(), loss == 9.0);
     }
 }
+
+#[test]
+fn later_proposal_for_a_name_cancels_its_pending_publication() {
+    let mut run = TestRun::new(3);
+    run.train_until(3);
+    run.rotate_epoch();
+    run.train_until(5);
+    let proposals = [(); 2].map(|()| run.publish_saved_step());
+    let list_cancellations = |run: &TestRun| proposals.each_ref().map(|it| run.ledger.find_cancellation(it).is_some());
+    assert_eq!(list_cancellations(&run), [true, false]);
+    run.execute_action(FounderAction::UnpublishModel("production".to_owned())).unwrap();
+    assert_eq!(list_cancellations(&run), [true, true]);
+}
