@@ -26,7 +26,12 @@ impl Ledger {
                 && self.find_member_id(&contact.public_key).is_none()
                 && self.find_operator_stage(terms.get_operator(contact.public_key)).is_none()
         };
-        let has_only_spares = || self.count_formation_vacancies() == Some(0) && candidates.iter().all(needs_slot);
+        // Voters ask this for every input, and counting the vacancies visits every member.
+        let has_only_spares = || {
+            self.members.len() >= self.count_formation_slots()
+                && self.count_formation_vacancies() == Some(0)
+                && candidates.iter().all(needs_slot)
+        };
         !candidates.is_empty() && (self.admission.draw.is_sealed() || !has_only_spares())
     }
 }

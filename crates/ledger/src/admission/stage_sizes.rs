@@ -158,8 +158,11 @@ impl Ledger {
 
     /// Whether the run is forming and needs more vetted identities than it has members and candidates.
     pub fn lacks_formation_candidates(&self) -> bool {
+        self.saved.is_none() && self.members.len() + self.admission.candidates.len() < self.count_formation_slots()
+    }
+
+    pub(super) fn count_formation_slots(&self) -> usize {
         let placement = &self.get_config().placement;
-        let slot_count: usize = (0..self.get_stage_count()).map(|index| placement.get_formation_size(index)).sum();
-        self.saved.is_none() && self.members.len() + self.admission.candidates.len() < slot_count
+        (0..self.get_stage_count()).map(|index| placement.get_formation_size(index)).sum()
     }
 }

@@ -46,7 +46,7 @@ impl DrawVoter {
     pub fn cast_due_votes(&mut self, context: &mut Context) {
         let (admission, now) = (&context.ledger.admission, context.now);
         let phase = (admission.draw.round, admission.draw.is_sealed());
-        if !context.ledger.is_draw_due() || !context.is_registered() || !context.ledger.is_validator(context.member_id)
+        if !context.is_registered() || !context.ledger.is_validator(context.member_id) || !context.ledger.is_draw_due()
         {
             *self = Self::default();
             return;

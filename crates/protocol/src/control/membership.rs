@@ -220,7 +220,7 @@ impl Membership {
 
     /// Whether `member_id` has reported no working disk for the eviction timeout.
     pub fn has_contact_expired(&self, ledger: &Ledger, now: Instant, member_id: MemberId) -> bool {
-        now - self.start_time > self.get_eviction_timeout(ledger) && !self.contact_times.contains_key(&member_id)
+        !self.contact_times.contains_key(&member_id) && now - self.start_time > self.get_eviction_timeout(ledger)
     }
 
     /// Returns the absent replicas of `stage_index`, if the others are no quorum.
