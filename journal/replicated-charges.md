@@ -40,23 +40,24 @@ the state machine through a task on the HTTP thread, behind the blocking appends
 | --- | --- | --- |
 | Append on the HTTP thread | As above | 0 in 45 kills |
 | A writer thread, for which the HTTP thread waits at most 100 ms, and only while appends are fast | 164 to 369 answers, none free after the gateway's loss; `/metrics` within 0.1 s | 9 in 150 kills |
-| Append on the HTTP thread until one append is slow (chosen first) | `/metrics` within 3.0 s, the first slow write; no answer free (one run) | 1 in 15 kills with an unoptimized build. An optimized one, which has the first option's path, was not measured |
+| Append on the HTTP thread until one append is slow (chosen) | `/metrics` within 3.0 s, the first slow write; no answer free (one run) | 1 in 15 kills with an unoptimized build. An optimized one, which has the first option's path, was not measured |
 
 The wrong guess was that the writer's wake-up is negligible. On busy cores it is not, and a kill during it loses the charge. A shared
 memory map would need `unsafe`, and its page faults can block too. While the disk is slow, the peers' copies protect a charge.
 
-The third option still blocked the API for one whole write every 10 minutes, so the second has replaced it. Release builds, three
+The third option still blocked the API for one whole write every 10 minutes, so the second was tried again. Release builds, three
 alternating runs each, on four overloaded cores:
 
 | Option | Slowest `/metrics` with appends of 5 s | Free answers after 15 kills |
 | --- | --- | --- |
 | Append on the HTTP thread until one append is slow | 4.97, 4.98, 4.99 s | 0, 0, 0 |
-| The writer thread (chosen) | 0.11, 0.07, 0.11 s | 0, 2, 1 |
+| The writer thread | 0.11, 0.07, 0.11 s | 0, 2, 1 |
 
 That is a real cost: a crash now more often falls between an answer's last write and its append. No other answer is written in that
 interval, so a crash still costs at most one. After each kill, the answers that clients had received exceeded the log's records by 0 or 1,
 and every logged answer was charged. An append in `block_in_place` would avoid the wake-up, but two threads could then handle
 requests at once, and the handling of retries assumes one. It was not built.
+A lost charge outweighs a delayed API, so the writer thread (eae074ec) was reverted, and the first slow write stays a known issue.
 
 **One deadline.** A superseded gateway gave no reply within 50 s, with a `progress_timeout` of 30 s. The timeout restarted when the
 version was pinned, which an election delays, and barriers and confirmations each added 10 s. Shortening each wait would leave

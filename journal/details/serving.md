@@ -183,7 +183,7 @@ once, so no fault overcharges. Until it commits, a charge has these copies:
 | `state/charges.log`, and `state/charges-copy.log` after 250 ms | At once, with a sync | A power failure, and one corrupt file |
 | At other operators of the first and last stage | Signed and sent at once. After 1 s they store it in `state/peer-charges.log` and propose it | A gateway that never returns |
 
-The API waits at most 100 ms for an append to `deliveries/`. After a longer one, it waits for none until the disk has been fast for 10 minutes.
+An append to `deliveries/` blocks the API. Once one has taken over 100 ms, the disk counts as slow, and none blocks until it has been fast for 10 minutes.
 
 A leaving gateway stays a replica until its charges have committed, and exits with 1 if they have not within 30 s. Before that exit, it
 waits up to 30 s for their write. A process that is removed, or that a copy of its directory has replaced, sends its charges to the voters

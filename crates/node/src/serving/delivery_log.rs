@@ -15,7 +15,7 @@ use super::Inference;
 use crate::background_writer::{BackgroundWriter, QueuedItem};
 
 /// A longer append marks the disk as slow. The page cache takes microseconds, but the thread may be preempted.
-const MAX_APPEND_WAIT: Duration = Duration::from_millis(100);
+const MAX_FAST_APPEND_DURATION: Duration = Duration::from_millis(100);
 /// How long a disk counts as slow after its last slow append.
 const SLOW_DISK_DURATION: Duration = Duration::from_secs(600);
 /// The log keeps the last two segments. A gateway settles its oldest charges first, so older ones are obsolete.
@@ -24,11 +24,17 @@ const SEGMENT_NAMES: [&str; 2] = ["even.log", "odd.log"];
 
 type AppendRecords = dyn FnMut(&[Vec<u8>]) -> Result<(), StorageError> + Send;
 
-/// Appends on a thread of its own, so that a blocked write delays the HTTP thread by at most `MAX_APPEND_WAIT`.
+/// Appends on the HTTP thread until an append is slow, and then on a thread of its own. Always using that thread would
+/// add its wake-up to the time in which a crash makes an answer free (`journal/replicated-charges.md`).
 pub(super) struct DeliveryWriter {
     writer: BackgroundWriter<Vec<u8>>,
-    /// When the last append of more than `MAX_APPEND_WAIT` ended.
-    slow_append_time: Arc<Mutex<Option<Instant>>>,
+    log: Arc<Mutex<TimedLog>>,
+}
+
+struct TimedLog {
+    append_records: Box<AppendRecords>,
+    /// When the last slow append ended.
+    slow_append_time: Option<Instant>,
 }
 
 struct DeliveryLog {
@@ -56,29 +62,35 @@ impl Inference {
 }
 
 impl DeliveryWriter {
-    fn start_thread(mut append_records: Box<AppendRecords>) -> std::io::Result<Self> {
-        let slow_append_time = Arc::<Mutex<_>>::default();
-        let shared_time = Arc::clone(&slow_append_time);
+    fn start_thread(append_records: Box<AppendRecords>) -> std::io::Result<Self> {
+        let log = Arc::new(Mutex::new(TimedLog { append_records, slow_append_time: None }));
+        let shared_log = Arc::clone(&log);
         let write_batch = move |batch: Vec<QueuedItem<Vec<u8>>>| {
-            let (records, start_time) = (Vec::from_iter(batch.into_iter().map(|queued| queued.item)), Instant::now());
-            if let Err(error) = append_records(&records) {
-                // The state machine reports a failure of its own write of these charges.
-                tracing::debug!(%error, record_count = records.len(), "cannot append to the delivery log");
-            }
-            if start_time.elapsed() > MAX_APPEND_WAIT {
-                *shared_time.lock() = Some(Instant::now());
-            }
+            shared_log.lock().write_records(&Vec::from_iter(batch.into_iter().map(|queued| queued.item)))
         };
-        Ok(Self { writer: BackgroundWriter::start_thread("deliveries", write_batch)?, slow_append_time })
+        Ok(Self { writer: BackgroundWriter::start_thread("deliveries", write_batch)?, log })
     }
 
-    /// Returns once `record` is written, or earlier if the disk is slow. The other operators' copies then protect the
-    /// charge.
+    /// Returns once `record` is written, or without waiting if the disk is slow. The other operators' copies then
+    /// protect the charge.
     pub fn append_record(&self, record: Vec<u8>) {
-        let is_idle = self.writer.wait_for_queued_items(Duration::ZERO);
-        self.writer.queue_item(record);
-        if is_idle && self.slow_append_time.lock().is_none_or(|time| time.elapsed() > SLOW_DISK_DURATION) {
-            self.writer.wait_for_queued_items(MAX_APPEND_WAIT);
+        match self.log.try_lock().filter(|log| log.slow_append_time.is_none_or(|it| it.elapsed() > SLOW_DISK_DURATION))
+        {
+            Some(mut log) => log.write_records(&[record]),
+            None => self.writer.queue_item(record),
+        }
+    }
+}
+
+impl TimedLog {
+    fn write_records(&mut self, records: &[Vec<u8>]) {
+        let start_time = Instant::now();
+        if let Err(error) = (self.append_records)(records) {
+            // The state machine reports a failure of its own write of these charges.
+            tracing::debug!(%error, record_count = records.len(), "cannot append to the delivery log");
+        }
+        if start_time.elapsed() > MAX_FAST_APPEND_DURATION {
+            self.slow_append_time = Some(Instant::now());
         }
     }
 }
@@ -110,34 +122,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn return_while_the_first_append_blocks() {
-        // An append blocks until the test receives its records.
-        let (sender, written_records) = std::sync::mpsc::sync_channel(0);
-        let append_records = move |records: &[Vec<u8>]| {
-            records.iter().for_each(|record| sender.send(record[0]).unwrap());
+    #[should_panic(expected = "the first slow append has blocked its caller")]
+    fn known_issue_first_slow_append_does_not_block_the_api() {
+        let (sender, thread_ids) = std::sync::mpsc::channel();
+        let append_records = move |_: &[Vec<u8>]| {
+            std::thread::sleep(2 * MAX_FAST_APPEND_DURATION);
+            sender.send(std::thread::current().id()).unwrap();
             Ok(())
         };
-        let writer = DeliveryWriter::start_thread(Box::new(append_records)).unwrap();
-        let (finish_sender, finishes) = std::sync::mpsc::channel();
-        std::thread::spawn(move || {
-            (0..100).for_each(|index| writer.append_record(vec![index]));
-            finish_sender.send(()).unwrap();
-        });
-        finishes.recv_timeout(Duration::from_secs(60)).expect("append_record blocks");
-        assert!(written_records.iter().eq(0..100));
+        DeliveryWriter::start_thread(Box::new(append_records)).unwrap().append_record(vec![0]);
+        assert!(thread_ids.recv() != Ok(std::thread::current().id()), "the first slow append has blocked its caller");
     }
 
     #[test]
-    fn return_only_after_the_append_or_its_timeout() {
+    fn append_on_the_calling_thread_only_until_an_append_is_slow() {
         let (sender, written_records) = std::sync::mpsc::channel();
         let append_records = move |records: &[Vec<u8>]| {
-            std::thread::sleep(MAX_APPEND_WAIT / 10);
-            sender.send(records.to_vec()).unwrap();
+            std::thread::sleep(2 * MAX_FAST_APPEND_DURATION);
+            records.iter().for_each(|record| sender.send((record[0], std::thread::current().id())).unwrap());
             Ok(())
         };
-        let (writer, start_time) = (DeliveryWriter::start_thread(Box::new(append_records)).unwrap(), Instant::now());
-        writer.append_record(vec![7]);
-        assert!(written_records.try_recv() == Ok(vec![vec![7]]) || start_time.elapsed() >= MAX_APPEND_WAIT);
+        let writer = DeliveryWriter::start_thread(Box::new(append_records)).unwrap();
+        (0..100).for_each(|index| writer.append_record(vec![index]));
+        for expected_index in 0..100 {
+            let (index, thread_id) = written_records.recv().unwrap();
+            assert_eq!((index, thread_id == std::thread::current().id()), (expected_index, expected_index == 0));
+        }
     }
 
     #[test]
