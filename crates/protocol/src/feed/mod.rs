@@ -134,12 +134,14 @@ impl LedgerFeed {
         // After a power loss, a node needs the validators and their addresses.
         let mut requires_sync = endorsement.previous_committee.is_some();
         for entry in &batch.entries {
-            let results = ledger.apply_entry(entry.index, &entry.bytes);
-            let results = results.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
-            for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
-                requires_sync |= command.changes_voters(ledger);
-                observe_command(ledger, command);
-            }
+            let commands = ledger.decode_entry(&entry.bytes);
+            let commands = commands.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
+            // The rest of an entry can change whose copies count, so each command is observed in the state that accepts it.
+            let results =
+                ledger.apply_filtered_commands(entry.index, &entry.bytes, commands, |ledger, command, apply| {
+                    apply(ledger).inspect(|()| observe_command(ledger, command))
+                });
+            requires_sync |= results.iter().any(|(command, result)| result.is_ok() && command.changes_voters(ledger));
             let changes_committee = entry.index == endorsement.state.index && endorsement.previous_committee.is_some();
             let item = (entry.clone(), changes_committee.then(|| Box::new(endorsement.clone())));
             self.tail_byte_count += count_tail_bytes(&item);
