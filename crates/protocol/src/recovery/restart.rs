@@ -4,12 +4,12 @@
 //! the restart there, and the run resumes. In the second round they promise to end every earlier generation, and the
 //! conditions are checked again with only the members that have promised.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::base::{RestartBase, announce_newer_addresses};
 use super::reports::{LedgerReports, is_vetted_member, list_recipients};
+use super::suspension::get_restart_rank;
 use crate::context::Context;
 use crate::identity::PublicKey;
 use crate::ledger::admission::{Proposal, get_majority_size};
@@ -89,14 +89,8 @@ impl Restart {
     /// higher generation, because the members that have promised help no other restart of this one.
     pub fn is_replaceable_by(&self, other: &Proposal) -> bool {
         let own = self.get_proposal();
-        match other.get_recovery_generation().cmp(&own.get_recovery_generation()) {
-            Ordering::Equal => {
-                self.promise_round.is_none()
-                    && own.terms.id != other.terms.id
-                    && own.terms.expires_at <= other.terms.expires_at
-            }
-            order => order.is_gt(),
-        }
+        get_restart_rank(other) > get_restart_rank(own)
+            && (self.promise_round.is_none() || other.get_recovery_generation() > own.get_recovery_generation())
     }
 
     pub fn is_ledger_source(&self, peer: &PublicKey) -> bool {

@@ -230,7 +230,7 @@ fn recovery_waits_while_a_stage_does_not_retain_its_version() {
 
     omit_versions(&mut cluster, replicas[1..].to_vec());
     cluster.restart_node(replicas[0]);
-    recover_run(&mut cluster, 0);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
 }
 
 #[test]

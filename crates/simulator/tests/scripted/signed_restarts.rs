@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shapeshift_protocol::io::ExitReason;
-use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError, InvitationToken};
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError, InvitationToken, Proposal};
 use shapeshift_protocol::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument, RestartSeal, RestartTerms};
 use shapeshift_protocol::message::{Handshake, RecoveryMessage};
 use shapeshift_protocol::status::LedgerQueryResult;
@@ -36,6 +36,13 @@ pub fn create_restart(
 fn submit_action(cluster: &mut TestCluster, index: usize, action: FounderAction) {
     let proposal = cluster.run.create_proposal(action, 2);
     cluster.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
+}
+
+/// Returns two proposals of `action` with one expiry, of which the second outranks the first.
+fn create_ranked_proposals(cluster: &mut TestCluster, action: FounderAction) -> [Box<Proposal>; 2] {
+    let mut proposals = [action.clone(), action].map(|action| Box::new(cluster.run.create_proposal(action, 2)));
+    proposals.sort_by_key(|proposal| proposal.terms.id);
+    proposals
 }
 
 fn get_ledger_id(cluster: &TestCluster, index: usize) -> LedgerId {
@@ -333,12 +340,25 @@ fn restart_that_has_requested_promises_is_not_replaced_by_another_of_its_generat
     let [survivor, lost @ ..]: [usize; 3] = cluster.list_replicas(1).try_into().unwrap();
     lost.iter().chain(&[0, 1]).for_each(|index| cluster.stop_node(*index));
     let action = create_restart(&cluster, (1, &[RECOVERY_VOTER]), None, true);
-    submit_action(&mut cluster, RECOVERY_VOTER, action.clone());
+    let [first, second] = create_ranked_proposals(&mut cluster, action);
+    cluster.handle_input(RECOVERY_VOTER, Input::SubmitProposal(first));
     cluster.wait_until(|cluster| cluster.read_disk(survivor).logs.contains_key("promise.log"));
     assert_eq!(get_generation_number(&cluster, RECOVERY_VOTER), 0);
 
-    submit_action(&mut cluster, RECOVERY_VOTER, action);
+    cluster.handle_input(RECOVERY_VOTER, Input::SubmitProposal(second));
     cluster.wait_until(|cluster| get_generation_number(cluster, survivor) == 1);
+}
+
+#[test]
+fn concurrent_restarts_of_one_first_voter_and_one_expiry_do_not_replace_each_other() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let action = create_restart(&cluster, (1, &[0, 1, 2]), None, false);
+    let proposals = create_ranked_proposals(&mut cluster, action);
+    for proposal in proposals.iter().cycle().take(30) {
+        cluster.handle_input(0, Input::SubmitProposal(proposal.clone()));
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert!(cluster.ledger.has_executed_proposal(&proposals[1]));
 }
 
 /// `propose recover` reports the restart only after that entry.
