@@ -134,3 +134,17 @@ is not known. **The limit therefore still has no measured gain in time.** It low
 **Question.** One machine runs out of memory before 2,048 nodes train. Do they form a run with 128 validators, train with real passes, rotate and answer
 on the links of `commons` with its churn, and does the run save again within 90 s after the largest region is lost? 32 machines with four cores are the
 fewest that give each node 250 MB and a sixteenth of a core.
+
+**They did not train.** Every node had one compute thread and its own emulated link. The three attempts took about 57 core-hours.
+
+| Start | Build | Result |
+| --- | --- | --- |
+| All in one second | 7240e618 | Stalled with 95 replicas for over two minutes. Without a coordinator, all members dialed stage 0, whose nodes had 1,200 to 2,000 connections on saturated machines. Release 0.2.0 had formed in 10 s on twice the cores, with uniform links |
+| 21 nodes a second | 7240e618 | From 1,000 members an entry took seconds, and the coordinator was replaced again and again. 1,720 replicas after six minutes |
+| The same | With the fix below | 2,041 replicas after two minutes. Churn kept some stage one short, so the run needed `propose start`. All cores were then saturated, and no step was saved in 140 s |
+
+A profile of the second attempt showed that the coordinator counted all members once for each member, to learn whether spare volunteers were waiting.
+It now skips that count while the run has fewer members than slots. No test counts those visits.
+
+The last attempt was not profiled. It may only show that a sixteenth of a core is too little, but no run of this size has trained under Tendermint.
+The regional outage was not reached. Between the first two attempts I reused the first voters' key directories, and they rightly refused to form the run again.
