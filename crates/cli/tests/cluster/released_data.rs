@@ -172,6 +172,21 @@ fn cluster_of_version_37_with_a_skip_boundary_opens_whole() {
 }
 
 #[test]
+fn finished_cluster_of_version_38_opens_whole() {
+    open_fixture("v38/finished", "extend --steps 40");
+}
+
+#[test]
+fn crashed_cluster_of_version_38_opens_whole() {
+    open_fixture("v38/crashed", "resume");
+}
+
+#[test]
+fn cluster_of_version_38_with_a_skip_boundary_opens_whole() {
+    open_fixture("v38/narrow", "extend --steps 40");
+}
+
+#[test]
 fn plain_nodes_of_a_crashed_cluster_continue_after_the_founders_have_signed_the_upgrade() {
     let (_lock, workspace) = extract_fixture("v37/crashed");
     let saved_step = workspace.read_json("expected/status.json")["saved_step"].as_u64().unwrap();
