@@ -184,6 +184,15 @@ fn harder_dataset_or_lost_baseline_version_is_no_divergence() {
 }
 
 #[test]
+fn lost_baseline_version_without_a_held_checkpoint_is_no_divergence() {
+    let mut run = change_dataset(9.0);
+    run.ledger.checkpoints.retained.iter_mut().for_each(|checkpoint| checkpoint.saved.stages[1].holders.clear());
+    run.report_served_check(f32::MAX);
+    (0..5).for_each(|_| run.save_step(9.0));
+    assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (21, false));
+}
+
+#[test]
 fn loss_of_the_baseline_version_does_not_hide_a_divergence() {
     let mut run = change_dataset(9.0);
     for _ in 0..2 {
