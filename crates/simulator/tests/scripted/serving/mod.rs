@@ -238,6 +238,34 @@ fn route_around_silent_replicas_in_every_stage() {
     cluster.verify_answer(request_id);
 }
 
+/// Restarts a stage, except `absent_count` stopped replicas, during answers from two superseded versions.
+fn assert_new_answer_starts_after_restart(absent_count: usize) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    for gateway_index in [0, 1] {
+        cluster.save_version();
+        cluster.start_answer(gateway_index);
+    }
+    cluster.save_version();
+    let replicas = 2 * REPLICA_COUNT..3 * REPLICA_COUNT;
+    replicas.clone().for_each(|node_index| cluster.restart_node(node_index));
+    cluster.stopped_nodes.extend(replicas.take(absent_count));
+    let request_id = cluster.submit_request(2, ServingRequest::Generate(create_generation(1)));
+    let delay = cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+    assert!(delay < Duration::from_secs(20), "the new answer has waited for the interrupted ones for {delay:?}");
+    cluster.wait_for_answer(request_id);
+}
+
+#[test]
+fn new_answer_does_not_wait_for_those_that_a_restart_has_interrupted() {
+    assert_new_answer_starts_after_restart(0);
+}
+
+#[test]
+#[should_panic(expected = "has waited for the interrupted ones")]
+fn known_issue_new_answer_does_not_wait_after_a_restart_without_one_replica() {
+    assert_new_answer_starts_after_restart(1);
+}
+
 #[test]
 fn fail_explicitly_when_stage_loses_pinned_version() {
     let mut cluster = Cluster::new(ServingConfig::default());
