@@ -64,3 +64,18 @@ The scaled rehearsal reaches 70% because it charges the codec a fixed 60 ms and 
 Not tried, in the order of their expected gain: more stale microbatches, whose cost in loss must then be weighed, since all of them would allow about 45 s;
 slices of a sequence that travel separately; the row codec on the GPU; lanes instead of three rounds.
 The run on 640 machines should follow those, because it would only repeat this limit.
+
+## The same shape with the shipped recipe and planner
+
+One run of a749f9a2 on 99 other machines, with whole tensors, one round, key shift and masks. `check-history` passed. It took about 80 core-hours.
+
+| Figure | Value |
+| --- | --- |
+| Steps 1 to 7, without a fault | 97, 69, 64, 65, 67, 60 and 63 s. Steps 3 to 7 reached **50%** of the link limit, against 44% |
+| `estimate` | 47.8 s, which is 33% too fast |
+| Steps 8 to 12 | 75, 86, 89, 71 and 65 s. The coordinator crashed in step 8 and had a successor after 2 s. Another replica crashed in step 10. A new identity joined from each machine |
+| Median uplink | 40 of 100 Mbit/s |
+| Peak memory | A median of 5.4 GB, and at most 6.5 GB |
+
+Each crash took a third or a quarter of a stage, so their cost of about half a step each says little about stages of 20. The two runs had different machines,
+and the gain equals what one round gave the scaled rehearsal. So this run does not show that whole tensors shorten a hop.
