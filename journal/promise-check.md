@@ -762,3 +762,86 @@ restart in both runs. The same testing found that [a relay stops at an unwritabl
 
 On 6cbcff3, a cluster of plain nodes passed 20 minutes of churn: nine turnovers of its members, two restarts of everything, 19,668 steps
 and 7,186 answers, with no recovery and at most 3.8 s between two confirmed saves.
+
+## Release 0.5.0
+
+A model that wrote none of the product recorded what clients sent and received while nodes failed, and checked that record with separate
+code. The clusters trained a model of width 32 in 2 to 4 stages of 3 to 7 replicas, and rotated every 2 s. So they had 6 to about 30
+validators, which includes the aggregation of votes. Some runs overlapped steps, or had links of 60 ms. All shared an overloaded machine.
+
+About 110 accounts with skewed traffic sent streams, chats, retries, disconnects and deposits. Requests also used prefix caches, drafts from
+n-grams and from a model, JSON schemas, tools and two published models, one of which moved to later steps. All accounts sent the same
+prefixes. Nine errors were planted in a record of these features, and the checker reported each one.
+
+| | Before the last fixes: b950e4f3, 7240e618, a749f9a2 | After them: d0ce5115 |
+| --- | --- | --- |
+| Runs of 5 to 9 minutes | 6 | 3 |
+| Attempted requests | 32,916 | 19,050 |
+| Completed requests | 19,041 | 11,783 |
+| Kills or orderly stops of minorities, gateways or a stage | 52 | 49 |
+| Pauses | 18 | 20 |
+| Restarts of everything | 19 | 10 |
+| Up to `f` old or empty disks, with or without a restart of everything | 22 | 18 |
+| Partitions and cut links | 21 | 10 |
+| Wrong clocks | 2 | 0 |
+| Joins, departures and replacements | 15 | 11 |
+| Recoveries while minorities were dead | 11 | 8 |
+| Rollbacks, some during a kill | 27 | 20 |
+
+| Violations of comparisons | Before | After |
+| --- | --- | --- |
+| P1: a probe is at least as new as every earlier confirmed report | 0 of 3,049 | 0 of 2,097 |
+| P1: probes of one step agree, also across restarts and rollbacks | 0 of 1,877 | 0 of 1,434 |
+| P1: the saved step goes back only by a rollback; replicas export the same bytes | 0 of 22,596 | 0 of 17,393 |
+| P1, P2, P3, P5: `check-history` accepts the run | 0 of 6 | 0 of 3 |
+| P3: every status gives each identity one stage | 0 of 5,685 | 0 of 4,425 |
+| P4: an answer names one version | 0 of 21,878 | 0 of 13,378 |
+| P4: its log-probabilities equal NumPy's within 0.002 | 0 of 9,905 | 0 of 6,432 |
+| The same, only for cache hits | 0 of 2,240 | 0 of 1,362 |
+| After each fault, every member returns, a rotation commits and every gateway answers | 0 of 188 | 0 of 146 |
+| API: a response is whole or ends in an error, unless its gateway failed | 0 of 37,566 | 0 of 21,147 |
+| API: a repeated key gets the stored answer, and a 409 only with another body | 0 of 8,520 | 0 of 5,197 |
+| API: JSON and tool calls match their schemas | 0 of 1,497 | 0 of 1,095 |
+| API: a revoked key gets no answer, and a new one no 401 | 0 of 4,558 | 0 of 3,102 |
+| Serving: a published name answers from its own step | 0 of 5,467 | 0 of 3,351 |
+| Serving: a hit has an earlier prefix of its account, model and gateway | 0 of 2,835 | 0 of 1,776 |
+| Serving: a prefix that only other accounts have sent is no hit | 0 of 388 | 0 of 178 |
+| Billing: a reported charge is within the bounds of the clients' record | 0 of 71,699 | 0 of 53,837 |
+| Billing: a confirmed deposit counts exactly once | 0 of 82,961 | 0 of 63,489 |
+| Billing: no quota or balance is exceeded | 0 of 80,485 | 0 of 61,742 |
+| Billing: revenue and statements add up, and a closed statement never changes | 0 of 2,720 | 0 of 2,019 |
+| Operations: no abandoned version answers after a rollback | 0 of 6,275 | 0 of 3,993 |
+| Availability: a 503 follows a fault, and a feature request's 429 an overlapping retry | 0 of 5,733 | **2** of 3,275 |
+
+The two requests of the last row arrived while the founders moved their model's name to another checkpoint. Each got a 503 that named this
+cause, before its first token. P4 allows that refusal, but the [serving page](../docs/reference/serving.md#published-models) does not mention it.
+
+### Replacing every member
+
+On 7240e618, 4 stages of 3 plain `shapeshift node` processes trained and served for 20 minutes, while the oldest member was replaced again
+and again by a new identity. That made five complete turnovers: 30 crashes, 37 orderly departures and 67 joins, with two restarts of
+everything and no recovery. The run saved 3,499 steps through 626 rotations, and completed 8,138 requests. The record had no violation, and
+`check-history` accepted all 79 histories. A join took at most 3.3 s. The saved step stood still for at most 7.1 s, which includes pauses of 4 s
+that the founders proposed.
+
+### One delay
+
+If a whole stage restarts during streams and one of its replicas stays down, new requests to the default model can wait about 25 s,
+although training has resumed and published models answer. They continue when the interrupted streams reach `serving.progress_timeout`.
+P4 allows the delay, but [the rules of failover](details/serving.md#what-an-answer-depends-on) end such streams after three attempts.
+
+A script showed it in 3 of 3 runs on a749f9a2, within three restarts each, and in one run of 0.4.0. It did not in 6 restarts without
+streams, or in 12 after which every replica returned. The probable cause is that a gateway gives up two superseded pins only after a
+refusal, and here its attempts end in timeouts. It is not fixed, and has no test.
+
+### Not checked
+
+- P2 and P5 were checked only by `check-history`, by the answers, and by progress after each fault. No gradient or loss was recomputed, and
+  no rotation was timed during an outage.
+- Answers with tools were compared with their schemas and with each other, but not recomputed. Other answers of the default model were
+  recomputed only if every stage of their version had been exported.
+- A charge has a lower bound only if its gateway had no fault before the next barrier, and an upper bound of `max_tokens` if its
+  connection broke.
+- A 503 counts as a violation only if the request began over 12 s after the last fault, and most of the time was closer to one.
+- There was no `--accept-loss`, fork, divergence, power loss, full or corrupt disk, dishonest member, imported model, key shift, GPU or
+  second machine. Secrecy was not examined.
