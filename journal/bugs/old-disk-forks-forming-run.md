@@ -9,3 +9,7 @@ all three voters, so formation lost no availability, but a joiner's `status` can
 
 The first version made a recovery without `--accept-loss` need all three answers, which a tester found. Two suffice: one of them is correct, and has precommitted every entry.
 Its test also showed that such a recovery waited for an answer of each stage, even of one without members. A forming run now needs only its validators.
+
+The larger quorum also differs from that of the first ratified committee, so an empty second history now ratifies a change of its own. Its first voters then
+rejected the real ledger instead of halting, which `second_history_of_first_voters_ends_once_the_run_reaches_them` caught. A ledger without any admission now
+checks a conflicting snapshot from the genesis. Giving the first committee the same quorum would be simpler, but changes what the first statements sign.

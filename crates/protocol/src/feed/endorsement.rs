@@ -192,7 +192,13 @@ impl Snapshot {
         let is_authentic = match decoded.verify_ratifications(known) {
             Some(ratified) => has_known_signers || endorsement.has_trusted_signers(&committee, ratified),
             // Such a ledger is never installed. It only proves a fork.
-            None => has_known_signers && known.is_some_and(|known| known.conflicts_with(decoded)),
+            None => known.is_some_and(|known| {
+                // First voters that have formed an empty history have ratified only their own quorum in it.
+                let is_empty = generation_number == 0 && known.members.len() == known.genesis.voters.len();
+                let ratified = is_empty.then(|| decoded.verify_ratifications(None)).flatten();
+                (has_known_signers || ratified.is_some_and(|it| endorsement.has_trusted_signers(&committee, it)))
+                    && known.conflicts_with(decoded)
+            }),
         };
         is_authentic.then_some(()).ok_or(EndorsementError::UnknownValidators { index })
     }
