@@ -82,7 +82,10 @@ fn missing_dataset_is_reported_before_its_step_and_conversations_are_validated()
     wait_for_text(&workspace, voter, "warnings", "for a scheduled dataset");
     propose_action(&workspace, "extend --steps 80");
     wait_for_text(&workspace, voter, "wait_reasons", "/manifest.json");
-    propose_action(&workspace, "dataset chat --from-step 8");
+    // The proposal copies the dataset first, after which a running cluster could save step 8 before the commit.
+    for action in ["pause", "dataset chat --from-step 8", "resume"] {
+        propose_action(&workspace, action);
+    }
     let status = workspace.wait_for_status(voter, |status| get_saved_step(status) == 80);
 
     // The random prompts would add 0.65 nats to a mean over all tokens.
