@@ -335,7 +335,9 @@ def test_availability_is_unknown_without_a_coordinator(page: Page, cluster: Loca
     gateway_identity = cluster.fetch_overview()["identity"]
     voters = [node for node in cluster.read_nodes() if node["stage_index"] == 0]
     voters = [node for node in voters if node["identity"] != gateway_identity]
-    for node in voters:
+    # Seven of the nine validators would choose the gateway as their coordinator. Five are no quorum.
+    stopped_nodes = voters + [node for node in cluster.read_nodes() if node["stage_index"] == 1][:2]
+    for node in stopped_nodes:
         os.kill(node["pid"], signal.SIGKILL)
     expect(page.locator("#stages .member.unknown")).to_have_count(9)
     expect(page.locator("#bottleneck")).to_contain_text("stage 0, which has no reachable coordinator")
@@ -343,5 +345,5 @@ def test_availability_is_unknown_without_a_coordinator(page: Page, cluster: Loca
         "unknown availability of 3 stages in `status`",
         lambda: run_command("status", "--data-dir", cluster.directory).stdout.count("  unknown  ") == 3,
     )
-    cluster.restart_nodes(voters)
+    cluster.restart_nodes(stopped_nodes)
     expect(page.locator("#stages .member.available")).to_have_count(9)
