@@ -67,7 +67,8 @@ The run on 640 machines should follow those, because it would only repeat this l
 
 ## The same shape with the shipped recipe and planner
 
-One run of a749f9a2 on 99 other machines, with whole tensors, one round, key shift and masks. `check-history` passed. It took about 80 core-hours.
+One run of a749f9a2 on 99 other machines, with whole tensors, one round, key shift and masks. It had the same reduced batch, no validation, and byte tokens
+with `document_separator = 0`. `check-history` passed. It took about 80 core-hours.
 
 | Figure | Value |
 | --- | --- |
