@@ -77,7 +77,8 @@ impl Block {
         self.commands.iter().any(|command| matches!(command, Command::Redacted(_)))
     }
 
-    pub(crate) fn check_integrity(&self) -> Result<(), Error> {
+    /// Checks that the commands are within the limits, and that the header covers them.
+    pub fn check_integrity(&self) -> Result<(), Error> {
         check_limit("block_command_count", self.commands.len(), MAX_BLOCK_COMMAND_COUNT)?;
         check_limit("block_byte_count", self.commands.iter().map(Command::count_bytes).sum(), MAX_BLOCK_BYTE_COUNT)?;
         if hash_commands(&self.commands) != self.header.commands_digest {

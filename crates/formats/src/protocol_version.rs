@@ -1,7 +1,7 @@
 //! The protocol version. A release has one, and its nodes connect to no other.
 
 /// The version of this build's rules and formats.
-pub const PROTOCOL_VERSION: u32 = 38;
+pub const PROTOCOL_VERSION: u32 = 39;
 /// Stands for the version of a genesis or a snapshot that names none, as those of release 0.1.0.
 pub const BASE_PROTOCOL_VERSION: u32 = 2;
 

@@ -54,7 +54,7 @@ impl Ledger {
         self.cancel_impossible_rollback();
         self.release_waiting_members();
         let committee = self.get_committee();
-        if !self.awaits_upgrade() {
+        if !self.has_raft_rules() {
             if committee.get_validators() != previous_committee.get_validators() {
                 self.admission.draw.handle_committee_change();
             }

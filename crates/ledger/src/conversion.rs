@@ -13,6 +13,11 @@ impl Ledger {
     /// Whether an earlier release has stored this ledger. No certificate covers it, and each node has converted its own
     /// copy, so only a signed restart continues it.
     pub fn awaits_upgrade(&self) -> bool {
+        self.is_converted
+    }
+
+    /// Whether this ledger awaits the upgrade from a release up to 0.4.0, which had no validators and checked no versions.
+    pub(crate) fn has_raft_rules(&self) -> bool {
         self.is_migrated
     }
 }
@@ -23,11 +28,12 @@ pub struct LedgerConverter<'a>(pub &'a mut Ledger);
 impl LedgerConverter<'_> {
     /// Sets the present protocol version and [`Ledger::awaits_upgrade`].
     pub fn require_upgrade(&mut self) {
-        (self.0.protocol_version, self.0.is_migrated) = (PROTOCOL_VERSION, true);
+        (self.0.protocol_version, self.0.is_converted) = (PROTOCOL_VERSION, true);
     }
 
-    /// Makes `voters` the validators during a replay, in which every member counts as ratified.
+    /// Makes the Raft `voters` the validators during a replay, in which every member counts as ratified.
     pub fn set_released_voters(&mut self, voters: &[PublicKey]) {
+        self.0.is_migrated = true;
         self.0.ratifications = Ratifications::new(voters, u32::MAX);
     }
 

@@ -148,9 +148,12 @@ impl Transition {
 pub struct Ledger {
     #[serde(default = "get_base_protocol_version")]
     protocol_version: u32,
-    /// See [`Self::awaits_upgrade`].
+    /// See [`Self::has_raft_rules`].
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     is_migrated: bool,
+    /// See [`Self::awaits_upgrade`].
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    is_converted: bool,
     pub genesis: Arc<Genesis>,
     /// The consensus index of the last applied entry.
     pub index: u64,
@@ -234,6 +237,7 @@ impl Ledger {
         let mut ledger = Self {
             protocol_version: PROTOCOL_VERSION,
             is_migrated: false,
+            is_converted: false,
             index: 0,
             history_digest: Digest([0; 32]),
             lineage: Lineage::default(),

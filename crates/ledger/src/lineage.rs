@@ -54,7 +54,7 @@ impl Ledger {
     /// Records the entry that was just applied.
     pub(crate) fn extend_lineage(&mut self) {
         // Release 0.1.0 had no lineage, and its nodes begin their replays at different indices.
-        if self.awaits_upgrade() && self.lineage.0.is_empty() {
+        if self.has_raft_rules() && self.lineage.0.is_empty() {
             return;
         }
         let Lineage(ranges) = &mut self.lineage;

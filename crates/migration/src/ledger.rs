@@ -1,4 +1,4 @@
-//! Converts a released ledger snapshot, and replays the entries after it under the present rules.
+//! Converts a ledger snapshot of a release up to 0.4.0, and replays the entries after it under the present rules.
 
 use shapeshift_protocol::encoding::{DecodeError, decode_versioned};
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, AdmissionRefusal};
@@ -9,6 +9,7 @@ use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 use crate::MigrationError;
 use crate::entry::ReleasedEntry;
 use crate::logs::transcode_snapshot;
+use crate::replay_check::ReplayCheck;
 use crate::tagged::{decode_value, get_fields, insert_field, read_value, take_fields, write_value};
 use crate::voter_chain::{VOTER_CHAIN_FIELDS, VoterChain};
 
@@ -99,7 +100,7 @@ fn convert_state(converter: &mut LedgerConverter, older_version: u32, newer_vers
     }
 }
 
-/// Applies an entry of an earlier release. Fails if the present rules drop a save, a charge or a proposal that the
+/// Applies an entry of a release up to 0.4.0. Fails if the present rules drop a save, a charge or a proposal that the
 /// release may have accepted; `ledger` then has the effects of the other commands.
 fn replay_entry(
     ledger: &mut Ledger,
@@ -107,16 +108,9 @@ fn replay_entry(
     &Entry { index, ref bytes, .. }: &Entry,
     ReleasedEntry { commands, voter_signatures, .. }: ReleasedEntry,
 ) -> Result<(), MigrationError> {
-    // A save that was built on the preceding entry shows the release's state, whose rules aborted at other times.
-    let previous_index = ledger.index;
-    let get_attempt = |command: &Command| match command {
-        Command::Save(save) if save.ledger_index == previous_index => Some(save.attempt),
-        _ => None,
-    };
-    ledger.attempt = commands.iter().find_map(get_attempt).unwrap_or(ledger.attempt);
-    let lacks_reservation =
-        |command: &Command| matches!(command, Command::Lease(lease) if ledger.serving.lacks_charged_reservation(lease));
-    let unreserved_flags = Vec::from_iter(commands.iter().map(lacks_reservation));
+    let check = ReplayCheck::new(ledger, index, &commands);
+    // The release's rules aborted at other times.
+    ledger.attempt = commands.iter().find_map(|command| check.get_attempt(command)).unwrap_or(ledger.attempt);
     // Releases up to 0.4.0 served the saved version without a check.
     ledger.accept_saved_version();
     let (mut signatures, mut command_index) = (voter_signatures.iter().peekable(), 0);
@@ -129,30 +123,16 @@ fn replay_entry(
     });
     signatures.for_each(|(_, signature)| voter_chain.add_signature(ledger, signature));
     LedgerConverter(ledger).mark_unchecked_versions();
-    let mut failure = None;
-    for (command_index, (command, result)) in results.into_iter().enumerate() {
-        let Err(refusal) = result else {
-            failure = failure.or(unreserved_flags[command_index].then(|| "a charge has no reservation".to_owned()));
-            continue;
-        };
-        let refusal = match (&command, &refusal) {
-            (
-                _,
-                Refusal::Admission(AdmissionRefusal::ReplayedProposal(_) | AdmissionRefusal::ExpiredProposal { .. }),
-            ) => None,
-            (Command::Admission(AdmissionCommand::Execute { proposal, .. }), _) => {
-                LedgerConverter(ledger).execute_account_proposal(proposal, refusal).err()
-            }
-            (_, Refusal::WrongLeaseNumber { expected_number, received_number }) => {
-                (received_number > expected_number).then_some(refusal)
-            }
-            // An earlier command of the entry can invalidate a save in every release, but the criteria of a divergence differ.
-            (Command::Save(_), _) if get_attempt(&command).is_some() => {
-                (command_index == 0 || ledger.checkpoints.divergence.is_some()).then_some(refusal)
-            }
-            _ => None,
-        };
-        failure = failure.or(refusal.map(|refusal| refusal.to_string()));
-    }
-    failure.map_or(Ok(()), |reason| Err(MigrationError::UnreplayableEntry { index, reason }))
+    check.check_results(ledger, &results)?;
+    results.into_iter().try_for_each(|result| match result {
+        (
+            _,
+            Err(Refusal::Admission(AdmissionRefusal::ReplayedProposal(_) | AdmissionRefusal::ExpiredProposal { .. })),
+        ) => Ok(()),
+        (Command::Admission(AdmissionCommand::Execute { proposal, .. }), Err(refusal)) => {
+            let result = LedgerConverter(ledger).execute_account_proposal(&proposal, refusal);
+            result.map_err(|refusal| MigrationError::UnreplayableEntry { index, reason: refusal.to_string() })
+        }
+        _ => Ok(()),
+    })
 }

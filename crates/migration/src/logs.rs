@@ -8,13 +8,16 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use shapeshift_formats::released_genesis::version1::Genesis;
 use shapeshift_protocol::StoredContents;
-use shapeshift_protocol::encoding::{DecodeError, POSITIONAL_FORMAT, decode_known_fields, encode_versioned};
-use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredRecord};
-use shapeshift_protocol::ledger::Entry;
+use shapeshift_protocol::encoding::{
+    DecodeError, POSITIONAL_FORMAT, decode_known_fields, decode_versioned, encode_versioned,
+};
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger, StoredRecord, VOTE_LOG_NAME};
+use shapeshift_protocol::ledger::{Entry, Ledger};
 use shapeshift_protocol::message::Snapshot;
+use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 
 use crate::tagged::{read_value, take_fields, write_value};
-use crate::{MigrationError, migrate_ledger, version1};
+use crate::{MigrationError, migrate_endorsed_ledger, migrate_ledger, version1};
 
 /// Converts what an earlier release has stored in `contents`, and leaves the rest unchanged.
 pub fn migrate_contents(mut contents: StoredContents) -> Result<StoredContents, MigrationError> {
@@ -23,13 +26,20 @@ pub fn migrate_contents(mut contents: StoredContents) -> Result<StoredContents, 
             *record = transcode_log_record(log_name, record)?;
         }
     }
-    if let Some(stored) = ReleasedLedger::from_contents(&contents)? {
-        // The stored endorsement does not cover the converted state.
-        let ledger = migrate_ledger(&stored.snapshot, &stored.entries)?;
-        let record = StoredRecord::State(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: None }));
-        // A run without entries starts from its genesis, and needs no upgrade.
-        let records = Vec::from_iter((ledger.index > 0).then(|| encode_versioned(&record).into()));
+    if let Some(ledger) = migrate_stored_ledger(&contents)? {
+        // A run without entries starts from its genesis, and needs no upgrade. Its votes name states of the earlier rules.
+        let records = Vec::from_iter((ledger.index > 0).then(|| encode_converted_ledger(&ledger)));
+        if records.is_empty() {
+            contents.logs.remove(VOTE_LOG_NAME);
+        }
         contents.logs.insert(LEDGER_LOG_NAME.to_owned(), records);
+    }
+    // The founders can still restart from the last archived ledger. One that does not decode stays unused in its file.
+    if let Some(record) = contents.logs.get_mut("superseded-ledger.log").and_then(|records| records.last_mut())
+        && let Ok(StoredRecord::State(snapshot)) = decode_versioned(record)
+        && is_outdated(&snapshot)?
+    {
+        *record = encode_converted_ledger(&migrate_endorsed_ledger(&snapshot.bytes, &[])?);
     }
     for record in contents.logs.get_mut("certificate.log").into_iter().flatten() {
         let Ok(mut certificate) = read_value(record) else { continue };
@@ -40,7 +50,30 @@ pub fn migrate_contents(mut contents: StoredContents) -> Result<StoredContents, 
     Ok(contents)
 }
 
-/// A record of a released `ledger.log`, with its endorsement.
+fn is_outdated(snapshot: &Snapshot) -> Result<bool, DecodeError> {
+    Ok(Ledger::read_protocol_version(&snapshot.bytes)? < PROTOCOL_VERSION)
+}
+
+/// Returns the converted ledger of `contents`, if an earlier release has stored it.
+fn migrate_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, MigrationError> {
+    if let Some(stored) = ReleasedLedger::from_contents(contents)? {
+        return migrate_ledger(&stored.snapshot, &stored.entries).map(Some);
+    }
+    match StoredLedger::from_contents(contents)? {
+        Some(stored) if is_outdated(&stored.snapshot)? => {
+            migrate_endorsed_ledger(&stored.snapshot.bytes, &stored.batches).map(Some)
+        }
+        _ => Ok(None),
+    }
+}
+
+/// No stored endorsement covers a converted state.
+fn encode_converted_ledger(ledger: &Ledger) -> Bytes {
+    let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
+    encode_versioned(&StoredRecord::State(Box::new(snapshot))).into()
+}
+
+/// A record of a `ledger.log` of a release up to 0.4.0, with its endorsement.
 #[derive(Deserialize)]
 enum ReleasedRecord {
     Snapshot(Bytes, IgnoredAny),
@@ -54,7 +87,7 @@ pub struct ReleasedLedger {
 }
 
 impl ReleasedLedger {
-    /// Returns `None` unless an earlier release has written the log. Every start replaces it, so none is mixed.
+    /// Returns `None` unless a release up to 0.4.0 has written the log. Every start replaces it, so none is mixed.
     pub fn from_contents(contents: &StoredContents) -> Result<Option<Self>, DecodeError> {
         #[derive(Deserialize)]
         struct SnapshotHeader {

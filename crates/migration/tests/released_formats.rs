@@ -151,7 +151,7 @@ fn transient_statements_keep_their_signatures() {
 /// A node that has stored a snapshot replays no draw, so a difference between the rules would show here.
 #[test]
 fn all_nodes_of_each_release_have_the_same_members_and_await_the_upgrade() {
-    for name in ["v1", "v11", "v33", "v37"].map(|version| format!("{version}/crashed")) {
+    for name in ["v1", "v11", "v33", "v37", "v38"].map(|version| format!("{version}/crashed")) {
         let nodes: Value = serde_json::from_slice(&read_fixture_file(&name, "cluster/nodes.json")).unwrap();
         for ledger in (0..9).map(|node_index| read_fixture_ledger(&name, node_index)) {
             assert!(ledger.awaits_upgrade(), "{name}");
@@ -223,14 +223,17 @@ fn checkpoint_of_a_released_snapshot_is_unchecked_until_a_later_loss_vouches_for
 #[test]
 fn replay_gives_the_saved_step_and_the_balances_of_each_release() {
     let kinds = ["finished", "crashed", "narrow"];
-    let names =
-        ["v1", "v11", "v33", "v37"].into_iter().flat_map(|version| kinds.map(|kind| format!("{version}/{kind}")));
+    let names = ["v1", "v11", "v33", "v37", "v38"]
+        .into_iter()
+        .flat_map(|version| kinds.map(|kind| format!("{version}/{kind}")));
     for name in names {
         let read_json = |path| serde_json::from_slice::<Value>(&read_fixture_file(&name, path)).unwrap();
         let ledgers = (0..3).map(|node_index| read_fixture_ledger(&name, node_index));
         let ledger = ledgers.max_by_key(|ledger| ledger.index).unwrap();
         assert_eq!(read_json("expected/status.json")["saved_step"], ledger.get_saved_step(), "{name}");
-        assert_eq!(ledger.get_served_position(), None, "{name}");
+        // Release 0.5.0 was the first to check versions.
+        let served_step = ledger.get_served_position().map(|position| position.step);
+        assert_eq!(served_step, read_json("expected/status.json")["served_step"].as_u64(), "{name}");
         let usage = read_json("expected/usage.json");
         for member in ["alice", "bob"] {
             let api_key = String::from_utf8(read_fixture_file(&name, &format!("{member}.key"))).unwrap();

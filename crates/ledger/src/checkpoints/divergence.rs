@@ -153,7 +153,7 @@ impl Ledger {
     /// Executes the founders' `resume`. One that cancels a rollback accepts nothing, so a diverged run stays paused.
     pub(crate) fn resume_training(&mut self) {
         // An entry of an earlier release does both.
-        if self.checkpoints.rollback.is_none() || self.awaits_upgrade() {
+        if self.checkpoints.rollback.is_none() || self.has_raft_rules() {
             self.dismiss_divergence();
         }
         self.cancel_rollback(None);

@@ -181,7 +181,7 @@ impl Ledger {
         let has_basis =
             !is_initial || (0..self.get_stage_count()).all(|index| self.get_config().has_compact_state(index));
         // An earlier release may have folded the interior instead.
-        if has_basis && !self.awaits_upgrade() {
+        if has_basis && !self.has_raft_rules() {
             self.checkpoints.basis_epoch =
                 self.checkpoints.basis_epoch.or(self.get_saved_position().map(|it| it.epoch));
         }

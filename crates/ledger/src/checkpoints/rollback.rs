@@ -153,7 +153,7 @@ impl Ledger {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
         }
         self.checkpoints.check_rollback_basis(checkpoint)?;
-        if checkpoint.unattributed_skip_count > 0 && newly_skipped_count == 0 && !self.awaits_upgrade() {
+        if checkpoint.unattributed_skip_count > 0 && newly_skipped_count == 0 && !self.has_raft_rules() {
             return Err(CheckpointRefusal::UnattributedSkip { step, skip_count: checkpoint.unattributed_skip_count });
         }
         let (position, skipped_step_count) =

@@ -120,7 +120,7 @@ impl Ledger {
     /// Runs after each save. A fold keeps the model's function, so its result replaces the previous epoch's version.
     pub(super) fn follow_saved_version(&mut self) {
         let (step, saved) = (self.get_saved_step(), self.copy_saved_version());
-        let (is_replay, checks) = (self.awaits_upgrade(), &mut self.checkpoints.checks);
+        let (is_replay, checks) = (self.has_raft_rules(), &mut self.checkpoints.checks);
         // An entry of an earlier release pins and reserves the saved version.
         if step == 0 || is_replay || checks.passed.as_ref().is_some_and(|passed| passed.position.step == step) {
             self.accept_saved_version();

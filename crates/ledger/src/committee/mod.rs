@@ -23,7 +23,7 @@ fn list_keys(committee: &Committee) -> impl Iterator<Item = PublicKey> + Clone +
 impl Ledger {
     /// While a run forms, its later stages may lack a quorum, so stage 0 orders the ledger alone.
     fn count_validator_stages(&self) -> usize {
-        if self.next_epoch == 0 || self.awaits_upgrade() {
+        if self.next_epoch == 0 || self.has_raft_rules() {
             1
         } else {
             self.get_stage_count().min(VALIDATOR_STAGE_COUNT)
@@ -35,7 +35,7 @@ impl Ledger {
         let replicas = self.get_quorum_replicas(stage_index).filter(|member_id| self.admission.is_active(*member_id));
         // The replay of an earlier release's entries follows that release's voters.
         let (replica_count, released_count) =
-            if self.awaits_upgrade() { (0, usize::MAX) } else { (MAX_VALIDATOR_COUNT / VALIDATOR_STAGE_COUNT, 0) };
+            if self.has_raft_rules() { (0, usize::MAX) } else { (MAX_VALIDATOR_COUNT / VALIDATOR_STAGE_COUNT, 0) };
         let released = list_keys(self.ratifications.get_committee()).filter_map(|key| self.find_member_id(&key));
         replicas.take(replica_count).chain(released.take(released_count))
     }
@@ -116,7 +116,7 @@ impl Ledger {
     /// The silent validators and `f` faulty ones must not be a quorum, which holds exactly if a quorum has answered.
     pub fn rules_out_later_entries(&self, has_answered: impl Fn(MemberId) -> bool) -> bool {
         // Releases up to 0.4.0 confirmed an entry on a quorum that intersects every such set of answers.
-        if self.awaits_upgrade() {
+        if self.has_raft_rules() {
             let has_majority = |stage_index| {
                 let replicas = self.get_quorum_replicas(stage_index).filter(|id| self.admission.is_active(*id));
                 2 * replicas.clone().filter(|id| has_answered(*id)).count()

@@ -100,6 +100,11 @@ impl Endorsement {
 }
 
 impl EntryBatch {
+    /// Whether a stored batch follows `ledger`. The logs of the ledger and of the votes may come from different backups.
+    pub fn continues_ledger(&self, ledger: &Ledger) -> bool {
+        self.check_history(ledger).is_ok()
+    }
+
     /// Checks that the entries lead from `ledger` to the state that the endorsement names.
     pub(super) fn check_history(&self, ledger: &Ledger) -> Result<(), EndorsementError> {
         let (mut index, mut history_digest) = (ledger.index, ledger.history_digest);
@@ -127,13 +132,16 @@ impl LockedEntry {
     /// Returns the ledger after the entry, if a quorum of the committee of `ledger` has prevoted that result.
     pub(crate) fn apply_entry(&self, environment: &Environment, ledger: &Ledger) -> Option<Ledger> {
         let (header, committee) = (&self.block.header, ledger.get_committee());
-        let entry =
-            self.decode_entry().filter(|entry| entry.follows_index(ledger.index) && !ledger.awaits_upgrade())?;
+        let entry = self.decode_entry().filter(|entry| entry.follows_index(ledger.index))?;
         header
             .verify_prevotes(&self.prevotes, compute_chain_id(ledger), &committee, &environment.consensus_signer)
             .ok()?;
         let mut next = ledger.clone();
         next.apply_entry(entry.index, &entry.bytes).ok()?;
+        // The header names the state that the earlier release's rules have computed, so only the entry can be checked.
+        if ledger.awaits_upgrade() {
+            return self.block.check_integrity().is_ok().then_some(next);
+        }
         let state_digest =
             hash_endorsed_state(LedgerStateId::from_ledger(&next), next.compute_state_digest(), &committee);
         (header.state_digest == state_digest).then_some(next)

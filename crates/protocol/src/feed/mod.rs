@@ -18,7 +18,8 @@ use self::endorsement::EndorsementError;
 pub(crate) use self::endorsement::create_chain_tip;
 pub use self::endorsement::{compute_chain_id, hash_endorsed_state};
 pub use self::stored::{
-    LEDGER_LOG_NAME, StoredRecord, VOTE_LOG_NAME, read_saved_versions, read_stored_index, read_stored_ledger,
+    LEDGER_LOG_NAME, StoredLedger, StoredRecord, VOTE_LOG_NAME, read_saved_versions, read_stored_index,
+    read_stored_ledger,
 };
 pub(crate) use self::stored::{read_endorsed_ledger, read_last_copy, store_copy};
 pub(crate) use self::transfer::{SnapshotDownloads, SnapshotUploads, create_offer};

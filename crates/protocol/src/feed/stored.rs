@@ -25,14 +25,15 @@ pub enum StoredRecord {
 }
 
 /// The last snapshot of a ledger log, and the batches that continue it.
-struct StoredLedger {
-    snapshot: Snapshot,
-    batches: Vec<EntryBatch>,
+pub struct StoredLedger {
+    pub snapshot: Snapshot,
+    pub batches: Vec<EntryBatch>,
     index: u64,
 }
 
 impl StoredLedger {
-    fn from_contents(contents: &StoredContents) -> Result<Option<Self>, DecodeError> {
+    /// Returns `None` if the log has no snapshot.
+    pub fn from_contents(contents: &StoredContents) -> Result<Option<Self>, DecodeError> {
         #[derive(Deserialize)]
         struct SnapshotHeader {
             index: u64,
@@ -90,8 +91,7 @@ fn replay_ledger(
     let (mut ledger, mut endorsement) = (Ledger::from_bytes(&snapshot.bytes)?, snapshot.endorsement);
     visit_state(&ledger);
     for batch in batches {
-        // The two logs may come from different backups.
-        if batch.check_history(&ledger).is_err() {
+        if !batch.continues_ledger(&ledger) {
             break;
         }
         for entry in batch.entries {

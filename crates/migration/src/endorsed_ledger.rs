@@ -1,0 +1,29 @@
+//! Converts a ledger of release 0.5.0, whose logs have the present record types.
+
+use shapeshift_protocol::encoding::decode_versioned;
+use shapeshift_protocol::ledger::{Ledger, LedgerConverter};
+use shapeshift_protocol::message::EntryBatch;
+
+use crate::MigrationError;
+use crate::replay_check::ReplayCheck;
+
+/// Returns the ledger after a `snapshot` of an earlier protocol version and the `batches` that continue it.
+///
+/// A refusal that a later release has added does not apply while a ledger awaits its upgrade. So the release has refused
+/// each proposal that the replay refuses.
+pub fn migrate_endorsed_ledger(snapshot: &[u8], batches: &[EntryBatch]) -> Result<Ledger, MigrationError> {
+    let mut ledger = decode_versioned::<Ledger>(snapshot)?.validate_snapshot()?;
+    LedgerConverter(&mut ledger).require_upgrade();
+    for batch in batches {
+        if !batch.continues_ledger(&ledger) {
+            break;
+        }
+        for entry in &batch.entries {
+            let commands = ledger.decode_entry(&entry.bytes)?;
+            let check = ReplayCheck::new(&ledger, entry.index, &commands);
+            let results = ledger.apply_commands(entry.index, &entry.bytes, commands);
+            check.check_results(&ledger, &results)?;
+        }
+    }
+    Ok(ledger)
+}
