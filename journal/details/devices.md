@@ -4,15 +4,14 @@ The exact rules and measurements behind the [devices](../../docs/reference/devic
 
 | `--device` | Effect |
 | --- | --- |
-| `auto` (default) | The first Vulkan device that passes its self-test, among discrete GPUs and integrated ones with matrix units. A stage of at most 4,194,304 weights stays on the CPU and loads no driver. |
+| `auto` (default) | The first device that passes its self-test, among discrete GPUs and then integrated ones with matrix units, with CUDA before Vulkan. A stage of at most 4,194,304 weights stays on the CPU and loads no driver. |
 | `gpu`, `gpu:INDEX`, an ID | That device, for a stage of any size; `gpu` is `gpu:0`. It may be a software driver. The command fails if the device is missing or its passes are wrong. |
 | `cpu` | Loads no driver. |
 
 A node stores the device's ID, which is its API and UUID.
 
 `devices` lists an NVIDIA GPU from Ampere on a second time, for CUDA, if it can load a CUDA 12 or newer driver, cuBLAS and NVRTC: from the
-CUDA toolkit, or through `LD_LIBRARY_PATH` from PyTorch's `nvidia/*/lib`. CUDA has only been compiled, never run, so it
-needs an explicit `--device`. If it cannot be reopened after a failure, the node uses Vulkan on the same GPU.
+CUDA toolkit, or through `LD_LIBRARY_PATH` from PyTorch's `nvidia/*/lib`. If it cannot be reopened after a failure, the node uses Vulkan on the same GPU.
 
 ## GPUs
 
@@ -77,7 +76,7 @@ SHAPESHIFT_TEST_GPU=0 cargo test -p shapeshift-backend-gpu
 cargo test --test cluster devices
 ```
 
-Without a GPU, the tests run every kernel through Vulkan and only compile it for CUDA. The driver's bf16 instructions
+Without a GPU, the tests run every kernel through Vulkan and only compile it for CUDA. The driver's bf16 products
 and cuBLAS run only on hardware.
 
 ## CPUs

@@ -38,9 +38,7 @@ void initialize_tiles() {
 #define get_component_row(index) (uint(positions[index]) / TILE_SIZE)
 
 RoundedTile round_tile(SumTile tile) {
-#if defined(F16)
-    UNROLL(index, COMPONENT_COUNT) tile[index] = expose_overflow(tile[index]);
-#endif
+    UNROLL(index, COMPONENT_COUNT) tile[index] = round_element(tile[index]);
     return RoundedTile(tile);
 }
 

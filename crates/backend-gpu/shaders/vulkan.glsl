@@ -29,23 +29,34 @@ layout(buffer_reference, buffer_reference_align = 4) buffer Words { uint values[
 layout(buffer_reference, buffer_reference_align = 2) buffer HalfWords { uint16_t values[]; };
 layout(buffer_reference, buffer_reference_align = 16) buffer Vectors { uvec4 values[]; };
 
+#if !defined(F32)
+// Returns the nearest value of the element type, which converts exactly in every rounding mode. A driver may round toward
+// zero, which would shrink every operand, and turn an overflow of f16 into 65,504.
+float round_element(float value) {
+#if defined(BF16)
+    const uint DROPPED_BIT_COUNT = 16, OVERFLOW_BITS = 0x7f800000u;
+#else
+    const uint DROPPED_BIT_COUNT = 13, OVERFLOW_BITS = 0x47800000u;
+#endif
+    const uint DROPPED_MASK = (1u << DROPPED_BIT_COUNT) - 1, INFINITY_BITS = 0x7f800000u, NAN_BITS = 0x7fc00000u;
+    uint bits = floatBitsToUint(value), magnitude = bits & 0x7fffffffu;
+    uint rounded = (magnitude + DROPPED_MASK / 2 + (magnitude >> DROPPED_BIT_COUNT & 1)) & ~DROPPED_MASK;
+    rounded = magnitude > INFINITY_BITS ? NAN_BITS : rounded >= OVERFLOW_BITS ? INFINITY_BITS : rounded;
+    return uintBitsToFloat(bits & 0x80000000u | rounded);
+}
+#endif
+
 #if defined(BF16)
 uint encode_pair(vec2 pair) {
-    return pack32(bfloat16BitsToUintEXT(bf16vec2(pair)));
+    return floatBitsToUint(round_element(pair.x)) >> 16 | floatBitsToUint(round_element(pair.y));
 }
 
 vec2 decode_pair(uint bits) {
     return uintBitsToFloat(uvec2(bits << 16, bits & 0xffff0000));
 }
 #elif defined(F16)
-// A driver may round toward zero, which turns an overflow into 65,504. Infinity converts exactly in every rounding mode.
-float expose_overflow(float value) {
-    uint bits = floatBitsToUint(value);
-    return abs(value) >= 65520.0 ? uintBitsToFloat((bits & 0x80000000u) | 0x7f800000u) : value;
-}
-
 uint encode_pair(vec2 pair) {
-    return packHalf2x16(vec2(expose_overflow(pair.x), expose_overflow(pair.y)));
+    return packHalf2x16(vec2(round_element(pair.x), round_element(pair.y)));
 }
 
 #define decode_pair unpackHalf2x16

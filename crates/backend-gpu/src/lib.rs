@@ -43,7 +43,7 @@ pub use memory_estimate::DeviceWorkload;
 pub use placement::GpuDevice;
 pub use profile::GpuProfile;
 pub use recovery::DeviceStatus;
-pub use selection::{AvailableGpu, DeviceSelection, find_adapter};
+pub use selection::{AvailableGpu, DeviceSelection, find_adapter, rank_auto_candidates};
 pub use self_test::{compute_relative_error, generate_values};
 pub use speed::{BlockSpeed, create_benchmark_stage};
 pub use tensor::ElementType;

@@ -1,10 +1,13 @@
 //! The value of `--device`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::session::Session;
 use crate::{Adapter, DeviceApi, DeviceError, DeviceKind, DeviceProperties, list_adapters};
 
 const MAX_AUTO_CPU_PARAMETER_COUNT: usize = 4 << 20;
@@ -30,9 +33,7 @@ impl DeviceSelection {
     /// Returns the adapters that the selection permits, in the order of preference.
     pub fn list_candidates(self) -> Result<Vec<Adapter>, DeviceError> {
         match self {
-            Self::Auto => {
-                Ok(list_adapters().into_iter().filter(|adapter| adapter.properties.is_auto_candidate()).collect())
-            }
+            Self::Auto => Ok(rank_auto_candidates(list_adapters(), |adapter| &adapter.properties)),
             Self::Cpu => Ok(Vec::new()),
             Self::Gpu(index) => Ok(vec![find_adapter(index)?]),
             Self::Identified(api, uuid) => {
@@ -53,14 +54,14 @@ impl DeviceSelection {
         self != Self::Cpu && !(self.is_auto() && parameter_count <= MAX_AUTO_CPU_PARAMETER_COUNT)
     }
 
-    /// Returns the GPU on which a stage of `parameter_count` weights would run, without its self-test.
+    /// Returns the GPU on which a stage of `parameter_count` weights would run.
     pub fn find_gpu(self, parameter_count: usize) -> Option<AvailableGpu> {
         let candidates = self.permits_gpu(parameter_count).then(|| self.list_candidates())?;
         AvailableGpu::find_first(candidates.ok()?)
     }
 }
 
-/// A GPU whose driver can be opened.
+/// A GPU that passes its self-test.
 pub struct AvailableGpu {
     pub properties: DeviceProperties,
     /// What this process can allocate beside other programs, or all memory if the driver reports no budget.
@@ -69,22 +70,38 @@ pub struct AvailableGpu {
 
 impl AvailableGpu {
     pub(crate) fn find_first(adapters: Vec<Adapter>) -> Option<Self> {
-        adapters.into_iter().find_map(|Adapter { properties, open_driver }| {
+        adapters.into_iter().filter(passes_self_test).find_map(|Adapter { properties, open_driver }| {
             let free_bytes = open_driver().ok()?.query_free_bytes().unwrap_or(properties.memory_bytes);
             Some(Self { properties, free_bytes })
         })
     }
 }
 
+/// A self-test takes seconds, and the checks before a join ask once for each stage, so a process tests an adapter once.
+fn passes_self_test(adapter: &Adapter) -> bool {
+    static RESULTS: Mutex<BTreeMap<(String, String), bool>> = Mutex::new(BTreeMap::new());
+    let DeviceProperties { name, api, .. } = &adapter.properties;
+    *RESULTS.lock().entry((name.clone(), adapter.properties.get_id().to_string())).or_insert_with(|| {
+        Session::open(adapter).inspect_err(|error| tracing::warn!(name, %api, %error, "cannot use a GPU")).is_ok()
+    })
+}
+
+/// Returns the `devices` that `--device auto` may use, in the order of preference. CUDA reaches faster matrix instructions
+/// than Vulkan does on the same GPU (`journal/gpu-backend.md`).
+pub fn rank_auto_candidates<T>(
+    devices: impl IntoIterator<Item = T>,
+    get_properties: impl Fn(&T) -> &DeviceProperties,
+) -> Vec<T> {
+    let mut candidates =
+        Vec::from_iter(devices.into_iter().filter(|device| get_properties(device).is_auto_candidate()));
+    candidates.sort_by_key(|device| (get_properties(device).kind, get_properties(device).api != DeviceApi::Cuda));
+    candidates
+}
+
 impl DeviceProperties {
     /// Returns whether `--device auto` may use the device. Others may well be slower than the CPU.
-    ///
-    /// CUDA reaches the faster matrix instructions of data-center GPUs. It needs an explicit `--device` until it has
-    /// been run on hardware (`journal/gpu-backend.md`).
     pub fn is_auto_candidate(&self) -> bool {
-        let is_fast =
-            self.kind == DeviceKind::Discrete || self.kind == DeviceKind::Integrated && self.matrix_units.is_some();
-        is_fast && self.api == DeviceApi::Vulkan
+        self.kind == DeviceKind::Discrete || self.kind == DeviceKind::Integrated && self.matrix_units.is_some()
     }
 
     pub fn get_id(&self) -> DeviceSelection {

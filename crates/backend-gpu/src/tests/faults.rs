@@ -49,7 +49,7 @@ fn open_intercepted_device(interceptor: Arc<Interceptor>) -> Result<GpuDevice, D
     GpuDevice::open(intercept_adapter(interceptor))
 }
 
-fn intercept_adapter(interceptor: Arc<Interceptor>) -> Adapter {
+pub(super) fn intercept_adapter(interceptor: Arc<Interceptor>) -> Adapter {
     let Adapter { properties, open_driver } = get_test_adapter();
     let open_driver = Arc::new(move || Ok(Box::new(InterceptedDriver(open_driver()?, interceptor.clone())) as _));
     Adapter { properties, open_driver }

@@ -8,6 +8,7 @@ mod idle_driver;
 mod memory;
 mod products;
 mod restoration;
+mod rounding;
 mod selection;
 mod training;
 

@@ -5,7 +5,7 @@ use std::io::Write;
 use serde::Serialize;
 use shapeshift_backend_gpu::{
     Adapter, DeviceError, DeviceKind, DeviceProperties, DeviceSelection, GpuDevice, create_benchmark_stage,
-    list_adapters,
+    list_adapters, rank_auto_candidates,
 };
 
 /// The block that is timed is the 8B model's, with its sizes divided by these numbers.
@@ -77,9 +77,9 @@ fn format_report(DeviceReport { device, id, properties, self_test, teraflops, er
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut reports = Vec::from_iter(list_adapters().into_iter().enumerate().map(examine_adapter));
-    let mut usable_reports = reports.iter_mut().filter(|report| !matches!(report.self_test, SelfTestResult::Failed));
+    let usable_reports = reports.iter_mut().filter(|report| !matches!(report.self_test, SelfTestResult::Failed));
     let mut auto_choice = DeviceSelection::Cpu;
-    if let Some(report) = usable_reports.find(|report| report.properties.is_auto_candidate()) {
+    if let Some(report) = rank_auto_candidates(usable_reports, |report| &report.properties).into_iter().next() {
         (report.is_auto_choice, auto_choice) = (true, report.device);
     }
     let mut output = std::io::stdout().lock();
