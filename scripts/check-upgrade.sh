@@ -5,7 +5,7 @@
 #
 # Without an argument it builds that release from the repository's history, which takes too long for CI.
 set -euo pipefail
-previous_commit=a330217
+previous_commit=fbcd8e9a
 previous_binary=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
 

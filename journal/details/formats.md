@@ -15,8 +15,8 @@ every node that still runs the earlier release, so an upgrade cannot roll throug
 | `ledger entry N of an earlier release cannot be replayed`: the present rules would drop a save, a charge or a proposal | No file was changed. Restart that node once with the earlier release, in the paused run; then upgrade again |
 
 Each node converts its own ledger snapshot, and replays the later entries under the present rules. The upgrade is a
-[signed restart](consensus.md#signed-restarts) from the newest result, which all nodes adopt. They then delete their `consensus`
-directories.
+[signed restart](consensus.md#signed-restarts) from the newest result, which all nodes adopt. That includes an entry on which the validators of 0.5.0 are
+locked. Nodes of earlier releases then delete their `consensus` directories.
 
 ## Formats
 
@@ -53,7 +53,7 @@ The first change after a release increments `PROTOCOL_VERSION`. No rule depends 
 | A message | Change it freely |
 | A field of the ledger, a command or a stored record | Add it with `#[serde(default, skip_serializing_if = "is_default")]`. If the default is wrong for a stored ledger, set it in `migrate_ledger`, through a method of `LedgerConverter` |
 | What a command does | Change it. Stored entries are replayed under the new rule, so they must still lead to the same saved version, balances and members |
-| A stricter check of a command, such as a new signature | Check it before the commit, where stored entries never pass. If the ledger must check it, return a new `Refusal`, and add an arm for it to `replay_entry` that applies the command through `LedgerConverter`, as `execute_account_proposal` does |
+| A stricter check of a command, such as a new signature | Check it before the commit, where stored entries never pass. If the ledger must check it, skip the check while `Ledger::awaits_upgrade` |
 | Removing a command or a field | Have `migration` remove it from the tagged record, as `entry.rs` and `replace_removed_fields` do |
 | A collection of the ledger that grows with the run | Wrap it in `Segmented` (`ledger/src/segments.rs`) |
 | A run setting | List the value that gives the earlier behavior in `formats/src/released_genesis/settings.rs`. A genesis without the setting gets that value, not the default |

@@ -1,6 +1,5 @@
 //! Upgrades a run that a real build of the previous release was training when all of its nodes were stopped.
 
-use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -8,7 +7,7 @@ use serde_json::Value;
 use shapeshift_node::{NodeDirectory, StoppedNode};
 use shapeshift_protocol::protocol_version::PROTOCOL_VERSION;
 
-use crate::harness::{NodeEntry, Process, Workspace, allocate_address, is_running, send_signal, wait_for, wait_until};
+use crate::harness::{Process, Workspace, allocate_address, is_running, send_signal, wait_for, wait_until};
 use crate::released_data::{assert_same_accounts, request_completion};
 
 fn build_previous_command(workspace: &Workspace, arguments: &str) -> Command {
@@ -86,9 +85,6 @@ fn upgrade_training_cluster(signal: Signal) {
     processes.push(workspace.spawn_process(&late_node.command[1..].join(" ")));
     nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
 
-    let has_raft_log = |node: &NodeEntry| Path::new(&node.data_dir).join("consensus").exists();
-    wait_until("the deletion of the Raft logs", || !nodes.iter().any(has_raft_log));
-
     let query = |command| workspace.query_json(command, "cluster").unwrap();
     assert_same_accounts(&query("usage"), &usage);
     let new_statement = query("statement --period 1");
@@ -113,13 +109,13 @@ fn upgrade_training_cluster(signal: Signal) {
 }
 
 #[test]
-#[ignore = "needs a build of release 0.4.0; scripts/check-upgrade.sh runs it"]
+#[ignore = "needs a build of release 0.5.0; scripts/check-upgrade.sh runs it"]
 fn killed_cluster_of_the_previous_release_continues_on_one_ledger() {
     upgrade_training_cluster(Signal::KILL);
 }
 
 #[test]
-#[ignore = "needs a build of release 0.4.0; scripts/check-upgrade.sh runs it"]
+#[ignore = "needs a build of release 0.5.0; scripts/check-upgrade.sh runs it"]
 fn terminated_cluster_of_the_previous_release_continues_on_one_ledger() {
     upgrade_training_cluster(Signal::TERM);
 }

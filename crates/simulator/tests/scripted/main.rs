@@ -53,6 +53,7 @@ mod striping;
 mod surge;
 mod undos;
 mod unknown_formats;
+mod upgrades;
 mod validators;
 mod verdicts;
 mod vote_aggregation;

@@ -19,12 +19,12 @@ use super::recovery::{create_paused_cluster, holds_saved_version, recover_accept
 
 const EXTENDED_STEP_COUNT: u64 = 20_000;
 
-fn is_extended(cluster: &TestCluster, index: usize) -> bool {
+pub fn is_extended(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_status(index).total_steps == EXTENDED_STEP_COUNT
 }
 
 /// Commits an extension on `committers` alone, and stops them. The other validators have only precommitted it.
-fn commit_on_stopped_validators(cluster: &mut TestCluster, committers: &[usize]) {
+pub fn commit_on_stopped_validators(cluster: &mut TestCluster, committers: &[usize]) {
     let (informed, mut entry_digests) = (committers.to_vec(), BTreeSet::new());
     cluster.interceptor = Box::new(move |_, recipient, message| match message {
         Message::Consensus(bft::Message::Proposal(proposal)) if !proposal.block.commands.is_empty() => {
