@@ -10,6 +10,7 @@ the code of its time; [docs/](../docs) describes the present.
 ## Benchmarks
 
 - [Benchmark runs, goals and misses](benchmark-runs.md)
+- [Where the time goes on 640 nodes](time-profile-640-nodes.md)
 - [Runs on separate machines](separate-machines.md)
 - [Power losses under Tendermint](power-losses.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
@@ -79,7 +80,8 @@ the code of its time; [docs/](../docs) describes the present.
 - [Continuing after the loss of a region](lost-regions.md)
 - [Naming the bottleneck](bottleneck.md)
 - [Commands carry evidence](command-evidence.md)
-- [One protocol version](one-protocol-version.md), and [the order of its steps](pending-rule-changes.md)
+- [One protocol version](one-protocol-version.md)
+- [The upgrade from 0.5.0](upgrade-from-endorsed-ledgers.md), and [the order of its steps](pending-rule-changes.md)
 - [Election timing](consensus-elections.md)
 - [Tendermint, or signatures on top of Raft](bft-engine.md)
 - [The switch to Tendermint: storage, catch-up, restarts and upgrades](tendermint-switch.md)
