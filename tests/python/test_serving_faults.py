@@ -217,6 +217,8 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
             injector.propose_action("account", member, "--api-key-file", directory / member, "--deposit", 10**9, *quota)
             api_keys[member] = (directory / member).read_text().strip()
         injector.restart_nodes([second_gateway])
+        # The crash can interrupt the check of FIRST_STEP. Until its failover ends, the previous step answers.
+        cluster.wait_until(f"served_step={FIRST_STEP}", lambda: injector.fetch_status()["served_step"] == FIRST_STEP)
 
         history.gateway_urls = {
             injector.nodes[0][0]["identity"]: cluster.url,
