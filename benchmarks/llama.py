@@ -107,13 +107,13 @@ def compute_logits(
     shifted_config, unshifted_config = config, config | {"key_shift": False, "token_shift_count": 0}
     for stage_index, weights in enumerate(stages):
         config = shifted_config if stage_index >= config.get("first_shifted_stage", 0) else unshifted_config
-        if "entry" in weights and config["boundary_kind"] != "skip":
+        has_skip_path = "entry" in weights and (config["boundary_kind"] == "skip" or "embedding" in weights)
+        if "entry" in weights and not has_skip_path:
             residual = residual @ weights["entry"]
         if "token_entry" in weights:
             features = torch.tensor(token_features).double().view(*residual.shape[:2], -1)
             residual = residual + features @ weights["token_entry"]
         block_indices = sorted({int(name.split(".")[1]) for name in weights if name.startswith("blocks.")})
-        has_skip_path = "entry" in weights and config["boundary_kind"] == "skip"
         if has_skip_path and "embedding" not in weights:
             distances = range(1, config.get("token_shift_count", 0) + 1)
             earlier_rows = [0.25 * shift_rows(residual[:, None], distance, mask)[:, 0] for distance in distances]

@@ -1,7 +1,9 @@
 """Compares the hand-written passes with an independent f64 PyTorch implementation on exported stages."""
 
 import json
+import random
 import subprocess
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -83,6 +85,36 @@ SHAPES: dict[str, dict[str, Any]] = {
     "stages_without_blocks": {"stage_count": 5, "block_count": 2, "width": 8, "head_count": 2, "sequence_length": 4},
     "single_stage": {"stage_count": 1, "width": 96, "head_count": 1, "ffn_width": 1100, "sequence_length": 70},
 }
+
+
+def draw_shape(seed: int) -> dict[str, Any]:
+    """Returns a random valid combination of the model's options. `seed` cycles through the boundaries and the masks."""
+    generator = random.Random(seed)
+    stage_count, boundary_kind = generator.randint(2, 4), [None, "skip", "token_features", "trained"][seed % 4]
+    shape: dict[str, Any] = {
+        "stage_count": stage_count,
+        "block_count": generator.randint(1, 2 * stage_count),
+        "width": 64,
+        "ffn_width": generator.choice([40, 96]),
+        "key_value_head_count": generator.choice([1, 2, 4]),
+        "head_width": generator.choice([12, 16]),
+        "sequence_length": generator.choice([16, 37]),
+        "vocabulary_size": generator.choice([7, 29]),
+        "first_shifted_stage": generator.randrange(stage_count),
+    }
+    shape |= {name: generator.random() < 0.5 for name in ["qk_norm", "qkv_bias", "qk_gain", "key_shift"]}
+    if boundary_kind:
+        shape |= {"boundary_width": 21, "boundary_kind": boundary_kind}
+    if boundary_kind == "skip":
+        shape["token_shift_count"] = generator.randrange(3)
+    if boundary_kind != "trained" and shape["block_count"] >= stage_count and generator.random() < 0.5:
+        shape["embedding_width"] = 30
+    if seed % 3:
+        shape["document_separator"] = generator.randrange(2)
+    return shape
+
+
+RANDOM_SHAPES = {f"random_{seed}": draw_shape(seed) for seed in range(36)}
 # The largest error relative to a tensor's norm. A bf16 operand has 8 significant bits.
 TOLERANCES = {"f32": 1e-5, "bf16": 2e-2}
 
@@ -91,11 +123,10 @@ def compute_relative_error(actual: list[float], expected: Tensor) -> float:
     return float(torch.dist(torch.tensor(actual, dtype=torch.float64), expected.flatten()) / expected.norm())
 
 
-@pytest.mark.parametrize("precision", TOLERANCES)
-@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize(("shape", "precision"), [*product(SHAPES, TOLERANCES), *product(RANDOM_SHAPES, ["f32"])])
 def test_logits_and_gradients_match_pytorch(shape: str, precision: str, tmp_path: Path) -> None:
     torch.set_num_threads(1)
-    config: dict[str, Any] = BASE_CONFIG | SHAPES[shape] | {"training_precision": precision}
+    config: dict[str, Any] = BASE_CONFIG | (SHAPES | RANDOM_SHAPES)[shape] | {"training_precision": precision}
     command = ["cargo", "run", "--quiet", "--package", "shapeshift-model", "--example", "export_passes", "--"]
     subprocess.run([*command, json.dumps(config), str(tmp_path)], cwd=REPOSITORY_ROOT, check=True)
     results = json.loads((tmp_path / "results.json").read_text())

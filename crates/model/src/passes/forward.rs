@@ -107,6 +107,8 @@ impl Projector<'_> {
         let weights = self.weights;
         let BoundaryRows { channels, tokens } = weights.gather_inputs(&[input], self.row_count, self.allocate_buffer);
         let documents = weights.get_config().list_documents(&tokens, self.row_count);
+        let entry_input = (matches!(input, StageInput::Activations(_)) && weights.has_entry())
+            .then(|| self.copy_to_basis(Side::Incoming, Direction::ToInterior, &channels));
         let mut residual =
             self.create_residual(channels, &tokens, |_, rows| shift_document_rows(rows, &documents, false));
         let attend = |projections: &mut [Buffer; 3]| self.compute_attention(projections, &documents);
@@ -121,12 +123,6 @@ impl Projector<'_> {
                 );
             }
         }
-        let entry_input = match input {
-            StageInput::Activations(values) if weights.has_entry() => {
-                Some(self.copy_to_basis(Side::Incoming, Direction::ToInterior, values))
-            }
-            _ => None,
-        };
         let (stage_index, row_count) = (weights.get_stage_index(), self.row_count);
         (residual, Tape { stage_index, row_count, tokens, entry_input, blocks, fused_blocks, exit_input: None })
     }
