@@ -108,6 +108,19 @@ fn learn_dominant_directions_and_keep_them_in_a_fold() {
 }
 
 #[test]
+fn finer_step_never_gives_a_larger_error() {
+    let (state, _) = create_embedding_stage();
+    let gradient = create_gradient(&state, 1);
+    let errors = [2.0, 1.0, 0.5, 0.2, 0.1, 0.05, 0.02, 0.01].map(|whitening_step| {
+        let config = CodecConfig { whitening_step, ..create_codec_config() };
+        let codec = ReductionCodec::new(state.get_weights().get_config(), 0, &config);
+        let (bytes, _) = codec.encode(&state, &gradient, &Residual::default(), 0..codec.get_block_count());
+        compute_relative_error(&decode_gradient(&state, &bytes).0, gradient.as_slice())
+    });
+    assert!(errors.is_sorted_by(|coarser, finer| coarser >= finer), "{errors:?}");
+}
+
+#[test]
 fn encode_shards_together_as_separately() {
     let (state, codec) = create_stage(&ModelConfig { width: WIDTH, ffn_width: 300, ..create_config() }, 1);
     let state = start_update(&state).finish(&reduce_gradients(&state, &codec, 1, 50)).unwrap();

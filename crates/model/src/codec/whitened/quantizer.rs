@@ -21,6 +21,8 @@ const MAX_STEP: f32 = 1e9;
 /// [`MIN_CLAMPED_RMS`] times the remainder's RMS; the excess stays in the error.
 const MAX_PACKED_CODE: f32 = 7.0;
 const MIN_CLAMPED_RMS: f32 = 3.0;
+/// The largest remainder code otherwise. The step then grows until that covers the remainder's largest value.
+const MAX_BYTE_CODE: f32 = 127.0;
 
 /// The quantized units of one shard.
 #[derive(Default)]
@@ -63,7 +65,8 @@ impl Codes {
         let values = coefficients.chunks_exact(direction_count).zip(remainders.chunks_exact_mut(width));
         let codes = (self.coefficients[coefficient_range].chunks_exact_mut(direction_count))
             .zip(self.remainders[remainder_range].chunks_exact_mut(width));
-        let max_code = if relative_step * MAX_PACKED_CODE >= MIN_CLAMPED_RMS { MAX_PACKED_CODE } else { 127.0 };
+        let is_packed = relative_step * MAX_PACKED_CODE >= MIN_CLAMPED_RMS;
+        let max_code = if is_packed { MAX_PACKED_CODE } else { MAX_BYTE_CODE };
         let min_step_ratio = (MIN_STEP_TO_UNIT_RMS / (width as f32).sqrt()).max(1.0 / MAX_COEFFICIENT_STEP_COUNT);
         run_vectorized(
             #[inline(always)]
@@ -72,7 +75,12 @@ impl Codes {
                     let [coefficient_norm, remainder_norm] =
                         [coefficients, remainder].map(|values| compute_dot_product(values, values).sqrt());
                     let min_step = coefficient_norm * min_step_ratio;
-                    let step = (relative_step * remainder_norm / (width as f32).sqrt()).max(min_step);
+                    let mut step = (relative_step * remainder_norm / (width as f32).sqrt()).max(min_step);
+                    if !is_packed && remainder_norm > MAX_BYTE_CODE * step {
+                        // The bits of non-negative floats have their order, and integers vectorize.
+                        let max_bits = remainder.iter().fold(0, |bits, value| value.abs().to_bits().max(bits));
+                        step = step.max(f32::from_bits(max_bits) / MAX_BYTE_CODE);
+                    }
                     let is_finite = (coefficient_norm + remainder_norm).is_finite();
                     let step = Bf16::from_f32(if is_finite { step } else { f32::INFINITY });
                     self.steps.push(step);
