@@ -21,7 +21,7 @@ and the last stage then need a block.
 | `first_shifted_stage` | Earlier stages have neither shift. Set it above the last unguarded stage ([audit](audit.md#results)) |
 | `qk_norm` | RMSNorm on each head's queries and keys |
 | `qkv_bias`, `qk_gain` | Frozen biases of queries, keys and values, and an RMSNorm with frozen gains on query and key heads before RoPE. An import of Qwen2 or Qwen3 sets them |
-| `document_separator = ID` | In training and validation, this token starts a document, which attention and the shifts do not leave. A request is always one document. Every stage learns the token's positions, at a bit a token. `"auto"` takes a token that occurs only between documents from the tokenizer, and the genesis stores its ID. Many chat templates put the end-of-text token after each message, so a dataset of such conversations gets a warning |
+| `document_separator = ID` | In training and scoring (validation, checks and `probe`), this token starts a document, which attention and the shifts do not leave. A prompt and its answer are always one document. Every stage learns the token's positions, at a bit a token. `"auto"` takes a token that occurs only between documents from the tokenizer, and the genesis stores its ID. Many chat templates put the end-of-text token after each message, so a dataset of such conversations gets a warning |
 
 With any of them, small stages lose the [fused CPU kernels](devices.md).
 
@@ -131,6 +131,7 @@ to be small against those:
    of the digest.
 3. A replica splits each unit into coefficients along those directions and a remainder, rounds both with a step of
    `whitening_step` times the remainder's RMS, and entropy-codes them with Zstandard. Shard owners round the sum again.
+   A fine step grows until 127 steps cover the remainder's largest value.
 4. It adds `whitening_feedback` times its rounding errors to its next contribution. This quantization residual belongs to one version.
    It is in no digest or file; a replica that restarts, or adopts a peer's update, loses it.
 

@@ -100,7 +100,8 @@ pub struct Chunk {
     pub capacity: u32,
     /// The nodes of the previous chunk's draft tree that stay in the cache, without the root.
     pub accepted_nodes: Vec<u16>,
-    /// In the first chunk of a further answer on this stream, the length of the prefix that stays in the cache.
+    /// In the first chunk of a further answer or scored document on this stream, the length of the prefix that stays in
+    /// the cache.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub resumed_length: Option<u32>,
     /// The number of consecutive tokens.

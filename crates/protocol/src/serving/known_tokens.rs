@@ -8,6 +8,8 @@ pub(super) struct KnownTokens {
     /// What the gateway's `Targets` message will hold, until it has arrived.
     awaited_list: Option<TokenList>,
     targets: Vec<u32>,
+    /// The number of rows with `OutputKind::Scores` so far. The cache has only those of the present document.
+    scored_count: usize,
     earlier_samples: Vec<u32>,
     /// The sample after each node of the last draft tree.
     tree_samples: Vec<u32>,
@@ -43,8 +45,11 @@ impl KnownTokens {
     }
 
     /// Returns the targets and the earlier samples for `chunk`, the stream's next one, which begins at `start_index`.
-    pub fn advance_to_chunk(&mut self, chunk: &Chunk, start_index: usize) -> (Vec<u32>, Vec<u32>) {
-        if chunk.resumed_length.is_some() {
+    pub fn advance_to_chunk(&mut self, chunk: &Chunk, mut start_index: usize) -> (Vec<u32>, Vec<u32>) {
+        if chunk.output == OutputKind::Scores {
+            start_index = self.scored_count;
+            self.scored_count += chunk.get_row_count();
+        } else if chunk.resumed_length.is_some() {
             *self = Self::default();
         }
         let tree_samples = std::mem::take(&mut self.tree_samples);

@@ -23,6 +23,10 @@ pub(super) struct Stream {
     pub tokens: Vec<u32>,
     /// The rows for which each cache has memory. That of an answer starts at zero, and grows with it.
     pub capacity: usize,
+    /// The ascending indices after 0 at which the caches are emptied, so that attention reads no earlier token.
+    pub context_starts: Vec<usize>,
+    /// Whether the stream must not open before another one of its request has completed.
+    pub is_waiting: bool,
     /// Failures since the last result.
     pub failure_count: u32,
     pub attempt: Option<Attempt>,
@@ -151,6 +155,8 @@ impl Stream {
         Self {
             tokens,
             capacity,
+            context_starts: Vec::new(),
+            is_waiting: false,
             failure_count: 0,
             attempt: None,
             is_complete: false,
@@ -164,10 +170,21 @@ impl Stream {
 
     /// Returns the number of tokens that can be sent now.
     pub fn count_unsent_tokens(&self, now: Instant) -> usize {
-        if self.is_complete || self.retry_time.is_some_and(|time| now < time) {
+        if self.is_complete || self.is_waiting || self.retry_time.is_some_and(|time| now < time) {
             return 0;
         }
-        self.tokens.len() - self.attempt.as_ref().map_or(0, |attempt| attempt.sent_token_count)
+        self.tokens.len() - self.count_sent_tokens()
+    }
+
+    fn count_sent_tokens(&self) -> usize {
+        self.attempt.as_ref().map_or(0, |attempt| attempt.sent_token_count)
+    }
+
+    /// Returns the number of unsent tokens before the next context starts. No chunk spans two contexts.
+    pub fn count_context_tokens(&self) -> usize {
+        let sent_count = self.count_sent_tokens();
+        let next_start = self.context_starts.get(self.context_starts.partition_point(|start| *start <= sent_count));
+        next_start.unwrap_or(&self.tokens.len()) - sent_count
     }
 
     /// Returns the number of sent tokens, without drafts, that await a result.
@@ -201,6 +218,7 @@ impl Stream {
         });
         let token_range = attempt.sent_token_count..attempt.sent_token_count + token_count;
         let tokens = self.tokens[token_range.clone()].iter().chain(tree.iter().flat_map(|tree| &tree.tokens[1..]));
+        let resumed_length = std::mem::take(&mut attempt.is_resuming).then_some(token_range.start as u32);
         let chunk = Chunk {
             stream: attempt.id,
             index: attempt.next_index,
@@ -208,7 +226,7 @@ impl Stream {
             checkpoint,
             capacity: self.capacity as u32,
             accepted_nodes: std::mem::take(&mut attempt.accepted_nodes),
-            resumed_length: std::mem::take(&mut attempt.is_resuming).then_some(token_range.start as u32),
+            resumed_length: self.context_starts.binary_search(&token_range.start).map_or(resumed_length, |_| Some(0)),
             token_count: token_count as u32,
             draft_parents: tree.as_ref().map(|tree| tree.parents.clone()).unwrap_or_default(),
             output,

@@ -68,8 +68,7 @@ impl Task {
             )));
         }
         check_vocabulary(inputs.iter().chain(targets), config)?;
-        let streams =
-            inputs.chunks(*sequence_length).map(|tokens| Stream::new(tokens.to_vec(), tokens.len())).collect();
+        let streams = create_scoring_streams(inputs, *sequence_length, config);
         Ok(Self {
             streams,
             kind: TaskKind::Scoring { request, counted_indices, log_probabilities: vec![0.0; token_count] },
@@ -295,7 +294,7 @@ impl Task {
         let (generated_count, limits) = (self.count_generated_tokens(), self.get_draft_limits(draft_limit));
         let stream = &mut self.streams[stream_index];
         let unsent_count = stream.count_unsent_tokens(context.now);
-        let token_count = unsent_count.min(get_message_row_count(&context.ledger.get_config().model));
+        let token_count = stream.count_context_tokens().min(get_message_row_count(&context.ledger.get_config().model));
         let (tree, output) = match &self.kind {
             TaskKind::Scoring { .. } => (None, OutputKind::Scores),
             TaskKind::Generation(request) if token_count < unsent_count => {
@@ -352,7 +351,12 @@ impl Task {
                 for (slot, sample) in log_probabilities[start_index..].iter_mut().zip(tokens) {
                     *slot = sample.log_probability;
                 }
-                stream.is_complete = chunk.token_range.end == request.sequence_length;
+                if chunk.token_range.end == request.sequence_length {
+                    // A change of the version makes the stream incomplete again, and it then waits for its turn.
+                    (stream.is_complete, stream.is_waiting) = (true, true);
+                    let next_stream = self.streams.iter_mut().find(|stream| stream.is_waiting && !stream.is_complete);
+                    next_stream.into_iter().for_each(|stream| stream.is_waiting = false);
+                }
                 let Position { step, epoch } = position;
                 let create_scores = || Scores {
                     step,
@@ -407,6 +411,21 @@ impl Task {
             }
         }
     }
+}
+
+/// Returns one stream for each sequence. As in training, each document starts a context. So does each further
+/// `get_max_cache_length` tokens of a longer document. The open streams need at most half of the cache, unless one does.
+fn create_scoring_streams(inputs: &[u32], sequence_length: usize, config: &RunConfig) -> Vec<Stream> {
+    let capacity = config.get_max_cache_length().clamp(1, sequence_length);
+    let max_open_count = (config.get_max_cache_length() / 2 / capacity).max(1);
+    let create_stream = |(index, tokens): (usize, &[u32])| {
+        let mut stream = Stream::new(tokens.to_vec(), capacity);
+        let documents = config.model.list_documents(tokens, tokens.len());
+        stream.context_starts = documents.into_iter().flat_map(|rows| rows.step_by(capacity)).skip(1).collect();
+        stream.is_waiting = index >= max_open_count;
+        stream
+    };
+    inputs.chunks(sequence_length).enumerate().map(create_stream).collect()
 }
 
 /// Returns what the last stage derives from a chunk of an answer that has `generated_count` tokens so far.

@@ -10,6 +10,7 @@ mod prefix_caches;
 mod progress;
 mod publications;
 mod retries;
+mod scoring;
 mod settlements;
 mod verification;
 
