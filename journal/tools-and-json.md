@@ -8,8 +8,8 @@ grammar. Sampling noise still depends only on the seed, the position and the tok
 
 **Rejected: sampling again when a token does not match.** It costs a traversal for each attempt, and a weak model may never match.
 
-**llguidance compiles the schemas.** It builds its lexer lazily and has limits on every part of the work, so a schema is
-refused or running within milliseconds. Precomputed automata take seconds for large schemas and cannot express recursion.
+**llguidance compiles the schemas.** It builds its lexer lazily, so an ordinary schema runs within milliseconds. Its limits
+miss several parts of the work, so it runs in [child processes](grammar-workers.md). Precomputed automata take seconds for large schemas and cannot express recursion.
 It needs `preserve_order` of `serde_json`, which applies to the whole workspace. Code that hashes or stores the text of a
 `Value` therefore sorts it first.
 

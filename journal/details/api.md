@@ -24,8 +24,9 @@ without `tools`, and any other non-empty field.
 ## Tools and JSON
 
 A grammar restricts sampling, so an answer with `finish_reason` `stop` or `tool_calls` matches its schema. One with
-`length`, or one that a `stop` string has ended, is a prefix of a match. A schema that requires a number of magnitude 2⁵³ or more
-gets a 400, and an outer bound of that size is rounded. Log-probabilities remain the model's, before the grammar.
+`length` is a prefix of a match; a `stop` string that matches within JSON or a call gives `length` too. With
+`strict: true`, an independent validator also checks each complete answer and each call, and a violation fails the request
+with a free 400. Log-probabilities remain the model's, before the grammar.
 
 | Parameter | Values |
 | --- | --- |
@@ -38,6 +39,19 @@ gets a 400, and an outer bound of that size is rounded. Log-probabilities remain
 free 400, and so does a reference to another document. With `strict: true`, so does a keyword that
 [llguidance](https://github.com/guidance-ai/llguidance/blob/main/docs/json_schema.md) cannot enforce, such as
 `uniqueItems`; without it, that keyword is ignored.
+
+| Keyword | Treatment |
+| --- | --- |
+| `const`, `enum`, bounds | A schema that requires a number of magnitude 2⁵³ or more gets a 400. An outer bound of that size is rounded inward, to at most 9 × 10¹⁸. |
+| `pattern`, `patternProperties` | `.`, `\d`, `\s` and `\w` mean what they do in ECMA-262. Lookarounds, `\b` and backreferences cannot be enforced. |
+| `minProperties` | It cannot be enforced above one more than the keys of `required`, because a grammar cannot require distinct keys. |
+| `maxLength` | Above 32,768, only the validator checks it. |
+
+A tokenizer whose decoder changes the text of its tokens, such as WordPiece's, supports no grammar, and such requests get a 400.
+
+Grammars run in up to four [child processes](../grammar-workers.md) of the gateway, of which one account uses at most two at
+a time. A schema is too complex if its compilation takes 5 s of CPU time, if its answers together take 5 s more than 50 ms for
+each token, or if it needs 256 MiB. The last two can also fail an answer in progress, without a charge.
 
 The model writes a call as `<tool_call>{"name": ..., "arguments": ...}</tool_call>`. A chat template that uses this format,
 as Qwen's do, receives `tools`. For any other, the gateway describes the tools in the system message, and turns calls and

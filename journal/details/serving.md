@@ -207,7 +207,8 @@ of a partition may still have a quorum of the validators, and then answers until
 Cancelled answers, and retries that another gateway computes again, cost the cluster more than they pay. Each gateway
 counts an account's computed but uncharged tokens, and forgets 64 of them a second. While the count exceeds the account's
 `used_tokens` plus 8,192, or plus two contexts if that is more, new answers get a 429 that names the remaining time.
-Answers that the cluster fails to complete are not counted, nor are the choices that end with the same error.
+Answers that the cluster fails to complete are not counted, nor are the choices that end with the same error. A schema can
+cause failures, so a failed answer under a grammar is counted, unless its own stream was failing.
 
 ## Imported models
 

@@ -1,67 +1,70 @@
 //! Restricts an answer to a grammar, one token at a time.
+//!
+//! No limit on a schema's size bounds what its grammar costs, so a customer's grammar runs in the child processes of
+//! [`GrammarWorkers`] (`journal/grammar-workers.md`).
+
+mod engine;
+mod pattern;
+mod pool;
+mod schema;
+mod validation;
+mod vocabulary;
+mod worker;
 
 use std::sync::Arc;
 
-use llguidance::api::TopLevelGrammar;
-use llguidance::toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie};
-use llguidance::{Matcher, ParserFactory};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
+use self::engine::{CompiledGrammar, IndexedVocabulary, Query};
+pub use self::pool::GrammarWorkers;
+use self::pool::PooledGrammar;
+pub use self::schema::find_inexact_number;
+pub(crate) use self::vocabulary::GrammarVocabulary;
+pub use self::worker::{GRAMMAR_WORKER_COMMAND, run_grammar_worker};
 use crate::tokenizer::Tokenizer;
 
-/// The lexer's states take about 2 kB each.
-const MAX_LEXER_STATE_COUNT: usize = 20_000;
-/// A mask with at most this many tokens probably spells out fixed text.
-const MAX_FORCED_TOKEN_COUNT: usize = 24;
+/// Why a grammar has no result.
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
+pub enum GrammarError {
+    /// The grammar is invalid, unsupported or too complex, or the answer violates it.
+    #[error("{0:.400}")]
+    Rejected(String),
+    /// The grammar is not the cause.
+    #[error("no grammar worker is available: {0}")]
+    Unavailable(String),
+}
 
-/// A grammar is invalid, unsupported or too complex.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{0:.400}")]
-pub struct GrammarError(String);
-
+/// llguidance's later lines, and its position, refer to the Lark source, which a customer has not written.
 fn convert_error(error: impl std::fmt::Display) -> GrammarError {
-    GrammarError(error.to_string().lines().next().unwrap_or_default().to_owned())
-}
-
-/// A tokenizer's vocabulary as a trie.
-pub(crate) struct GrammarVocabulary {
-    factory: ParserFactory,
-    token_count: usize,
-    stop_tokens: Vec<u32>,
-}
-
-impl GrammarVocabulary {
-    /// The parser gets an end-of-sequence token of its own, because a tokenizer can have none or several.
-    pub(crate) fn new(tokenizer: &Tokenizer) -> Result<Self, GrammarError> {
-        let (token_count, stop_tokens) = (tokenizer.get_vocabulary_size(), tokenizer.get_stop_tokens());
-        let get_bytes = |token| {
-            let is_text = matches!(tokenizer.get_special_token_text(token), Ok(None)) && !stop_tokens.contains(&token);
-            if is_text { tokenizer.get_token_bytes(token) } else { Vec::new() }
-        };
-        let end_token = [&[TokTrie::SPECIAL_TOKEN_MARKER], &b"<end>"[..]].concat();
-        let words = Vec::from_iter((0..token_count as u32).map(get_bytes).chain([end_token]));
-        let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, token_count as u32), &words);
-        let environment: TokEnv = Arc::new(ApproximateTokEnv::new(trie));
-        let mut factory = ParserFactory::new_simple(&environment).map_err(convert_error)?;
-        let limits = factory.quiet().limits_mut();
-        (limits.max_lexer_states, limits.verbose_errors) = (MAX_LEXER_STATE_COUNT, false);
-        Ok(Self { factory, token_count, stop_tokens })
-    }
+    let message = error.to_string();
+    let line = message.lines().next().unwrap_or_default();
+    let reason = line.split_once("): ").filter(|_| line.starts_with("at ")).map_or(line, |(_, reason)| reason);
+    GrammarError::Rejected(reason.to_owned())
 }
 
 /// One bit for each token that may follow, starting with the least significant bit of the first byte.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct TokenMask {
     pub bytes: Vec<u8>,
     /// The longest token, if the grammar leaves little choice.
     pub likely_token: Option<u32>,
 }
 
-/// A grammar after some tokens of an answer. Clones share the lexer's cache, and its errors.
+/// Returns true once the caller no longer needs the result that it waits for.
+pub type CancellationCheck<'a> = &'a dyn Fn() -> bool;
+
+/// The grammar of one request's answers. Its methods block.
 #[derive(Clone)]
 pub struct Grammar {
     source: Arc<str>,
-    matcher: Arc<parking_lot::Mutex<Matcher>>,
-    vocabulary: Arc<GrammarVocabulary>,
+    location: GrammarLocation,
+}
+
+#[derive(Clone)]
+enum GrammarLocation {
+    Local(Arc<Mutex<CompiledGrammar>>),
+    Pooled(Arc<PooledGrammar>),
 }
 
 impl PartialEq for Grammar {
@@ -71,54 +74,44 @@ impl PartialEq for Grammar {
 }
 
 impl Grammar {
-    /// Compiles `source`, which is in llguidance's dialect of Lark. The first call for a tokenizer indexes its vocabulary.
+    /// Compiles a trusted `source` in this process, without limits. It is in llguidance's dialect of Lark, and each
+    /// `%json` expression is the whole of a one-line rule.
     pub fn compile(tokenizer: &Tokenizer, source: &str) -> Result<Self, GrammarError> {
-        let vocabulary = tokenizer.get_grammar_vocabulary()?;
-        let create_parser = || vocabulary.factory.create_parser(TopLevelGrammar::from_lark(source.to_owned()));
-        let parser = llguidance::panic_utils::catch_unwind(std::panic::AssertUnwindSafe(create_parser));
-        let matcher = Arc::new(Matcher::new(Ok(parser.map_err(convert_error)?)).into());
-        let grammar = Self { source: source.into(), matcher, vocabulary };
-        grammar.compute_mask().map(|_| grammar)
+        let vocabulary = Arc::new(IndexedVocabulary::new(&*tokenizer.get_grammar_vocabulary()?)?);
+        let grammar = CompiledGrammar::compile(vocabulary, source)?;
+        Ok(Self { source: source.into(), location: GrammarLocation::Local(Arc::new(grammar.into())) })
     }
 
-    fn with_matcher(&self, matcher: Matcher) -> Self {
-        Self { matcher: Arc::new(matcher.into()), ..self.clone() }
+    /// Returns the tokens that may follow `tokens` and `draft_tokens`, which hold no stop token. They include the stop
+    /// tokens if the text matches. `None` means that it matches and that nothing may follow.
+    ///
+    /// `tokens` must extend those of earlier calls with `answer_id`. A call with `draft_tokens` may fail merely because
+    /// it would be slow, and its failure does not affect later calls.
+    pub fn compute_mask(
+        &self,
+        answer_id: u64,
+        tokens: &[u32],
+        draft_tokens: &[u32],
+        is_cancelled: CancellationCheck,
+    ) -> Result<Option<TokenMask>, GrammarError> {
+        let query = Query::Mask { answer_id, tokens: tokens.to_vec(), draft_tokens: draft_tokens.to_vec() };
+        self.run_query(query, is_cancelled)
     }
 
-    /// Returns a copy whose errors do not affect this grammar.
-    pub fn isolate_errors(&self) -> Self {
-        self.with_matcher(self.matcher.lock().deep_clone())
+    /// Checks `text` against the schema of the rule `rule_name`, with a validator that shares no code with the masks.
+    pub fn validate_json(
+        &self,
+        rule_name: &str,
+        text: &str,
+        is_cancelled: CancellationCheck,
+    ) -> Result<(), GrammarError> {
+        self.run_query(Query::Validation { rule_name: rule_name.into(), text: text.into() }, is_cancelled).map(drop)
     }
 
-    /// Returns the grammar after `token`, which is no stop token.
-    pub fn advance(&self, token: u32) -> Result<Self, GrammarError> {
-        let mut matcher = self.matcher.lock().clone();
-        matcher.consume_token(token).map_err(convert_error)?;
-        Ok(self.with_matcher(matcher))
-    }
-
-    /// Whether the text so far matches, and nothing may follow it.
-    pub fn is_complete(&self) -> bool {
-        let matcher = self.matcher.lock();
-        matcher.is_stopped() && !matcher.is_error()
-    }
-
-    /// Returns the tokens that may follow. They include the stop tokens if the text so far matches.
-    pub fn compute_mask(&self) -> Result<TokenMask, GrammarError> {
-        let GrammarVocabulary { factory, token_count, stop_tokens } = &*self.vocabulary;
-        let mut allowed = self.matcher.lock().clone().compute_mask_or_eos().map_err(convert_error)?;
-        let can_stop = allowed.is_allowed(*token_count as u32);
-        allowed.disallow_token(*token_count as u32);
-        let candidates = if allowed.num_set() <= MAX_FORCED_TOKEN_COUNT { allowed.to_list() } else { Vec::new() };
-        let likely_token = candidates.into_iter().max_by_key(|token| factory.tok_env().tok_trie().token_len(*token));
-        stop_tokens
-            .iter()
-            .filter(|token| (**token as usize) < *token_count)
-            .for_each(|token| allowed.set(*token as usize, can_stop));
-        if allowed.is_zero() {
-            return Err(GrammarError("no token of the model's vocabulary can continue the answer".into()));
+    fn run_query(&self, query: Query, is_cancelled: CancellationCheck) -> Result<Option<TokenMask>, GrammarError> {
+        match &self.location {
+            GrammarLocation::Local(grammar) => grammar.lock().run_query(&query),
+            GrammarLocation::Pooled(grammar) => grammar.run_query(query, is_cancelled),
         }
-        let bytes = allowed.as_slice().iter().flat_map(|word| word.to_le_bytes());
-        Ok(TokenMask { bytes: bytes.take(token_count.div_ceil(8)).collect(), likely_token })
     }
 }

@@ -46,7 +46,10 @@ pub use chat::ChatMessage;
 pub use dataset::{Dataset, Sequences};
 pub use error::DataError;
 pub use file_store::{DirectoryStore, FileStore};
-pub use grammar::{Grammar, GrammarError, TokenMask};
+pub use grammar::{
+    CancellationCheck, GRAMMAR_WORKER_COMMAND, Grammar, GrammarError, GrammarWorkers, TokenMask, find_inexact_number,
+    run_grammar_worker,
+};
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
 pub use messages::{MessageError, MessageFields, check_rendered_fields};
 pub use prefetch::Prefetcher;

@@ -14,8 +14,9 @@ use crate::delivery::Delivery;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
+use crate::schema_checks::RequestGrammar;
 use crate::stop::StopMatcher;
-use crate::tool_calls::{CallParser, FunctionCall, ParsedText};
+use crate::tool_calls::{CALL_START, CallParser, FunctionCall, ParsedText};
 
 /// The result of one token.
 pub(crate) struct Delta {
@@ -46,6 +47,9 @@ pub(crate) struct Answer {
     decoder: StreamDecoder,
     stop_matcher: StopMatcher,
     call_parser: Option<CallParser>,
+    grammar: Option<Arc<RequestGrammar>>,
+    /// The text so far, if the answer has a grammar.
+    content: String,
     /// The step and epoch of the first token.
     version: Option<(u64, u64)>,
     token_count: usize,
@@ -66,6 +70,7 @@ impl Answer {
         metrics: Arc<Metrics>,
         (request, choice_index): (&CompletionRequest, usize),
         tokenizer: Arc<Tokenizer>,
+        grammar: Option<Arc<RequestGrammar>>,
         deadline: Deadline,
     ) -> Self {
         let prompt = &request.choices[choice_index].prompt.tokens;
@@ -81,6 +86,8 @@ impl Answer {
             tokenizer,
             stop_matcher: StopMatcher::new(request.stop_strings.clone()),
             call_parser: request.create_call_parser(),
+            grammar,
+            content: String::new(),
             version: None,
             token_count: 0,
             character_count: 0,
@@ -106,12 +113,25 @@ impl Answer {
     pub(crate) async fn read_delta(&mut self) -> Result<Delta, ApiError> {
         // The tokens of a stored answer are always ready, and must not keep other connections waiting.
         tokio::task::coop::consume_budget().await;
-        let result = self.receive_token().await.and_then(|token| self.decode_token(token));
+        let result = self.receive_valid_delta().await;
         if result.is_err() {
             self.delivery.record_failure(self.token_count);
             self.metrics.interrupted_answers.inc_by((self.token_count > 0).into());
         }
         result
+    }
+
+    /// Fails instead of returning a call, or the end of an answer, that violates a strict schema.
+    async fn receive_valid_delta(&mut self) -> Result<Delta, ApiError> {
+        let delta = self.receive_token().await.and_then(|token| self.decode_token(token))?;
+        let Some(grammar) = &self.grammar else { return Ok(delta) };
+        self.content += &delta.text;
+        let calls = delta.calls.iter().map(|call| (Some(call.name.as_str()), call.arguments.as_str()));
+        let content = (delta.finish_reason == Some("stop")).then_some((None, self.content.as_str()));
+        for (function_name, text) in Vec::from_iter(calls.chain(content)) {
+            self.deadline.run_until_expiry(grammar.validate_json(function_name, text)).await??;
+        }
+        Ok(delta)
     }
 
     async fn receive_token(&mut self) -> Result<Arc<GeneratedToken>, ApiError> {
@@ -166,7 +186,11 @@ impl Answer {
             None => ParsedText { character_count: text.chars().count(), content: text, calls: Vec::new() },
         };
         let has_calls = self.call_parser.as_ref().is_some_and(|parser| parser.call_count > 0);
+        let is_json_incomplete = |grammar: &Arc<RequestGrammar>| {
+            text.contains(CALL_START) || !(has_calls || grammar.source.allows_free_text)
+        };
         let finish_reason = match is_stop_token || has_stop_string || token.completes_grammar {
+            true if has_stop_string && self.grammar.as_ref().is_some_and(is_json_incomplete) => Some("length"),
             true => Some(if has_calls { "tool_calls" } else { "stop" }),
             false => is_last.then_some("length"),
         };

@@ -31,6 +31,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Checks that `api_key` exists. It is called before the request body is read.
     fn authenticate(&self, api_key: &str) -> Authentication<'_>;
 
+    /// Returns the name that the API keys of one account share, if `api_key` is known.
+    fn find_account_id(&self, api_key: &str) -> Option<String>;
+
     /// Returns the account of `api_key`.
     fn get_account(&self, api_key: &str, consistency: ReadConsistency) -> AccountLookup<'_>;
 

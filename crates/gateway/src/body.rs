@@ -39,6 +39,21 @@ impl BufferedBody {
     }
 }
 
+/// Returns the semaphore of `key`, which starts with `permit_count` permits and lasts while it is in use.
+pub(crate) fn get_keyed_semaphore(
+    semaphores: &Mutex<HashMap<String, Weak<Semaphore>>>,
+    key: &str,
+    permit_count: usize,
+) -> Arc<Semaphore> {
+    let mut semaphores = semaphores.lock();
+    semaphores.get(key).and_then(Weak::upgrade).unwrap_or_else(|| {
+        semaphores.retain(|_, semaphore| semaphore.strong_count() > 0);
+        let semaphore = Arc::new(Semaphore::new(permit_count));
+        semaphores.insert(key.to_owned(), Arc::downgrade(&semaphore));
+        semaphore
+    })
+}
+
 impl BodyReader {
     pub(crate) fn new(config: GatewayConfig) -> Self {
         let total_budget = Arc::new(Semaphore::new(TOTAL_BODY_COUNT * config.max_request_bytes));
@@ -70,13 +85,7 @@ impl BodyReader {
     }
 
     fn get_key_budget(&self, api_key: &str) -> Arc<Semaphore> {
-        let mut budgets = self.key_budgets.lock();
-        budgets.get(api_key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            budgets.retain(|_, budget| budget.strong_count() > 0);
-            let budget = Arc::new(Semaphore::new(KEY_BODY_COUNT * self.config.max_request_bytes));
-            budgets.insert(api_key.to_owned(), Arc::downgrade(&budget));
-            budget
-        })
+        get_keyed_semaphore(&self.key_budgets, api_key, KEY_BODY_COUNT * self.config.max_request_bytes)
     }
 
     async fn acquire_budget(&self, api_key: &str, byte_count: usize) -> Result<[OwnedSemaphorePermit; 2], ApiError> {

@@ -24,6 +24,7 @@ mod pseudonyms;
 mod request;
 mod response;
 mod routes;
+mod schema_checks;
 mod server;
 mod stop;
 mod tool_calls;

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shapeshift_data::{Grammar, Tokenizer};
+use shapeshift_data::{Tokenizer, find_inexact_number};
 
 use crate::error::ApiError;
 use crate::parameters::Parameters;
@@ -11,8 +11,6 @@ use crate::tools::{ToolChoice, Tools};
 
 /// Bounds the compact JSON text of `tools`, and that of `response_format`.
 const MAX_SCHEMA_BYTES: usize = 64 << 10;
-/// The grammar holds a schema's numbers in f64.
-const MAX_EXACT_INTEGER: f64 = ((1_u64 << 53) - 1) as f64;
 
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -28,23 +26,26 @@ struct SchemaDefinition {
     strict: Option<bool>,
 }
 
-/// Returns a number in `schema` that an answer would have to reach, but that the grammar would round.
-fn find_inexact_number(schema: &Value, is_literal: bool) -> Option<&Value> {
-    let exceeds_limit = |value: &Value, sign: f64| value.as_f64().is_some_and(|it| sign * it > MAX_EXACT_INTEGER);
-    match schema {
-        Value::Array(items) => items.iter().find_map(|item| find_inexact_number(item, is_literal)),
-        Value::Object(fields) => fields.iter().find_map(|(key, value)| match key.as_str() {
-            "minimum" | "exclusiveMinimum" if exceeds_limit(value, 1.0) => Some(value),
-            "maximum" | "exclusiveMaximum" if exceeds_limit(value, -1.0) => Some(value),
-            key => find_inexact_number(value, is_literal || matches!(key, "const" | "enum")),
-        }),
-        value => (is_literal && (exceeds_limit(value, 1.0) || exceeds_limit(value, -1.0))).then_some(value),
-    }
+/// The Lark expression for `response_format`.
+pub(crate) struct FormatExpression {
+    text: String,
+    is_strict: bool,
+}
+
+/// The grammar of an answer, before its compilation.
+pub(crate) struct GrammarSource {
+    pub(crate) text: String,
+    /// The parameter that an error names.
+    pub(crate) parameter_name: &'static str,
+    /// For each strict schema, its tool's name or `None` for `response_format`, and the name of its rule.
+    pub(crate) strict_rules: Vec<(Option<String>, String)>,
+    /// Whether an answer without a call can end anywhere.
+    pub(crate) allows_free_text: bool,
 }
 
 /// Refuses the parameter `name` if `value` is too large to be compiled, or requires a number that would be rounded.
 pub(crate) fn check_schema_limits(name: &str, value: &Value) -> Result<(), ApiError> {
-    if let Some(number) = find_inexact_number(value, false) {
+    if let Some(number) = find_inexact_number(value.clone()) {
         let message = format!("{name} requires the number {number}, expected a magnitude below 2^53; use a string");
         return Err(ApiError::for_invalid_value(name, message));
     }
@@ -66,7 +67,7 @@ fn format_schema(mut schema: serde_json::Map<String, Value>, is_strict: bool) ->
 }
 
 /// Returns the expression for `response_format`, unless that allows any text.
-pub(crate) fn take_response_format(parameters: &mut Parameters) -> Result<Option<String>, ApiError> {
+pub(crate) fn take_response_format(parameters: &mut Parameters) -> Result<Option<FormatExpression>, ApiError> {
     let (name, expected) =
         ("response_format", "an object whose type is text, json_object, or json_schema with a json_schema");
     let Some(value) = parameters.take_optional::<Value>(name, expected)? else { return Ok(None) };
@@ -78,10 +79,8 @@ pub(crate) fn take_response_format(parameters: &mut Parameters) -> Result<Option
         ResponseFormat::JsonObject => (None, true),
         ResponseFormat::JsonSchema { json_schema } => (json_schema.schema, json_schema.strict == Some(true)),
     };
-    Ok(Some(format_schema(
-        schema.unwrap_or_else(|| [("type".into(), "object".into())].into_iter().collect()),
-        is_strict,
-    )))
+    let schema = schema.unwrap_or_else(|| [("type".into(), "object".into())].into_iter().collect());
+    Ok(Some(FormatExpression { text: format_schema(schema, is_strict), is_strict }))
 }
 
 /// Returns the rules for an answer that may call `tools`, or else match `format`.
@@ -106,26 +105,32 @@ fn format_tool_rules(tools: &Tools, format: Option<&str>, allows_several_calls: 
     format!("{rules}call: ({}) {}\n", alternatives.join(" | "), quote(CALL_END))
 }
 
-/// Compiles the grammar of an answer, if it has one. Also returns its source.
-pub(crate) fn compile_grammar(
+/// Returns the grammar of an answer, if it has one.
+pub(crate) fn format_grammar(
     tokenizer: &Tokenizer,
     tools: Option<&Tools>,
-    format: Option<&str>,
-) -> Result<Option<(Grammar, String)>, ApiError> {
-    let (name, source) = match (tools.filter(|tools| tools.choice != ToolChoice::None), format) {
-        (None, None) => return Ok(None),
-        (None, Some(format)) => ("response_format", format!("start: {format}\n")),
-        (Some(tools), format) => {
+    format: Option<&FormatExpression>,
+) -> Option<GrammarSource> {
+    let (tools, expression) =
+        (tools.filter(|tools| tools.choice != ToolChoice::None), format.map(|it| it.text.as_str()));
+    let (parameter_name, format_rule_name, text) = match tools {
+        None => ("response_format", "start", format!("start: {}\n", expression?)),
+        Some(tools) => {
             // Without a stop token, a model that may continue after a call could never end its answer.
             let allows_several_calls = tools.allows_parallel_calls
                 && !matches!(tools.choice, ToolChoice::Function(_))
                 && !tokenizer.get_stop_tokens().is_empty();
-            ("tools", format_tool_rules(tools, format, allows_several_calls))
+            ("tools", "reply", format_tool_rules(tools, expression, allows_several_calls))
         }
     };
-    let describe_error =
-        |error| ApiError::for_invalid_value(name, format!("a schema is invalid, unsupported or too complex: {error}"));
-    Ok(Some((Grammar::compile(tokenizer, &source).map_err(describe_error)?, source)))
+    let functions = tools.into_iter().flat_map(Tools::list_callable_functions).enumerate();
+    let strict_rules = functions
+        .filter(|(_, function)| function.strict == Some(true))
+        .map(|(index, function)| (Some(function.name.clone()), format!("arguments_{index}")))
+        .chain(format.filter(|format| format.is_strict).map(|_| (None, format_rule_name.to_owned())))
+        .collect();
+    let allows_free_text = format.is_none() && tools.is_some_and(|tools| tools.choice == ToolChoice::Auto);
+    Some(GrammarSource { text, parameter_name, strict_rules, allows_free_text })
 }
 
 #[cfg(test)]

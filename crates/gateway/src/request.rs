@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use serde::Deserialize;
-use shapeshift_data::{Grammar, Tokenizer};
+use shapeshift_data::Tokenizer;
 
 use crate::backend::{GenerationOptions, ServedModel};
 use crate::echo::Echo;
 use crate::error::ApiError;
 use crate::messages::take_messages;
-use crate::output_format::{compile_grammar, take_response_format};
+use crate::output_format::{GrammarSource, format_grammar, take_response_format};
 use crate::parameters::Parameters;
 use crate::tool_calls::CallParser;
 use crate::tools::{ToolChoice, Tools};
@@ -37,7 +37,7 @@ pub(crate) struct CompletionRequest {
     /// `n` for each prompt.
     pub(crate) choices: Vec<Choice>,
     pub(crate) options: GenerationOptions,
-    pub(crate) grammar: Option<Grammar>,
+    pub(crate) grammar_source: Option<GrammarSource>,
     /// Present if the answer may call tools: whether free text may precede the calls.
     allows_text_before_calls: Option<bool>,
     pub(crate) echoes_prompt: bool,
@@ -111,7 +111,8 @@ impl CompletionRequest {
         let mut stop_strings = take_stop_strings(&mut parameters)?;
         let tools = if endpoint == Endpoint::Chat { Tools::take(&mut parameters)? } else { None };
         let format = take_response_format(&mut parameters)?;
-        let (grammar, source) = compile_grammar(&model.tokenizer, tools.as_ref(), format.as_deref())?.unzip();
+        let grammar_source = format_grammar(&model.tokenizer, tools.as_ref(), format.as_ref());
+        let source = grammar_source.as_ref().map(|source| &source.text);
         if tools.is_some() || source.is_some() {
             // The order of their keys changes the prompt and the grammar.
             let json = serde_json::json!([tools.as_ref().map(|tools| &tools.definitions), source]).to_string();
@@ -158,7 +159,7 @@ impl CompletionRequest {
                 top_count: top_count.unwrap_or(0),
                 scores_prompt: echoes_prompt && top_count.is_some(),
             },
-            grammar,
+            grammar_source,
             allows_text_before_calls: tools.filter(|tools| tools.choice != ToolChoice::None).map(|_| format.is_none()),
             echoes_prompt,
             temperature: parameters.take_number("temperature", 0.0..=2.0)?.unwrap_or(1.0),

@@ -25,6 +25,7 @@ use crate::metrics::Metrics;
 use crate::parameters::read_model_name;
 use crate::request::{Choice, CompletionRequest, Endpoint};
 use crate::response::Responder;
+use crate::schema_checks::GrammarCompiler;
 use crate::server::GatewayConfig;
 
 /// Bounds the CPU time and memory that prompts take from training.
@@ -37,6 +38,7 @@ struct ApiState {
     start_time: u64,
     next_generation_id: AtomicU64,
     tokenization_permits: Arc<Semaphore>,
+    grammar_compiler: GrammarCompiler,
     is_server_aborting: Arc<AtomicBool>,
 }
 
@@ -56,6 +58,7 @@ pub(crate) fn create_router(
         start_time: get_unix_time(),
         next_generation_id: AtomicU64::new(0),
         tokenization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_TOKENIZATIONS)),
+        grammar_compiler: GrammarCompiler::default(),
         is_server_aborting,
     };
     let route_completions = |endpoint| {
@@ -174,8 +177,17 @@ async fn create_completion(
         let _permit = permit;
         let has_answer = |digest: &_| idempotent_request_id.is_some_and(|id| backend.has_answer(&id, digest));
         CompletionRequest::parse_body(endpoint, body.get_bytes(), &parser_model, has_answer)
+            .map(|request| (request, body))
     });
-    let mut request = parser.await.map_err(ApiError::from_internal)??;
+    let (mut request, body) = parser.await.map_err(ApiError::from_internal)??;
+    let mut grammar = None;
+    if let Some(source) = request.grammar_source.take() {
+        let account_id = state.backend.find_account_id(&api_key).ok_or(Refusal::InvalidApiKey)?;
+        let compilation = state.grammar_compiler.compile_grammar(source, Arc::clone(&model.tokenizer), account_id);
+        grammar = Some(Arc::new(compilation.await?));
+    }
+    // The body's budget has bounded the requests that wait for a compilation.
+    drop(body);
     authorize_top_count(&*state.backend, &api_key, &mut request).await?;
     let request_id = idempotent_request_id.unwrap_or_else(rand::random);
     let seed = request.seed.unwrap_or_else(|| u64::from_le_bytes(std::array::from_fn(|index| request_id[index])));
@@ -184,7 +196,7 @@ async fn create_completion(
         api_key: api_key.clone(),
         request_id: derive_choice_id(request_id, choice_index),
         options: request.options,
-        grammar: request.grammar.clone(),
+        grammar: grammar.as_ref().map(|it| it.grammar.clone()),
         has_idempotency_key: idempotent_request_id.is_some(),
         request_digest: request.digest,
         released_digest: request.released_digest,
@@ -204,7 +216,7 @@ async fn create_completion(
     let deliveries: Vec<_> = generations.iter().map(create_delivery).collect();
     let create_answer = |(choice_index, (delivery, source))| {
         let (metrics, tokenizer) = (Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
-        Answer::new(delivery, source, metrics, (&request, choice_index), tokenizer, deadline.clone())
+        Answer::new(delivery, source, metrics, (&request, choice_index), tokenizer, grammar.clone(), deadline.clone())
     };
     let sources = state.backend.start_generations(generations);
     let answers = deliveries.into_iter().zip(sources).enumerate().map(create_answer).collect();

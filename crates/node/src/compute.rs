@@ -72,6 +72,11 @@ impl ComputePool {
 
     /// Queues `job`. A lane's threads start with its first job.
     pub fn submit_job(&mut self, job: ScheduledJob) -> io::Result<()> {
+        if job.lane == JobLane::Grammar {
+            let (handle, backend) = (self.handle.clone(), self.backend.clone());
+            let run_job = move || handle.send_input(Input::JobFinished(job.run(&*backend)));
+            return std::thread::Builder::new().name("grammar".into()).spawn(run_job).map(drop);
+        }
         if !self.lanes.contains_key(&job.lane) {
             let nice_increment =
                 if job.lane == JobLane::Inference { INFERENCE_NICE_INCREMENT } else { COMPUTE_NICE_INCREMENT };

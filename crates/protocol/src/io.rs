@@ -285,6 +285,8 @@ pub enum JobLane {
     Chunk,
     /// Reads training tokens, on one thread. It may wait for a remote store.
     Data,
+    /// Waits for a grammar worker. Its jobs run in parallel, because a customer's schema decides how long each takes.
+    Grammar,
 }
 
 /// Within a lane, the first priority runs first, and equal priorities run in order.

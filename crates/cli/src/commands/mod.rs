@@ -10,6 +10,7 @@ mod estimate;
 mod export_stage;
 mod exposure;
 mod generate;
+mod grammar_worker;
 mod import;
 mod init;
 mod invite;
@@ -102,6 +103,8 @@ pub enum Command {
     Relay(relay::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
+    #[command(name = shapeshift_data::GRAMMAR_WORKER_COMMAND, hide = true)]
+    GrammarWorker,
 }
 
 /// Runs one subcommand to completion.
@@ -139,5 +142,6 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::CheckHistory(arguments) => check_history::run_command(arguments),
         Command::Relay(arguments) => relay::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
+        Command::GrammarWorker => grammar_worker::run_command(),
     }
 }

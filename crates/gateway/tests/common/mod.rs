@@ -68,6 +68,10 @@ impl Backend for ScriptedBackend {
         Box::pin(std::future::ready(api_key.starts_with("key").then_some(()).ok_or(Refusal::InvalidApiKey)))
     }
 
+    fn find_account_id(&self, api_key: &str) -> Option<String> {
+        Some(api_key.into())
+    }
+
     fn get_account(&self, _: &str, _: ReadConsistency) -> AccountLookup<'_> {
         Box::pin(std::future::ready(Ok(AccountStatus::default())))
     }

@@ -139,6 +139,10 @@ impl Backend for ClusterBackend {
         })
     }
 
+    fn find_account_id(&self, api_key: &str) -> Option<String> {
+        self.inference.keys.lock().get(&KeyHash::from_api_key(api_key)).cloned()
+    }
+
     fn get_account(&self, api_key: &str, consistency: ReadConsistency) -> AccountLookup<'_> {
         let key_hash = KeyHash::from_api_key(api_key);
         let read_account = move |driver: &mut Driver| {

@@ -6,7 +6,7 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
-use rustix::process::{Pid, Resource, Signal as UnixSignal, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal as UnixSignal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Signal;
@@ -30,6 +30,19 @@ impl Restarter {
     pub fn restart_process(self) -> io::Error {
         self.0.map_or_else(|error| error, |mut command| command.exec())
     }
+}
+
+/// Returns a command that starts this process's executable. On Linux, it does so even after an upgrade has replaced the file.
+pub fn create_own_command() -> io::Result<Command> {
+    let path = std::env::current_exe()?;
+    let mut command = Command::new(if path.exists() { path } else { "/proc/self/exe".into() });
+    command.arg0("shapeshift");
+    Ok(command)
+}
+
+/// Keeps a crash of this process from writing its memory to disk.
+pub fn disable_core_dumps() {
+    let _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
 }
 
 /// Returns the ID that this process's parent knows, which a restart keeps.
@@ -103,6 +116,10 @@ pub fn raise_process_limits() {
 
 pub fn get_thread_cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+pub fn get_process_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Sets the calling thread's nice value to the process's plus `nice_increment`. A refusal costs only responsiveness.

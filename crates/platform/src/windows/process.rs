@@ -56,6 +56,13 @@ impl Restarter {
     }
 }
 
+pub fn create_own_command() -> io::Result<Command> {
+    std::env::current_exe().map(Command::new)
+}
+
+/// Windows writes none by default.
+pub fn disable_core_dumps() {}
+
 pub fn get_process_id() -> u32 {
     std::env::var(WORKER_VARIABLE).ok().and_then(|text| text.parse().ok()).unwrap_or(std::process::id())
 }
@@ -108,6 +115,10 @@ pub fn raise_process_limits() {
 
 pub fn get_thread_cpu_time() -> Duration {
     Duration::from_nanos(100 * win32::read_thread_ticks().unwrap_or(0))
+}
+
+pub fn get_process_cpu_time() -> Duration {
+    Duration::from_nanos(100 * win32::read_process_ticks().unwrap_or(0))
 }
 
 pub fn lower_thread_priority(nice_increment: i32) {

@@ -28,8 +28,8 @@ use windows_sys::Win32::System::JobObjects::{
 use windows_sys::Win32::System::ProcessStatus::{K32GetProcessMemoryInfo, PROCESS_MEMORY_COUNTERS};
 use windows_sys::Win32::System::SystemInformation::{GlobalMemoryStatusEx, MEMORYSTATUSEX};
 use windows_sys::Win32::System::Threading::{
-    GetCurrentProcess, GetCurrentThread, GetThreadTimes, OpenProcess, OpenProcessToken, PROCESS_TERMINATE,
-    SetThreadPriority, THREAD_PRIORITY, TerminateProcess,
+    GetCurrentProcess, GetCurrentThread, GetProcessTimes, GetThreadTimes, OpenProcess, OpenProcessToken,
+    PROCESS_TERMINATE, SetThreadPriority, THREAD_PRIORITY, TerminateProcess,
 };
 
 fn check_result(result: i32) -> io::Result<()> {
@@ -124,7 +124,19 @@ pub fn read_thread_ticks() -> io::Result<u64> {
     let [mut creation, mut exit, mut kernel, mut user] = [FILETIME::default(); 4];
     // SAFETY: the outputs are local values.
     check_result(unsafe { GetThreadTimes(GetCurrentThread(), &mut creation, &mut exit, &mut kernel, &mut user) })?;
-    Ok([kernel, user].iter().map(|time| u64::from(time.dwHighDateTime) << 32 | u64::from(time.dwLowDateTime)).sum())
+    Ok(sum_ticks([kernel, user]))
+}
+
+/// Like [`read_thread_ticks`], for all threads of this process.
+pub fn read_process_ticks() -> io::Result<u64> {
+    let [mut creation, mut exit, mut kernel, mut user] = [FILETIME::default(); 4];
+    // SAFETY: the outputs are local values.
+    check_result(unsafe { GetProcessTimes(GetCurrentProcess(), &mut creation, &mut exit, &mut kernel, &mut user) })?;
+    Ok(sum_ticks([kernel, user]))
+}
+
+fn sum_ticks(times: [FILETIME; 2]) -> u64 {
+    times.iter().map(|time| u64::from(time.dwHighDateTime) << 32 | u64::from(time.dwLowDateTime)).sum()
 }
 
 pub fn set_thread_priority(priority: THREAD_PRIORITY) -> io::Result<()> {

@@ -236,6 +236,8 @@ pub enum ServingError {
     QueueFull { queued_count: usize },
     #[error("the account has {queued_count} waiting requests, which is its share of serving.max_queued_requests")]
     MemberQueueLimit { queued_count: usize },
+    #[error("{0}")]
+    GrammarUnavailable(String),
 }
 
 /// Why a stream broke.

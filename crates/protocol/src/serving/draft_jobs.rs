@@ -1,9 +1,10 @@
 //! Draft trees that take too long for the event loop: those of a draft model, and those under a grammar.
 //!
 //! Only stage 0 has the tokenizer, and only the last stage samples. Under a grammar, a job therefore computes one mask
-//! for each node, and the masks go directly to the last stage (`journal/tools-and-json.md`).
+//! for each node, and the masks go directly to the last stage (`journal/tools-and-json.md`). Each call of a grammar can
+//! take seconds, so the event loop makes none. A first job computes the root's mask, or finds that the answer is complete.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use shapeshift_data::{Grammar, GrammarError, TokenMask};
@@ -12,7 +13,7 @@ use shapeshift_model::answer_options::is_allowed_token;
 use super::draft_model::DraftSequence;
 use super::drafter::{DraftFilter, DraftLimits, DraftTree, Predictor, create_ngram_predictor};
 use crate::context::Context;
-use crate::inference::GenerationRequest;
+use crate::inference::{GenerationRequest, ServingResponse};
 use crate::io::{JobLane, JobPriority, RoleOutput};
 
 /// A mask has a bit for each token of the vocabulary, and takes up to milliseconds to compute.
@@ -23,8 +24,14 @@ const LIKELY_TOKEN_PROBABILITY: f32 = 0.7;
 /// The draft jobs of one answer. At most one runs at a time.
 #[derive(Default)]
 pub(super) struct DraftJobs {
-    /// The answer's grammar after its generated tokens.
     pub grammar: Option<Grammar>,
+    /// The tokens that may follow the generated ones.
+    root_mask: Option<TokenMask>,
+    has_stop_token: bool,
+    /// The latest tokens, until it is known whether they complete the grammar.
+    pub withheld_response: Option<ServingResponse>,
+    /// Dropping it ends a job's wait for a grammar worker.
+    job_owner: Arc<()>,
     is_running: bool,
     /// It stays valid through failovers, until the answer has further tokens.
     pub prepared: Option<PreparedTree>,
@@ -42,26 +49,54 @@ pub(crate) struct DraftOutput {
     pub(super) request_id: u64,
     sequence_length: usize,
     draft_sequence: Option<DraftSequence>,
-    result: Result<PreparedTree, GrammarError>,
+    result: DraftResult,
+}
+
+enum DraftResult {
+    RootMask(Result<Option<TokenMask>, GrammarError>),
+    Tree(PreparedTree),
 }
 
 impl RoleOutput for DraftOutput {}
 
-/// The grammar and the mask after each node of a tree.
-struct NodeGrammars(Vec<(Grammar, TokenMask)>);
+/// A grammar after the generated tokens of one answer.
+struct AnswerGrammar {
+    grammar: Grammar,
+    request_id: u64,
+    tokens: Vec<u32>,
+    stop_tokens: Vec<u32>,
+    job_owner: Weak<()>,
+}
 
-impl DraftFilter for NodeGrammars {
+impl AnswerGrammar {
+    fn compute_mask(&self, draft_tokens: &[u32]) -> Result<Option<TokenMask>, GrammarError> {
+        self.grammar.compute_mask(self.request_id, &self.tokens, draft_tokens, &|| self.job_owner.strong_count() == 0)
+    }
+}
+
+/// The draft tokens up to each node of a tree, and the mask after them.
+struct NodeMasks<'a> {
+    grammar: &'a AnswerGrammar,
+    nodes: Vec<(Vec<u32>, TokenMask)>,
+    /// A draft that exceeds the grammar's limits ends the tree, and does not fail the answer.
+    has_failed: bool,
+}
+
+impl DraftFilter for NodeMasks<'_> {
     fn adjust_predictions(&self, node: usize, predictions: &mut Vec<(u32, f32)>) {
-        let mask = &self.0[node].1;
+        let mask = &self.nodes[node].1;
         predictions.retain(|(token, _)| is_allowed_token(&mask.bytes, *token) && Some(*token) != mask.likely_token);
         predictions.extend(mask.likely_token.map(|token| (token, LIKELY_TOKEN_PROBABILITY)));
     }
 
     /// No token is sampled after one that ends the answer, so such a draft would be a wasted row.
     fn add_node(&mut self, parent: usize, token: u32) -> bool {
-        let grammar = self.0[parent].0.advance(token).ok().filter(|grammar| !grammar.is_complete());
-        let node = grammar.and_then(|grammar| grammar.compute_mask().ok().map(|mask| (grammar, mask)));
-        node.map(|node| self.0.push(node)).is_some()
+        if self.has_failed || self.grammar.stop_tokens.contains(&token) {
+            return false;
+        }
+        let path = [&self.nodes[parent].0[..], &[token]].concat();
+        let mask = self.grammar.compute_mask(&path).inspect_err(|_| self.has_failed = true);
+        mask.ok().flatten().map(|mask| self.nodes.push((path, mask))).is_some()
     }
 }
 
@@ -88,45 +123,70 @@ impl DraftJobs {
             return;
         }
         self.is_running = true;
-        if self.grammar.is_some() {
+        let grammar = self.grammar.clone().map(|grammar| AnswerGrammar {
+            grammar,
+            request_id,
+            tokens: sequence[request.prompt.len()..].to_vec(),
+            stop_tokens: request.stop_tokens.clone(),
+            job_owner: Arc::downgrade(&self.job_owner),
+        });
+        let root = match (grammar, self.root_mask.clone()) {
+            (Some(grammar), None) => {
+                let (sequence_length, draft_sequence) = (sequence.len(), self.draft_sequence.take());
+                return context.submit_task(JobLane::Grammar, JobPriority::CriticalPath, move || {
+                    let result = DraftResult::RootMask(grammar.compute_mask(&[]));
+                    Box::new(DraftOutput { request_id, sequence_length, draft_sequence, result })
+                });
+            }
+            (grammar, mask) => grammar.zip(mask),
+        };
+        if root.is_some() {
             limits.token_count = limits.token_count.min(MAX_MASKED_DRAFT_COUNT);
         }
         let vocabulary_size = context.ledger.get_config().model.vocabulary_size;
         let mut draft_sequence = model.map(|model| {
             self.draft_sequence.take().unwrap_or_else(|| DraftSequence::new(Arc::clone(model), vocabulary_size))
         });
-        let (grammar, sequence, sampling, ngrams) =
-            (self.grammar.clone(), sequence.to_vec(), request.sampling, Arc::clone(&request.ngrams));
-        let lane = if model.is_some() { JobLane::Draft } else { JobLane::Inference };
+        let (sequence, sampling, ngrams) = (sequence.to_vec(), request.sampling, Arc::clone(&request.ngrams));
+        let lane = if model.is_some() { JobLane::Draft } else { JobLane::Grammar };
         context.submit_task(lane, JobPriority::CriticalPath, move || {
-            let root = grammar.map(|grammar| grammar.compute_mask().map(|mask| (grammar, mask))).transpose();
-            let result = root.map(|root| {
-                let mut masks = None;
-                let mut build_tree = |predict_tokens: &Predictor| {
-                    let last_token = sequence[sequence.len() - 1];
-                    let Some((grammar, mask)) = &root else {
-                        return DraftTree::build_filtered(last_token, limits, predict_tokens, &mut ());
-                    };
-                    // A draft that exceeds the grammar's limits must not fail the answer.
-                    let mut nodes = NodeGrammars(vec![(grammar.isolate_errors(), mask.clone())]);
-                    let tree = DraftTree::build_filtered(last_token, limits, predict_tokens, &mut nodes);
-                    masks = Some(nodes.0.into_iter().map(|(_, mask)| Bytes::from(mask.bytes)).collect());
-                    tree
+            let mut masks = None;
+            let mut build_tree = |predict_tokens: &Predictor| {
+                let last_token = sequence[sequence.len() - 1];
+                let Some((grammar, mask)) = &root else {
+                    return DraftTree::build_filtered(last_token, limits, predict_tokens, &mut ());
                 };
-                let tree = (draft_sequence.as_mut())
-                    .and_then(|it| it.search_tree(&sequence, &sampling, limits.depth, &mut build_tree).ok())
-                    .unwrap_or_else(|| build_tree(&create_ngram_predictor(&sequence, &sampling, &ngrams)));
-                PreparedTree { tree, masks }
-            });
+                let mut filter = NodeMasks { grammar, nodes: vec![(Vec::new(), mask.clone())], has_failed: false };
+                let tree = DraftTree::build_filtered(last_token, limits, predict_tokens, &mut filter);
+                masks = Some(filter.nodes.into_iter().map(|(_, mask)| Bytes::from(mask.bytes)).collect());
+                tree
+            };
+            let tree = (draft_sequence.as_mut())
+                .and_then(|it| it.search_tree(&sequence, &sampling, limits.depth, &mut build_tree).ok())
+                .unwrap_or_else(|| build_tree(&create_ngram_predictor(&sequence, &sampling, &ngrams)));
+            let result = DraftResult::Tree(PreparedTree { tree, masks });
             Box::new(DraftOutput { request_id, sequence_length: sequence.len(), draft_sequence, result })
         });
     }
 
-    /// Keeps the tree of `output` if it continues the answer's present `sequence_length` tokens.
-    pub fn finish_job(&mut self, output: DraftOutput, sequence_length: usize) -> Result<(), GrammarError> {
+    /// Keeps the result of `output` if it continues the answer's present `sequence_length` tokens. Returns whether
+    /// those complete the grammar.
+    pub fn finish_job(&mut self, output: DraftOutput, sequence_length: usize) -> Result<bool, GrammarError> {
         (self.is_running, self.draft_sequence) = (false, output.draft_sequence);
-        self.prepared = Some(output.result?).filter(|_| output.sequence_length == sequence_length);
-        Ok(())
+        match output.result {
+            _ if output.sequence_length != sequence_length => {}
+            DraftResult::Tree(tree) => self.prepared = Some(tree),
+            DraftResult::RootMask(mask) => {
+                self.root_mask = mask?;
+                return Ok(self.root_mask.is_none());
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the generated tokens may have completed the grammar.
+    pub fn awaits_root_mask(&self) -> bool {
+        self.grammar.is_some() && self.root_mask.is_none() && !self.has_stop_token
     }
 
     /// Whether the next chunk has to wait for a job.
@@ -138,10 +198,8 @@ impl DraftJobs {
         self.prepared.as_ref()?.masks.as_deref()
     }
 
-    /// Follows a generated `token` that is no stop token, and returns whether it completes the grammar.
-    pub fn accept_token(&mut self, token: u32) -> Result<bool, GrammarError> {
-        self.grammar = self.grammar.as_ref().map(|grammar| grammar.advance(token)).transpose()?;
-        self.prepared = None;
-        Ok(self.grammar.as_ref().is_some_and(Grammar::is_complete))
+    /// Discards the tree and the mask that a generated token has outdated.
+    pub fn accept_token(&mut self, is_stop_token: bool) {
+        (self.prepared, self.root_mask, self.has_stop_token) = (None, None, is_stop_token);
     }
 }

@@ -9,12 +9,9 @@ pub(crate) use self::final_charges::handle_final_charges;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use shapeshift_data::GrammarError;
-
 pub(super) use self::admission::Slot;
 use self::admission::{QUEUE_TIMEOUT_FACTOR, find_client_id, select_payer_identities};
 use super::charge_replication::ChargeSender;
-use super::draft_jobs::DraftOutput;
 use super::draft_model::MAX_MODEL_ANSWER_COUNT;
 use super::lanes::{LANE_NUMBER_STRIDE, check_stages, list_lane_replicas, split_stream_number};
 use super::lease::{LeaseHolder, find_refusal};
@@ -120,7 +117,7 @@ impl Gateway {
             ServingRequest::Complete { delivered_tokens } => {
                 return self.complete_request(context, request_id, delivered_tokens);
             }
-            ServingRequest::Abort => return self.end_request(context, request_id, ServingResponse::Settled),
+            ServingRequest::Abort => return self.abort_request(context, request_id, ServingResponse::Settled),
             ServingRequest::Synchronize if !context.is_registered() => Err(ServingError::NotGateway),
             ServingRequest::Synchronize => {
                 self.lease.barrier_requests.insert(request_id);
@@ -334,22 +331,16 @@ impl Gateway {
         }
     }
 
-    pub fn handle_draft(&mut self, context: &mut Context, output: DraftOutput) {
-        let request_id = output.request_id;
-        if let Some(Request { phase, task, .. }) = self.requests.get_mut(&request_id)
-            && !matches!(phase, Phase::AwaitingFinish | Phase::Settling(_))
-            && let Err(error) = task.draft_jobs.finish_job(output, task.streams[0].tokens.len())
+    /// Ends a request that has failed, without a charge. A schema can make any choice of its request fail or time out,
+    /// so an answer under a grammar counts as unpaid work, unless the pipeline is failing it.
+    fn abort_request(&mut self, context: &mut Context, request_id: u64, response: ServingResponse) {
+        if let Some(Request { slot, task, .. }) = self.requests.get(&request_id)
+            && task.draft_jobs.grammar.is_some()
+            && task.streams[0].failure_count == 0
         {
-            self.fail_grammar(context, request_id, &error);
+            self.unpaid_work.record_tokens(slot.client_id, task.count_computed_tokens() as u64, context.now);
         }
-    }
-
-    /// The answer is free, but the account has caused the failure.
-    fn fail_grammar(&mut self, context: &mut Context, request_id: u64, error: &GrammarError) {
-        let Some(Request { slot, task, .. }) = self.requests.get(&request_id) else { return };
-        self.unpaid_work.record_tokens(slot.client_id, task.count_computed_tokens() as u64, context.now);
-        let error = ServingError::InvalidRequest(format!("the answer cannot continue under its schema: {error}"));
-        self.end_request(context, request_id, ServingResponse::Failed(error));
+        self.end_request(context, request_id, response);
     }
 
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
@@ -408,7 +399,7 @@ impl Gateway {
             Some((*request_id, error))
         };
         for (request_id, error) in self.requests.iter().filter_map(find_error).collect::<Vec<_>>() {
-            self.end_request(context, request_id, ServingResponse::Failed(error));
+            self.abort_request(context, request_id, ServingResponse::Failed(error));
         }
     }
 

@@ -1,7 +1,6 @@
 //! What distinguishes scoring from generation: the streams that a request needs, and the meaning of their results.
 
 use bytes::Bytes;
-use shapeshift_data::GrammarError;
 use shapeshift_model::answer_options::is_allowed_token;
 
 use super::draft_jobs::DraftJobs;
@@ -46,8 +45,6 @@ enum TaskKind {
 pub(super) enum ResultError {
     /// The last stage returned something that no correct replica computes.
     Invalid,
-    /// The answer has exceeded the limits of its grammar's parser.
-    Grammar(GrammarError),
 }
 
 impl Task {
@@ -379,16 +376,14 @@ impl Task {
                 {
                     return Err(ResultError::Invalid);
                 }
-                let (mut accepted_tokens, mut completes_grammar) = (Vec::new(), false);
+                let mut accepted_tokens = Vec::new();
                 for sample in path.iter().map(|node| tokens[*node]) {
                     accepted_tokens.push(sample);
                     stream.tokens.push(sample.token);
                     let is_longest = stream.tokens.len() == request.prompt.len() + request.max_token_count;
                     let is_stop_token = request.stop_tokens.contains(&sample.token);
-                    if !is_stop_token {
-                        completes_grammar = self.draft_jobs.accept_token(sample.token).map_err(ResultError::Grammar)?;
-                    }
-                    stream.is_complete = is_longest || is_stop_token || completes_grammar;
+                    self.draft_jobs.accept_token(is_stop_token);
+                    stream.is_complete = is_longest || is_stop_token;
                     if stream.is_complete {
                         break;
                     }
@@ -399,7 +394,7 @@ impl Task {
                     prompt_scores: std::mem::take(&mut self.prompt_scores),
                     alternatives,
                     cached_token_count: self.cached_token_count,
-                    completes_grammar,
+                    completes_grammar: false,
                     charge_template: None,
                 };
                 Ok(Some(ServingResponse::Tokens {

@@ -1,5 +1,7 @@
 //! What a gateway does with the results and the failures of its streams.
 
+use shapeshift_data::GrammarError;
+
 use super::Gateway;
 use crate::context::Context;
 use crate::event::Event;
@@ -7,8 +9,9 @@ use crate::inference::{ChargeTemplate, Failure, ServingError, ServingResponse};
 use crate::ledger::serving::{ModelVersion, Purpose};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
+use crate::serving::draft_jobs::DraftOutput;
 use crate::serving::lanes::split_stream_number;
-use crate::serving::request::Phase;
+use crate::serving::request::{Phase, Request};
 use crate::serving::send_response;
 use crate::serving::task::ResultError;
 use crate::serving::verification::{AcceptedResult, check_route_members};
@@ -83,7 +86,6 @@ impl Gateway {
             match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
             {
                 Ok(response) => response,
-                Err(ResultError::Grammar(error)) => return self.fail_grammar(context, request_id, &error),
                 Err(ResultError::Invalid) => {
                     let failure = Failure::InvalidResult { stage_index: stage_count - 1, suspects: [sender; 2] };
                     return self.handle_failure(context, stream_number, failure);
@@ -108,29 +110,59 @@ impl Gateway {
                 }
                 self.end_request(context, request_id, ServingResponse::Scores(scores));
             }
-            Some(mut response) => {
-                if let ServingResponse::Tokens { details, .. } = &mut response
-                    && request.is_reserved()
-                {
-                    details.charge_template = Some(ChargeTemplate {
-                        incarnation: context.incarnation,
-                        request_id,
-                        route: request.route.clone(),
-                        cached_tokens: request.task.cached_token_count as u64,
-                        max_token_count: request.task.get_max_token_count() as u64,
-                    });
-                }
-                request.response_time = context.now;
-                if is_stream_complete {
-                    self.stop_generation(context, request_id);
-                }
-                send_response(context, request_id, response);
+            Some(response) if request.task.draft_jobs.awaits_root_mask() => {
+                return request.task.draft_jobs.withheld_response = Some(response);
             }
+            Some(response) => self.send_tokens(context, request_id, response),
             None => {}
         }
         if is_stream_complete {
             self.close_stream(request_id, stream_index);
         }
+    }
+
+    fn send_tokens(&mut self, context: &mut Context, request_id: u64, mut response: ServingResponse) {
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        if let ServingResponse::Tokens { details, .. } = &mut response
+            && request.is_reserved()
+        {
+            details.charge_template = Some(ChargeTemplate {
+                incarnation: context.incarnation,
+                request_id,
+                route: request.route.clone(),
+                cached_tokens: request.task.cached_token_count as u64,
+                max_token_count: request.task.get_max_token_count() as u64,
+            });
+        }
+        request.response_time = context.now;
+        if request.task.streams[0].is_complete {
+            self.stop_generation(context, request_id);
+        }
+        send_response(context, request_id, response);
+    }
+
+    pub fn handle_draft(&mut self, context: &mut Context, output: DraftOutput) {
+        let request_id = output.request_id;
+        let Some(Request { phase, task, .. }) = self.requests.get_mut(&request_id) else { return };
+        if matches!(phase, Phase::AwaitingFinish | Phase::Settling(_)) {
+            return;
+        }
+        let error = match task.draft_jobs.finish_job(output, task.streams[0].tokens.len()) {
+            Ok(completes_grammar) => {
+                let Some(mut response) = task.draft_jobs.withheld_response.take() else { return };
+                if let ServingResponse::Tokens { is_final, details, .. } = &mut response
+                    && completes_grammar
+                {
+                    (task.streams[0].is_complete, *is_final, details.completes_grammar) = (true, true, true);
+                }
+                return self.send_tokens(context, request_id, response);
+            }
+            Err(error @ GrammarError::Rejected(_)) => {
+                ServingError::InvalidRequest(format!("the answer cannot continue under its schema: {error}"))
+            }
+            Err(error @ GrammarError::Unavailable(_)) => ServingError::GrammarUnavailable(error.to_string()),
+        };
+        self.abort_request(context, request_id, ServingResponse::Failed(error));
     }
 
     /// Restarts the result timeout of a stream that a stage has moved to another replica.

@@ -8,7 +8,7 @@ impl Cluster {
         self.submit_choices(gateway_index, vec![create_paid_choice("alice", 10, None); count])
     }
 
-    fn find_refusal(&mut self, request: ServingRequest) -> Option<ServingError> {
+    pub(super) fn find_refusal(&mut self, request: ServingRequest) -> Option<ServingError> {
         let request_id = match request {
             ServingRequest::GenerateChoices(choices) => self.submit_choices(0, choices)[0],
             request => self.submit_request(0, request),

@@ -55,6 +55,19 @@ fn keep_the_grammar_through_a_failover_in_any_stage() {
 }
 
 #[test]
+fn count_aborted_choices_under_a_grammar_as_unpaid_work() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let grammar = Grammar::compile(&Tokenizer::for_bytes(), r"start: /\x01+/").ok();
+    let choice = GenerationRequest { prompt: vec![1; 240], grammar, ..create_paid_choice("alice", 10, None) };
+    let request_ids = cluster.submit_choices(0, vec![choice; 40]);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    request_ids.iter().for_each(|request_id| cluster.send_request(0, *request_id, ServingRequest::Abort));
+    let error = cluster.find_refusal(create_paid_generation("alice", 1, None));
+    assert!(matches!(error, Some(ServingError::UnpaidWork { .. })), "{error:?}");
+}
+
+#[test]
 fn reject_a_token_outside_the_mask_even_without_verification() {
     let mut cluster = Cluster::new(create_unverified_config());
     let mut altered_count = 0;

@@ -1,0 +1,91 @@
+//! Checks a complete answer against its schema, because llguidance's grammars allow some texts that violate theirs.
+
+use std::collections::BTreeMap;
+
+use boon::{Compiler, Draft, SchemaIndex, Schemas, SchemeUrlLoader, ValidationError};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use super::GrammarError;
+use super::pattern::translate_pattern;
+use super::schema::{OPTIONS_KEYWORD, Schema, rewrite_patterns, visit_schemas};
+
+const SCHEMA_URL: &str = "json-schema:///answer";
+/// Annotations, whose values llguidance accepts with any type, and `$schema`, which can name an unknown draft.
+const IGNORED_KEYWORDS: [&str; 7] =
+    [OPTIONS_KEYWORD, "$schema", "$comment", "title", "description", "examples", "deprecated"];
+
+pub(super) struct SchemaValidator {
+    schemas: Schemas,
+    index: SchemaIndex,
+}
+
+impl SchemaValidator {
+    /// Takes the newest draft in which `schema` is valid, because llguidance accepts the keywords of all of them.
+    pub(super) fn new(mut schema: Value) -> Result<Self, GrammarError> {
+        visit_schemas(&mut schema, &mut prepare_schema).map_err(GrammarError::Rejected)?;
+        let compile_schema = |draft| {
+            let (mut compiler, mut schemas) = (Compiler::new(), Schemas::new());
+            // The default loader reads files.
+            compiler.use_loader(Box::new(SchemeUrlLoader::new()));
+            compiler.set_default_draft(draft);
+            compiler.add_resource(SCHEMA_URL, schema.clone()).ok()?;
+            Some(compiler.compile(SCHEMA_URL, &mut schemas).map(|index| Self { schemas, index }))
+        };
+        let mut results =
+            [Draft::V2020_12, Draft::V2019_09, Draft::V7, Draft::V4].into_iter().filter_map(compile_schema);
+        match results.next() {
+            Some(Ok(validator)) => Ok(validator),
+            result => results.find_map(Result::ok).ok_or_else(|| {
+                let reason = result.and_then(Result::err).map(|error| format!("{error:#}")).unwrap_or_default();
+                GrammarError::Rejected(reason.replace(SCHEMA_URL, "").replace('\n', " "))
+            }),
+        }
+    }
+
+    pub(super) fn validate_text(&self, text: &str) -> Result<(), GrammarError> {
+        let value = serde_json::from_str(text).and_then(parse_value);
+        let value = value.map_err(|error| GrammarError::Rejected(format!("the text is not JSON: {error}")))?;
+        self.schemas.validate(&value, self.index).map_err(|error| GrammarError::Rejected(describe_violation(&error)))
+    }
+}
+
+fn describe_violation(error: &ValidationError) -> String {
+    match &error.causes[..] {
+        [cause] => describe_violation(cause),
+        _ => error.to_string(),
+    }
+}
+
+/// Removes what the validator would wrongly reject. The grammar still enforces it.
+fn prepare_schema(schema: &mut Schema) -> Result<(), String> {
+    // An object under such a key may be the target of a `$ref`.
+    schema.retain(|keyword, value| {
+        !IGNORED_KEYWORDS.contains(&keyword.as_str()) || (value.is_object() && keyword != OPTIONS_KEYWORD)
+    });
+    // The validator divides in f64, in which 0.07 is no multiple of 0.01.
+    schema.shift_remove("multipleOf");
+    rewrite_patterns(schema, |pattern, is_key| {
+        let pattern = translate_pattern(pattern)?;
+        // Long counted repetitions exceed the size limit of the validator's engine.
+        Ok((is_key || regex::Regex::new(&pattern).is_ok()).then_some(pattern))
+    })
+}
+
+/// Unlike `serde_json::from_str`, accepts any depth and any exponent. Of two equal keys, the last counts.
+fn parse_value(json: &RawValue) -> serde_json::Result<Value> {
+    let text = json.get();
+    if text.starts_with('[') {
+        serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter().map(parse_value).collect()
+    } else if text.starts_with('{') {
+        let fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(text)?;
+        fields.into_iter().map(|(key, value)| Ok((key, parse_value(value)?))).collect()
+    } else {
+        text.parse::<f64>().map_or_else(|_| serde_json::from_str(text), |number| Ok(convert_number(number, text)))
+    }
+}
+
+fn convert_number(number: f64, text: &str) -> Value {
+    // The schema's numbers have passed through serde_json, which does not always round to the nearest f64.
+    serde_json::from_str(text).unwrap_or_else(|_| number.clamp(f64::MIN, f64::MAX).into())
+}
