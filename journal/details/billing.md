@@ -20,7 +20,7 @@ The exact rules and measurements behind [billing](../../docs/reference/billing.m
 
 The founders can delegate deposits to a **billing key**, such as a payment server's. It can only add to existing
 accounts, which it names by the `account_id` in a founder's `usage --json`, up to its allowance. An allowance of 0 revokes it.
-All billing keys share one set of `--id` values, which is separate from that of `propose`.
+All billing keys share one set of `--id` values with the founders' deposits, but not with their other proposals.
 
 A **treasurer** creates accounts, revokes any single API key, and reads `usage` and `statement` with its `--key`. It changes no
 balance, and adds keys only to accounts that a treasurer has created, up to `--quota`. `--remove` or a replacement of a founder ends its appointment.

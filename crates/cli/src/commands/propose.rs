@@ -274,8 +274,8 @@ struct AccountOptions {
     /// Add the API key in FILE. If FILE does not exist, a new key is written to it. The proposal holds only its hash.
     #[arg(long, value_name = "FILE")]
     api_key_file: Option<PathBuf>,
-    /// Create the account even if its name looks like a misspelling of another account's. Without --data-dir, every
-    /// account but the first needs it.
+    /// Create the account even if its name looks like a misspelling of another account's, and fail if the name exists.
+    /// Without --data-dir, every account but the first needs it.
     #[arg(long, requires = "api_key_file", conflicts_with = "revoke_keys")]
     create: bool,
     /// Revoke the account's existing API keys.
@@ -305,8 +305,13 @@ impl AccountOptions {
         let token_quota = (no_quota || quota.is_some()).then_some(quota);
         let new_key = api_key_file.as_deref().map(ensure_api_key).transpose()?;
         let update = AccountUpdate { member, revoke_keys, new_key, deposit, token_quota };
-        if let Some(ledger) = ledger.as_ref().filter(|_| update.may_create_account() && !create) {
-            refuse_misspelled_name(&update.member, founders.decrypt_names(ledger)?.into_values().collect())?;
+        if let Some((ledger, key_hash)) = ledger.as_ref().zip(new_key).filter(|_| update.may_create_account()) {
+            let names = founders.decrypt_names(ledger)?;
+            if !create {
+                refuse_misspelled_name(&update.member, names.into_values().collect())?;
+            } else if let Some((account_id, _)) = names.iter().find(|(_, name)| **name == update.member) {
+                ledger.metering.check_repeated_creation(account_id, key_hash)?;
+            }
         }
         if create && ledger.is_none() {
             let update = update.replace_member(founders.seal_account_name(genesis, None, &update)?);

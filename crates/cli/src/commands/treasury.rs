@@ -41,7 +41,7 @@ enum Action {
         /// is written to it.
         #[arg(long, value_name = "FILE")]
         api_key_file: Option<PathBuf>,
-        /// Create the account even if its name looks like a misspelling of another account's.
+        /// Create the account even if its name looks like a misspelling of another account's, and fail if the name exists.
         #[arg(long, requires = "api_key_file")]
         create: bool,
     },
@@ -75,9 +75,9 @@ impl Session<'_> {
         submit_proposal(self.directory, &self.create_proposal(command)?).map(drop)
     }
 
-    fn add_key(&self, name: &str, path: &Path, may_resemble: bool) -> anyhow::Result<()> {
+    fn add_key(&self, name: &str, path: &Path, is_creation: bool) -> anyhow::Result<()> {
         let account_id = self.treasurer.find_account_id(name)?;
-        if account_id.is_none() && !may_resemble {
+        if account_id.is_none() && !is_creation {
             refuse_misspelled_name(name, self.treasurer.decrypt_labels().into_values().collect())?;
         }
         let is_new_file = !path.exists();
@@ -88,6 +88,10 @@ impl Session<'_> {
         }
         // Only before the submission, because a submitted proposal may take effect although the command fails.
         let remove_new_file = |_: &anyhow::Error| _ = is_new_file.then(|| std::fs::remove_file(path));
+        if let Some(account_id) = account_id.filter(|_| is_creation) {
+            let result = self.ledger.metering.check_repeated_creation(&account_id, key_hash);
+            result.map_err(anyhow::Error::from).inspect_err(remove_new_file)?;
+        }
         let proposal = self.create_proposal(self.treasurer.create_key_command(name, key_hash)?);
         submit_proposal(self.directory, &proposal.inspect_err(remove_new_file)?).map(drop)
     }

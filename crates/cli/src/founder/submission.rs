@@ -111,7 +111,9 @@ pub fn submit_proposal(directory: &Path, proposal: &Proposal) -> anyhow::Result<
 
 /// Returns the message for [`Execution::Replayed`].
 pub fn describe_replay(proposal: &Proposal) -> String {
-    format!("a proposal with the ID {} was already executed, so nothing has changed", hex::encode(proposal.terms.id))
+    let id =
+        if let FounderAction::TopUp { reference, .. } = proposal.terms.action { reference } else { proposal.terms.id };
+    format!("a proposal with the ID {} was already executed, so nothing has changed", hex::encode(id))
 }
 
 /// Returns the node's ledger if it passes `check_ledger`. A node that is behind may refuse a proposal that has taken

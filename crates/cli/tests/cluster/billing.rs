@@ -313,9 +313,10 @@ fn compute_increases(before: &Value, after: &Value, field: &str) -> BTreeMap<Str
 fn hosts_earn_by_the_revenue_split_after_training_has_ended() {
     let (workspace, _local, address) = start_cluster();
     workspace.run_successfully("propose prices --prompt 1000 --completion 1000 --data-dir cluster");
-    let token = workspace.run_successfully("invite --data-dir cluster --count 1");
-    let joiner_process =
-        workspace.spawn_process(&format!("node --data-dir joiner --listen 127.0.0.1:0 --invite {token}"));
+    let identity = crate::founders::generate_key(&workspace, "joiner");
+    let token = workspace.run_successfully(&format!("invite --data-dir cluster --vetted {identity}"));
+    let joiner_process = workspace
+        .spawn_process(&format!("node --data-dir joiner --key joiner.key --listen 127.0.0.1:0 --invite {token}"));
     let joiner = workspace.wait_for_available_replica("joiner")["identity"].as_str().unwrap().to_owned();
     let own_usage = workspace.query_json("usage", "joiner").unwrap();
     assert_eq!(own_usage["revenue_split"], json!({"training": 50, "serving": 25, "holding": 25}));

@@ -37,6 +37,7 @@ mod quorums;
 mod reachability;
 mod rejoining;
 mod released_data;
+mod repeated_accounts;
 mod restarts;
 mod resumption;
 mod scenarios;

@@ -22,6 +22,8 @@ impl Ledger {
             return Err(AdmissionRefusal::ExpiredProposal { expires_at, unix_time }.into());
         }
         proposal.verify_signatures(&self.genesis).map_err(AdmissionRefusal::UnsignedProposal)?;
+        self.check_used_values(&proposal.terms)?;
+        let previous_keys = self.metering.get_keys();
         let invalid_value =
             |name, value: String, requirement| AdmissionRefusal::InvalidValue { name, value, requirement };
         match &proposal.terms.action {
@@ -88,6 +90,7 @@ impl Ledger {
             }
             FounderAction::Restart(terms) => self.begin_generation(proposal, terms.generation, &terms.voters)?,
         }
+        self.metering.record_used_values(&proposal.terms, &previous_keys);
         self.record_execution(proposal);
         Ok(())
     }

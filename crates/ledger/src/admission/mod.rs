@@ -34,6 +34,7 @@ pub use self::command::{AdmissionCommand, AdmissionRefusal, DrawVote};
 pub use self::config::{MINIMUM_VOTER_COUNT, PlacementConfig, PlacementConfigError};
 pub use self::draw::{Candidate, Contribution, Draw, MAX_CANDIDATE_COUNT, compute_commitment};
 pub use self::invitation::{InvitationError, InvitationTerms, InvitationToken, NotFounderError, Redemption};
+pub(crate) use self::proposal::derive_top_up_id;
 pub use self::proposal::{FounderAction, Proposal, ProposalTerms};
 pub use self::signatures::{QuorumError, SignatureSet, get_majority_size};
 pub use self::stage_sizes::describe_vacancy_wait;

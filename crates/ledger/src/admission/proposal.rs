@@ -174,7 +174,7 @@ fn derive_first_revocation_id(operator: PublicKey, machine: PublicKey) -> [u8; 1
 }
 
 /// A billing key must not use up an ID that the founders are going to choose.
-fn derive_top_up_id(reference: &[u8; 16]) -> [u8; 16] {
+pub(crate) fn derive_top_up_id(reference: &[u8; 16]) -> [u8; 16] {
     let digest = compute_digest("shapeshift top-up v1", reference);
     std::array::from_fn(|index| digest[index])
 }

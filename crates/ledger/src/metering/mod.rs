@@ -15,6 +15,7 @@ mod registry;
 mod report;
 mod revenue;
 mod reversal;
+mod single_use;
 mod stage_costs;
 mod statement;
 #[cfg(test)]
@@ -154,6 +155,14 @@ pub enum MeteringError {
     InvalidRevenueSplit(RevenueSplit),
     #[error(transparent)]
     Treasury(#[from] TreasuryError),
+    /// Two customers would share one balance.
+    #[error("an account with this name exists; choose another name, or omit --create to change that account")]
+    ExistingAccount,
+    #[error("this API key was revoked, and cannot become valid again; pass a new file as --api-key-file")]
+    RevokedKey,
+    /// The founders and a billing key have both recorded one payment.
+    #[error("a deposit with the --id {0} was already executed, so nothing has changed")]
+    RecordedPayment(String),
 }
 
 /// Accounts, prices and credit.
@@ -183,6 +192,8 @@ pub struct Metering {
     hosting: hosting::Hosting,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     treasury: treasury::Treasury,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    used_values: single_use::UsedValues,
 }
 
 impl Metering {

@@ -54,7 +54,7 @@ pub enum TreasuryError {
     QuotaReached,
     #[error("the founders have created this account, so only `propose account` adds an API key to it")]
     FoundersAccount,
-    #[error("a treasurer has created an account with this name; choose another, or use --data-dir to change that one")]
+    #[error("a treasurer has created an account with this name; choose another, or omit --create to change that one")]
     TreasurersAccount,
     #[error("the name or the label is malformed, or the account already has a label")]
     InvalidName,

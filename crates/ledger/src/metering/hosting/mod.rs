@@ -141,10 +141,12 @@ impl Metering {
 }
 
 impl Ledger {
-    /// Lets exactly the replicas that may compute answers share in later holding revenue.
+    /// Lets exactly the vetted replicas that may compute answers share in later holding revenue. An open identity costs
+    /// nothing, and earlier releases have paid it.
     pub(crate) fn update_paid_holders(&mut self) {
         let stage_count = if self.metering.hosting.split == RevenueSplit::default() { 0 } else { self.replicas.len() };
         let replicas = (0..stage_count).flat_map(|stage_index| self.get_available_replicas(stage_index));
+        let replicas = replicas.filter(|id| self.is_quorum_member(*id) || self.awaits_upgrade());
         let holder_ids =
             Vec::from_iter(replicas.filter(|id| !self.is_contradicted(*id) && !self.verdicts.contains_key(id)));
         if holder_ids != self.metering.hosting.holder_ids {

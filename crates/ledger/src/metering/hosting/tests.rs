@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use serde_json::json;
 use shapeshift_model::ModelConfig;
 
 use super::*;
@@ -62,6 +63,19 @@ fn new_run_pays_half_of_a_charge_to_its_hosts() {
     let rates = Vec::from_iter(report.volunteers.iter().map(|volunteer| volunteer.revenue_per_million_tokens));
     assert_eq!(rates, [333_333, 333_333, 333_333, 500_000, 500_000, 2_000_000]);
     // Each stage gets 300 for holding and 300 for serving.
+    charge_amount(&mut ledger, 2400, &[0, 3]);
+    assert_eq!(list_earnings(&ledger), [400, 100, 100, 450, 150, 1200]);
+}
+
+#[test]
+fn open_member_earns_nothing_for_holding() {
+    let mut ledger = create_ledger();
+    let member_id = ledger.add_member(get_identity(MEMBER_COUNT), 1, Vec::new());
+    ledger.replicas[1].insert(member_id);
+    let terms = json!({ "key": get_identity(MEMBER_COUNT), "is_vetted": false, "expires_at": 0 });
+    let record = json!({ "invitation": terms, "standing": "active", "exposure": [] });
+    ledger.admission.records.insert(member_id, serde_json::from_value(record).unwrap());
+    set_availability(&mut ledger, MEMBER_COUNT, true);
     charge_amount(&mut ledger, 2400, &[0, 3]);
     assert_eq!(list_earnings(&ledger), [400, 100, 100, 450, 150, 1200]);
 }
