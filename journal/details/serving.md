@@ -219,11 +219,12 @@ above that. A genesis of 0.3.0 or earlier lacks the limit, so `propose configure
 or from `--import DIR`, and without either refuses to exceed the original length. Grouped-query attention, tied embeddings, a separate
 `head_dim` and `llama3` RoPE scaling are supported. A `sliding_window` bounds the context like `max_position_embeddings`.
 Qwen's attention biases and query and key gains stay frozen in training. Other RoPE types, other biases, experts,
-bidirectional attention and quantized weights are refused.
+bidirectional attention, quantized weights and a PEFT adapter beside the weights are refused.
 
 A download takes all files from one commit, and verifies each against the hub's hash, also when it is cached. A failure is
 retried three times, and so is a request that receives nothing for `HF_HUB_DOWNLOAD_TIMEOUT` seconds (30). While the hub is
-unavailable, the cached commit is used with a warning. `HF_HOME`, `HF_TOKEN` and `HF_ENDPOINT` apply.
+unavailable, the cached commit is used with a warning. A corrupt file is deleted only while the hub answers, and never one
+that repositories share. `HF_HOME`, `HF_TOKEN` and `HF_ENDPOINT` apply.
 
 Of the `[model]` settings, `stage_count`, `sequence_length`, `block_layout`, `training_precision` and `max_haar_width`
 apply. Any other is refused unless it has the model's value. So is a dataset whose tokenizer has another vocabulary than

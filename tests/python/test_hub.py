@@ -116,3 +116,46 @@ def test_all_files_are_from_the_commit_at_the_start(hub: Hub) -> None:
     hub.pending_commits["b" * 40] = files | {WEIGHTS_NAME: files[WEIGHTS_NAME][:-4] + b"\xff" * 4}
     assert_intact_import("first")
     assert "is NaN" in try_command(*IMPORT_ARGUMENTS, "second").stderr
+
+
+def convert_cache(layout: str) -> Path:
+    """Gives the cache another layout of `huggingface_hub`, and returns the file that holds the weights."""
+    path = next(Path("cache").glob(f"*/snapshots/*/{WEIGHTS_NAME}"))
+    blob_path, contents = path.resolve(), path.read_bytes()
+    if layout == "shared":
+        xet_hash = hashlib.blake2s(contents).hexdigest()
+        shared_path = Path("cache", "blobs", xet_hash[:2], xet_hash).absolute()
+        shared_path.parent.mkdir(parents=True)
+        blob_path.rename(shared_path)
+        blob_path.symlink_to(shared_path)
+        return shared_path
+    for link_path in list(path.parent.iterdir()):
+        contents = link_path.read_bytes()
+        link_path.unlink()
+        link_path.write_bytes(contents)
+    return path
+
+
+@pytest.mark.parametrize("layout", ["shared", "copies"])
+@pytest.mark.parametrize("is_available", [True, False])
+def test_intact_cache_is_used_in_every_layout(hub: Hub, layout: str, is_available: bool) -> None:
+    assert_intact_import("first")
+    weights_path = convert_cache(layout)
+    hub.faults["GET", WEIGHTS_NAME] = ["403"] * 100
+    hub.faults["HEAD", "config.json"] = [] if is_available else ["503"] * 100
+    assert_intact_import("second")
+    assert weights_path.read_bytes() == Path("source", WEIGHTS_NAME).read_bytes()
+
+
+@pytest.mark.parametrize("layout", ["shared", "copies"])
+def test_corrupt_weights_are_replaced_in_every_layout(hub: Hub, layout: str) -> None:
+    assert_intact_import("first")
+    weights_path = convert_cache(layout)
+    weights_path.write_text("error page")
+    assert_intact_import("second")
+    assert weights_path.exists()
+
+
+def test_adapter_is_refused(hub: Hub) -> None:
+    hub.commits["a" * 40]["adapter_config.json"] = b"{}"
+    assert "adapters such as LoRA are unsupported" in try_command(*IMPORT_ARGUMENTS, "stages").stderr

@@ -57,6 +57,11 @@ impl Checkpoint {
                 tensors.insert(name, TensorLocation { path: path.clone(), data_offset, info: info.clone() });
             }
         }
+        // A model that was saved without its head lacks the prefix, which `transformers` adds.
+        if !tensors.keys().any(|name| name.starts_with("model.")) {
+            let add_prefix = |name: String| if name.starts_with("lm_head.") { name } else { format!("model.{name}") };
+            tensors = tensors.into_iter().map(|(name, location)| (add_prefix(name), location)).collect();
+        }
         Ok(Self { tensors })
     }
 

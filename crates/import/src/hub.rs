@@ -8,7 +8,7 @@ use shapeshift_data::TOKENIZER_SETTINGS_FILE_NAMES;
 use crate::ImportError;
 use crate::checkpoint::{INDEX_FILE_NAME, SINGLE_FILE_NAME, list_weight_files};
 use crate::hub_client::{HubClient, describe_error};
-use crate::llama_config::{CONFIG_FILE_NAME, read_llama_config};
+use crate::llama_config::{ADAPTER_FILE_NAME, CONFIG_FILE_NAME, read_llama_config};
 
 /// Returns `source` if it is a directory. Otherwise downloads one commit of the model of that name, with its
 /// tokenizer, and returns its directory in the cache. `HF_HOME` and `HF_ENDPOINT` apply. Blocks until the download
@@ -38,6 +38,10 @@ pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
 
     let mut directory = fetch_file(CONFIG_FILE_NAME)?;
     directory.pop();
+    // The caches that earlier releases filled do not record that this file is absent.
+    if !revision.is_offline {
+        fetch_optional_file(ADAPTER_FILE_NAME)?;
+    }
     // Refuse an unsupported variant before downloading its weights.
     read_llama_config(&directory)?;
     fetch_file("tokenizer.json")?;

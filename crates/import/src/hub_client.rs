@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use backon::{BlockingRetryable, ExponentialBuilder};
@@ -11,7 +11,7 @@ use hf_hub::{HFClient, HFError, HFRepository, HFResult, RepoTypeModel};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::hub_cache::verify_cached_file;
+use crate::hub_cache::CachedFile;
 use crate::llama_config::CONFIG_FILE_NAME;
 
 const TIMEOUT_VARIABLE: &str = "HF_HUB_DOWNLOAD_TIMEOUT";
@@ -22,7 +22,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 pub(crate) struct Revision {
     commit_hash: String,
     /// Whether the hub is unavailable, so that only cached files can be used.
-    is_offline: bool,
+    pub(crate) is_offline: bool,
 }
 
 pub(crate) struct HubClient {
@@ -138,13 +138,27 @@ impl HubClient {
         }
     }
 
+    /// Nothing is deleted while the hub is unavailable, because nothing could replace it.
+    fn verify_file(&self, revision: &Revision, file_name: &str, path: &Path) -> HFResult<()> {
+        let file = CachedFile(path);
+        let etag = match file.read_linked_etag() {
+            Some(etag) => etag,
+            None if revision.is_offline => return Ok(file.verify_copy()?),
+            None => {
+                let request = self.repository.get_file_metadata().filepath(file_name).revision(&revision.commit_hash);
+                self.run_request(async |_| request.send().await)?.etag
+            }
+        };
+        Ok(file.verify_hash(&etag, !revision.is_offline)?)
+    }
+
     /// Returns the path of the verified file in the cache. Downloads it if it is absent or invalid there.
     pub(crate) fn fetch_file(&self, revision: &Revision, file_name: &str) -> HFResult<PathBuf> {
         let fetch_verified_file = |ignores_cache: bool| {
             let request = self.repository.download_file().filename(file_name).revision(&revision.commit_hash);
             let request = request.local_files_only(revision.is_offline).force_download(ignores_cache);
             let path = self.run_request(async |progress| request.progress(progress).send().await)?;
-            verify_cached_file(&path)?;
+            self.verify_file(revision, file_name, &path)?;
             Ok(path)
         };
         if revision.is_offline {

@@ -10,6 +10,8 @@ use crate::ImportError;
 use crate::error::read_json;
 
 pub(crate) const CONFIG_FILE_NAME: &str = "config.json";
+/// Describes a PEFT adapter, which `transformers` applies to the weights beside it.
+pub(crate) const ADAPTER_FILE_NAME: &str = "adapter_config.json";
 const DEFAULT_CONTEXT_LENGTH: usize = 2048;
 const DEFAULT_SLIDING_WINDOW: usize = 4096;
 const MODEL_TYPES: [&str; 4] = ["llama", "mistral", "qwen2", "qwen3"];
@@ -80,6 +82,12 @@ pub fn read_max_context_length(directory: &Path) -> Result<usize, ImportError> {
 
 /// Reads `config.json` in `directory`, and refuses every variant whose outputs Shapeshift would not reproduce.
 pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportError> {
+    let adapter_path = directory.join(ADAPTER_FILE_NAME);
+    if adapter_path.exists() {
+        let reason = "adapters such as LoRA are unsupported; merge it with `merge_and_unload` of `peft` and save the \
+                      model to a new directory, or import a copy without this file to get the base model";
+        return Err(ImportError::from_file(&adapter_path, reason));
+    }
     let path = directory.join(CONFIG_FILE_NAME);
     let config: Value = read_json(&path)?;
     // An absent or null setting has Hugging Face's default, which is the supported value.
@@ -99,9 +107,12 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
     if model_type.is_null() || model_type == "llama" {
         check_setting("/sliding_window", Value::Null)?;
     }
+    // Qwen2 has its biases whatever this setting says.
+    if model_type != "qwen2" {
+        check_setting("/attention_bias", json!(false))?;
+    }
     for (pointer, expected) in [
         ("/hidden_act", json!("silu")),
-        ("/attention_bias", json!(model_type == "qwen2")),
         ("/mlp_bias", json!(false)),
         ("/is_causal", json!(true)),
         ("/rope_interleaved", json!(false)),
@@ -109,6 +120,7 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
         ("/rope_parameters/partial_rotary_factor", json!(1.0)),
         ("/rope_scaling/partial_rotary_factor", json!(1.0)),
         ("/quantization_config", Value::Null),
+        ("/transformers_weights", Value::Null),
     ] {
         check_setting(pointer, expected)?;
     }

@@ -17,7 +17,9 @@ pub struct ImportedModel {
     directory: PathBuf,
     config: ModelConfig,
     checkpoint: Checkpoint,
-    has_tied_embeddings: bool,
+    /// The tensors that hold the embedding and the head. They are the same if only one of two tied tensors is stored.
+    embedding_name: &'static str,
+    head_name: &'static str,
     max_context_length: usize,
 }
 
@@ -41,9 +43,14 @@ impl ImportedModel {
         config.validate()?;
         let checkpoint = Checkpoint::open(&directory)?;
         // Like transformers, prefer a stored head even if the configuration ties it.
-        let has_tied_embeddings = llama.has_tied_embeddings && checkpoint.list_names().all(|name| name != HEAD_NAME);
-        let model =
-            Self { directory, config, checkpoint, has_tied_embeddings, max_context_length: llama.max_context_length };
+        let select_name = |name, tied_name| {
+            let is_stored = |name| checkpoint.list_names().any(|stored| stored == name);
+            if llama.has_tied_embeddings && !is_stored(name) && is_stored(tied_name) { tied_name } else { name }
+        };
+        let (embedding_name, head_name) =
+            (select_name(EMBEDDING_NAME, HEAD_NAME), select_name(HEAD_NAME, EMBEDDING_NAME));
+        let max_context_length = llama.max_context_length;
+        let model = Self { directory, config, checkpoint, embedding_name, head_name, max_context_length };
         model.check_tensor_names()?;
         Ok(model)
     }
@@ -87,7 +94,7 @@ impl ImportedModel {
         };
         let (attention_gain, ffn_gain) = (Some("input_layernorm"), Some("post_attention_layernorm"));
         Some(match matrix.role {
-            MatrixRole::Embedding => MatrixSource { weight_name: EMBEDDING_NAME.into(), gain_name: None },
+            MatrixRole::Embedding => MatrixSource { weight_name: self.embedding_name.into(), gain_name: None },
             MatrixRole::Query => create_block_source("self_attn.q_proj", attention_gain),
             MatrixRole::Key => create_block_source("self_attn.k_proj", attention_gain),
             MatrixRole::Value => create_block_source("self_attn.v_proj", attention_gain),
@@ -95,10 +102,9 @@ impl ImportedModel {
             MatrixRole::Gate => create_block_source("mlp.gate_proj", ffn_gain),
             MatrixRole::Up => create_block_source("mlp.up_proj", ffn_gain),
             MatrixRole::Down => create_block_source("mlp.down_proj", None),
-            MatrixRole::Head => MatrixSource {
-                weight_name: if self.has_tied_embeddings { EMBEDDING_NAME } else { HEAD_NAME }.into(),
-                gain_name: Some("model.norm.weight".into()),
-            },
+            MatrixRole::Head => {
+                MatrixSource { weight_name: self.head_name.into(), gain_name: Some("model.norm.weight".into()) }
+            }
             MatrixRole::Bias | MatrixRole::Gain => {
                 // The names are `blocks.N.query_bias` and `model.layers.N.self_attn.q_proj.bias`, for example.
                 let (block_name, name) = matrix.name.strip_prefix("blocks.")?.split_once('.')?;

@@ -86,6 +86,7 @@ fn refuse_unsupported_variants() {
         ("model_type", json!("gpt2"), "model_type is \"gpt2\""),
         ("attention_bias", json!(true), "attention_bias is true"),
         ("hidden_act", json!("gelu"), "hidden_act is \"gelu\""),
+        ("transformers_weights", json!("other.safetensors"), "transformers_weights is \"other.safetensors\""),
         ("head_dim", json!(8), "shape is [4, 4], expected [16, 4]"),
         ("head_dim", json!(3), "head_width = 3"),
         ("rope_scaling", json!({ "factor": 8.0 }), "rope_scaling.rope_type is null"),
@@ -126,4 +127,33 @@ fn refuse_truncated_file() {
 fn refuse_missing_directory() {
     let error = ImportedModel::open("./missing/model", 2).err().unwrap();
     assert!(error.to_string().contains("\"./missing/model\" is neither a directory nor"), "{error}");
+}
+
+#[test]
+fn refuse_adapter_beside_the_weights() {
+    let directory = write_model(&create_config(), &create_shapes());
+    std::fs::write(directory.path().join("adapter_config.json"), "{}").unwrap();
+    assert_refused(&directory, "adapter_config.json: adapters such as LoRA are unsupported");
+}
+
+#[test]
+fn equivalent_tensor_names_give_the_same_weights() {
+    let load_weights = |from: &str, to: &str| {
+        let shapes = create_shapes().into_iter().map(|(name, shape)| (name.replace(from, to), shape)).collect();
+        let stages = load_stages(&write_model(&create_config(), &shapes)).unwrap();
+        Vec::from_iter(stages.iter().map(|stage| stage.get_weights().as_slice().to_vec()))
+    };
+    let expected = load_weights("model.", "model.");
+    assert_eq!(load_weights("model.embed_tokens", "lm_head"), expected);
+    assert_eq!(load_weights("model.", ""), expected);
+}
+
+#[test]
+fn qwen2_has_biases_whatever_attention_bias_says() {
+    let (mut config, mut shapes) = (create_config(), create_shapes());
+    (config["model_type"], config["attention_bias"]) = (json!("qwen2"), json!(false));
+    for (name, width) in [("q", 4), ("k", 2), ("v", 2)] {
+        shapes.insert(format!("model.layers.0.self_attn.{name}_proj.bias"), vec![width]);
+    }
+    assert!(load_stages(&write_model(&config, &shapes)).unwrap()[0].get_weights().get_config().qkv_bias);
 }
