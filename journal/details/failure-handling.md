@@ -36,8 +36,17 @@ A replica that is absent for `membership.eviction_timeout` leaves the replica se
 holds the saved version. A validator stays while its [votes arrive](consensus.md#objections). A member that the ledger does not record as a holder signs that it is one. While a run forms, vetted volunteers beyond its slots stay queued as **spares**. One replaces a
 dead replica at once, and a member that never registered after 10 s.
 
+Absent validators are evicted sooner when the committee's margin is small: after a quarter of that timeout, and at least 10 s, if several
+of them have used more than half of the third that may be absent; and after 10 s if a departure would exceed that third.
+
+A new coordinator continues these timeouts. Each lead reports for how long it has reached a coordinator but not the member, and the
+coordinator believes that for no longer than its ledger has shown the member as not live.
+
+A write that lasts 20 s, plus its size at 5 MB/s, counts as a failed disk until it finishes. The timeout grows to twice the longest recent write.
+
 A stage that has lost its majority **shrinks** to its survivors after a quarter of that timeout, and at least 10 s. Two vetted operators and a
-majority of the new set must have signed that they hold the saved version, and the entry aborts the attempt ([journal](../lost-regions.md)).
+majority of the new set must have signed that they hold the saved version, and the entry aborts the attempt. Replicas that are still reading their
+disks count as lost, and return as learners ([journal](../lost-regions.md)).
 
 ## Departures and removals
 
@@ -45,16 +54,17 @@ The coordinator evicts a leaving or removed replica once the members that stay a
 the saved version.
 
 A vetted holder exits only on a ledger that shows its own departure and passes a read barrier. It requests that barrier once it has
-had a coordinator for 5 s, so that the ledger has the failures of an earlier outage.
+had a coordinator for 5 s, so that the ledger has the failures of an earlier outage. It then asks the members on which it relies whether they
+are present. The coordinator does the same before it evicts a leaving validator or proposes a removal ([journal](../departure-rule.md)).
 
 | Case | Rule |
 | --- | --- |
 | The set would have fewer than two operators | It keeps as many departing replicas as that takes |
-| The running validators would lack a quorum without a leaver | It stays and votes |
+| The running validators would be two thirds or less of the committee without a leaver | It stays and votes |
 | A leaver has a checkpoint's last reachable copy | It stays a replica until another member has downloaded it |
-| A leaver or the target of a revocation is a dataset's last source | It stays a replica until another member has a whole copy or a URL that serves it. The last source of a further dataset, or one leaver with a partial copy, stays only if the other voters are a majority. A removal by the founders does not wait |
-| A removal or revocation would leave the validators that vote without a quorum | The coordinator withholds it, and `status` on the coordinator and on the submitting node says so |
-| Several validators are removed | Each waits up to 10 s for the [ratification](../../docs/design/consensus.md#ratifications) of the previous removal |
+| A leaver or the target of a removal or revocation is a dataset's last source | It stays a replica until another member has a whole copy or a URL that serves it. The last source of a further dataset, or one leaver with a partial copy, stays only if the other voters are a majority. |
+| A removal or revocation would take the last copy of the saved version or a checkpoint, the validators' quorum, or the two thirds of a committee that counts on the target | The coordinator withholds it, and `status` on the coordinator and on the submitting node says so |
+| The target has sent no heartbeat for the eviction timeout | Its copies and its signature are given up. Only the quorum still delays the removal |
 | A stage has no available replica | Its vetted learners are sources too, such as a member that returns with the saved version or a backup |
 
 ## Broken links

@@ -19,8 +19,13 @@ Every start compares a few milliseconds of training with fixed digests, and fail
 
 ## Pausing
 
-The node hands its work over, frees its memory and its GPU, and sends nothing. It pauses after 30 s even if
-the run still needs it, and then warns. A pause survives a restart.
+The node hands its work over, frees its memory and its GPU, and sends nothing. A pause survives a restart.
+
+A pause, a schedule and the monthly cap follow the [rule for leaving](#leaving-and-returning). While the run needs the node, it
+keeps working and repeats the handover, although a gateway stops answering at once. `pause` then exits with 1 after 30 s, and stays
+stored. Only a cap that is wholly spent pauses the node without a handover.
+
+A node that is paused without a handover, for example because it was started paused after a crash, warns in `status`, and exits with 1.
 
 ## Limits
 
@@ -91,7 +96,8 @@ lines.
 
 Ctrl-C or SIGTERM hands the node's work to the other replicas and then exits, within 30 s. A second signal skips the handover;
 a gateway still stores its charges first.
-It exits with 0 once the run no longer needs it:
+It exits with 0 once the run no longer needs it, also while the run forms. Only members that answer it after the signal count, and only
+with a disk that has synced the ledger of that time.
 
 | The node has | It waits until |
 | --- | --- |
@@ -99,7 +105,7 @@ It exits with 0 once the run no longer needs it:
 | A pinned checkpoint | Two other operators hold it |
 | Another listed checkpoint | One other operator holds it |
 | Any shard or a working `--dataset-url` of a dataset that a later step, an extension or a rollback needs | Another member of stage 0 has a whole copy, or a URL that serves it |
-| A vote as a validator | The ledger has removed it, or the other validators are a quorum |
+| A vote as a validator | It has signed the pending ratification, and the others are more than two thirds of every committee that still counts on it |
 | A stored stage, checkpoint or dataset, and has lost `state/ledger.log` | It has rejoined, and the other rows permit it |
 | Uncommitted charges | The ledger has committed them |
 

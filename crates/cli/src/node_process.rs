@@ -20,7 +20,7 @@ use crate::status_line::StatusDisplay;
 const SIGNAL_DELIVERY_DELAY: Duration = Duration::from_millis(10);
 const FILE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a graceful leave may take before the process exits anyway.
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an exit without a handover waits for the write of a gateway's uncommitted charges.
 const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -76,17 +76,37 @@ async fn confirm_stored_charges(
     Ok(false)
 }
 
-/// Waits for the approval of an application, and while the node is paused. Returns false if a signal has ended the wait.
+/// Says that the run may need this node because of `reason`, and exits with code 1.
+async fn exit_without_handover(reason: String, advice: &'static str) -> ! {
+    tracing::error!(reason, "stopped without a handover");
+    let message = format!(
+        "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and {advice}, because the run \
+         may need this copy."
+    );
+    write_with_timeout(move || print_error_line(&message)).await;
+    shapeshift_node::flush_background_writers();
+    std::process::exit(1)
+}
+
+enum StandbyOutcome {
+    Start,
+    /// A signal has ended the wait. The run may need this node because of `handover_failure`.
+    Stop {
+        handover_failure: Option<String>,
+    },
+}
+
+/// Waits for the approval of an application, and while the node is paused.
 async fn wait_in_standby(
     options: &mut StartOptions,
     controls: &Arc<Controls>,
     display: Option<&StatusDisplay>,
     signals: &mut StopSignals,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<StandbyOutcome> {
     let (needs_approval, reason) =
         (options.settings.needs_approval(&options.directory), controls.get_state().pause_reason);
     if !needs_approval && reason.is_none() {
-        return Ok(true);
+        return Ok(StandbyOutcome::Start);
     }
     tracing::info!(needs_approval, reason, "in standby");
     let standby = Standby::new(controls.clone());
@@ -97,37 +117,46 @@ async fn wait_in_standby(
             options.invitation = Some(invitation);
         }
         standby.wait_for_resumption().await;
-        Ok(true)
+        Ok(StandbyOutcome::Start)
     };
     tokio::select! {
         result = wait_for_start => result,
         error = standby.serve_control() => bail!(error),
-        _ = signals.wait_for_signal() => Ok(false),
+        _ = signals.wait_for_signal() => {
+            Ok(StandbyOutcome::Stop { handover_failure: standby.get_status().status.handover_wait_reason })
+        }
         Some(never) = async { Some(display?.show_standby_line(&standby).await) } => match never {},
     }
 }
 
-/// Starts `leave_run` on a signal, or with a `restart_reason` that a later signal clears. Returns once the process should
-/// no longer wait for the handover.
+/// Starts a departure after `preparation`: on a signal, or with a `restart_reason` that a later signal clears. Returns once
+/// the process should no longer wait for the handover.
 async fn leave_on_request(
-    leave_run: impl Future<Output = ()> + Send + 'static,
+    preparation: impl Future<Output = ()> + Send + 'static,
+    handle: &NodeHandle,
     monitor: &ControlMonitor,
     signals: &mut StopSignals,
     restart_reason: &mut Option<String>,
 ) -> String {
     *restart_reason = signals.run_until_signal(monitor.wait_for_restart()).await;
     tracing::info!(reason = restart_reason, "leaving");
-    tokio::spawn(leave_run);
-    let wait_for_second_signal = async {
+    let (first_handle, input) = (handle.clone(), if restart_reason.is_some() { Input::Pause } else { Input::Leave });
+    let first_request = tokio::spawn(async move {
+        preparation.await;
+        first_handle.send_input(input);
+    });
+    let timeout_outcome = format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over.");
+    if restart_reason.is_some() {
+        *restart_reason = signals.run_until_signal(monitor.wait_for_forced_restart(LEAVE_TIMEOUT)).await;
         if restart_reason.is_some() {
-            signals.wait_for_signal().await;
-            *restart_reason = None;
+            return timeout_outcome;
         }
-        signals.wait_for_signal().await
-    };
+        let handle = handle.clone();
+        tokio::spawn(async move { first_request.await.map(|()| handle.send_input(Input::Leave)) });
+    }
     tokio::select! {
-        signal = wait_for_second_signal => format!("Stopped by a second {signal}."),
-        () = tokio::time::sleep(LEAVE_TIMEOUT) => format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over."),
+        signal = signals.wait_for_signal() => format!("Stopped by a second {signal}."),
+        () = tokio::time::sleep(LEAVE_TIMEOUT) => timeout_outcome,
     }
 }
 
@@ -139,10 +168,12 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     write_with_timeout(move || print_line(&format!("Identity {identity}"))).await;
     let display = has_status_line.then(StatusDisplay::start_thread).transpose()?;
     let controls = Controls::open(options.directory.clone(), identity, options.settings.clone())?;
-    let may_start = wait_in_standby(&mut options, &controls, display.as_ref(), &mut signals).await;
-    if !matches!(may_start, Ok(true)) {
+    let standby_outcome = wait_in_standby(&mut options, &controls, display.as_ref(), &mut signals).await;
+    if !matches!(standby_outcome, Ok(StandbyOutcome::Start)) {
         StatusDisplay::stop_thread(display).await;
-        may_start?;
+        if let StandbyOutcome::Stop { handover_failure: Some(reason) } = standby_outcome? {
+            exit_without_handover(reason, "start it again outside its pause").await;
+        }
         write_with_timeout(|| print_line("Stopped. Start the node with the same --data-dir to continue.")).await;
         return Ok(());
     }
@@ -150,12 +181,12 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     let is_gateway = options.settings.http.is_some();
     let node = StartedNode::start(options, controls).await?;
     let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
-    let (leave_run, exclusion_reason) = (node.prepare_departure(), node.get_exclusion_reason());
+    let (preparation, exclusion_reason) = (node.prepare_departure(), node.get_exclusion_reason());
     let (monitor, mut restart_reason) = (node.create_control_monitor(), None);
     let mut node_task = tokio::spawn(node.run_to_exit());
     let (outcome, is_driver_running) = tokio::select! {
         result = &mut node_task => (result?.map(|()| "Left the run.".to_owned()), false),
-        outcome = leave_on_request(leave_run, &monitor, &mut signals, &mut restart_reason) => (Ok(outcome), true),
+        outcome = leave_on_request(preparation, &handle, &monitor, &mut signals, &mut restart_reason) => (Ok(outcome), true),
         Some(never) = async { Some(display.as_ref()?.show_status_line(&handle).await) } => match never {},
     };
     let _ = tokio::join!(
@@ -172,11 +203,11 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     if let Some(reason) = exclusion_reason.get() {
         bail!(NodeError::Exited(reason.clone()));
     }
+    let _ = tokio::time::timeout(FILE_WRITE_TIMEOUT, monitor.store_handover_result(failure.clone())).await;
     if let Some(reason) = restart_reason {
         write_with_timeout(move || print_line(&format!("The node is {reason}."))).await;
-        if let Some(failure) = failure.clone() {
+        if let Some(failure) = &failure {
             tracing::warn!(reason = failure, "restarting without a handover");
-            let _ = tokio::time::timeout(FILE_WRITE_TIMEOUT, monitor.store_handover_failure(failure)).await;
         }
         shapeshift_node::flush_background_writers();
         if signals.run_until_signal(tokio::time::sleep(SIGNAL_DELIVERY_DELAY)).await.is_some() {
@@ -184,14 +215,7 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
         }
     }
     if let Some(reason) = failure {
-        tracing::error!(reason, "stopped without a handover");
-        let message = format!(
-            "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \
-             because the run may need this copy."
-        );
-        write_with_timeout(move || print_error_line(&message)).await;
-        shapeshift_node::flush_background_writers();
-        std::process::exit(1);
+        exit_without_handover(reason, "start it again").await;
     }
     write_with_timeout(move || print_line(&format!("{outcome} Start the node with the same --data-dir to return.")))
         .await;

@@ -78,7 +78,7 @@ impl NodeDirectory {
         self.0.join("applications.json")
     }
 
-    /// Why the handover before the present pause has failed.
+    /// Why the last handover has failed. It is empty after a complete one, and absent while the node works or after a crash.
     pub(crate) fn get_handover_failure_path(&self) -> PathBuf {
         self.0.join("handover-failure.txt")
     }

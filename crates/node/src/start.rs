@@ -81,7 +81,7 @@ impl StartedNode {
                 check_speed(&genesis.config, &settings)?;
             }
         }
-        let _ = std::fs::remove_file(directory.get_handover_failure_path());
+        crate::controls::delete_handover_result(&directory)?;
         let backend = create_backend(&settings);
         let memory_budget = MemoryBudget::new(&settings);
         let supervision = settings.supervision.clone().unwrap_or_default();
@@ -193,13 +193,10 @@ impl StartedNode {
         async move { inference.stop_http().await }
     }
 
-    /// Returns a future that makes the node leave. A gateway first commits its charges, which needs its membership.
+    /// Returns a future that precedes a departure. A gateway commits its charges, which needs its membership.
     pub fn prepare_departure(&self) -> impl Future<Output = ()> + use<> {
-        let (inference, handle) = (self.0.inference.clone(), self.get_handle());
-        async move {
-            inference.stop_http_and_settle().await;
-            handle.send_input(shapeshift_protocol::Input::Leave);
-        }
+        let inference = self.0.inference.clone();
+        async move { inference.stop_http_and_settle().await }
     }
 
     /// Runs the event loop until the node has left the run or fails, then closes its connections.

@@ -46,13 +46,19 @@ impl HeldDatasets {
             && ledger.list_live_sources(digest).any(|id| id != member_id)
     }
 
-    /// Returns the held datasets for which no other source can replace this node, which is `member_id`.
-    pub fn list_irreplaceable_digests(&self, ledger: &Ledger, member_id: MemberId) -> BTreeSet<Digest> {
-        let sourceless_digests = ledger.list_sourceless_datasets(|id| id != member_id);
+    /// Returns the held datasets for which no other source can replace this node, which is `member_id`. Only the
+    /// members that satisfy `remains` count.
+    pub fn list_irreplaceable_digests(
+        &self,
+        ledger: &Ledger,
+        member_id: MemberId,
+        remains: impl Fn(MemberId) -> bool,
+    ) -> BTreeSet<Digest> {
+        let sourceless_digests = ledger.list_sourceless_datasets(&remains);
         let mut digests = self.list_required_digests(ledger);
         digests.retain(|digest| !self.is_redundant(ledger, member_id, *digest));
         digests.retain(|digest| {
-            let has_verified_source = ledger.list_verified_sources(*digest).any(|id| id != member_id);
+            let has_verified_source = ledger.list_verified_sources(*digest).any(&remains);
             sourceless_digests.contains(digest) || !(has_verified_source || self.unverified_digests.contains(digest))
         });
         digests

@@ -134,6 +134,8 @@ pub enum Input {
     RefreshStageMetrics,
     /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
     Leave,
+    /// Like `Leave`, but the node keeps working while the run needs it, and repeats the handover until it succeeds.
+    Pause,
 }
 
 /// Bytes of `Priority::Tensor` messages to one peer.

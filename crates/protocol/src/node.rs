@@ -74,8 +74,8 @@ pub struct Node {
     participant: Option<Participant>,
     downloads: SnapshotDownloads,
     uploads: SnapshotUploads,
-    /// The applicant has deferred `Input::Leave`, because the run may need its stage or its dataset.
-    is_leave_deferred: bool,
+    /// The `Input::Leave` or `Input::Pause` that the applicant has deferred, because the run may need its stage or its dataset.
+    deferred_departure: Option<Input>,
 }
 
 impl Node {
@@ -90,7 +90,7 @@ impl Node {
             participant,
             downloads: Default::default(),
             uploads: Default::default(),
-            is_leave_deferred: false,
+            deferred_departure: None,
         }
     }
 
@@ -286,19 +286,21 @@ impl Node {
         match (&mut self.participant, &mut self.applicant, input) {
             (Some(participant), _, input) => participant.handle(environment, input),
             (None, Some((applicant, _)), Input::Tick) => applicant.handle_tick(environment),
-            (None, Some((_, contents)), Input::Leave)
+            (None, Some((_, contents)), input @ (Input::Leave | Input::Pause))
                 if has_stored_version(contents) || environment.held_datasets.had_shards_without_ledger =>
             {
-                self.is_leave_deferred = true
+                self.deferred_departure = Some(input)
             }
-            (None, Some((applicant, _)), Input::Leave) => applicant.request_exit(environment, ExitReason::Left),
+            (None, Some((applicant, _)), Input::Leave | Input::Pause) => {
+                applicant.request_exit(environment, ExitReason::Left)
+            }
             (None, Some((applicant, _)), Input::Message { peer, message: Message::Admission(message) }) => {
                 if let Some(ledger) = applicant.handle_message(environment, peer, message)
                     && let Some((applicant, contents)) = self.applicant.take()
                 {
                     self.participant = Participant::new(environment, ledger, contents, Some(applicant.redemption));
-                    if std::mem::take(&mut self.is_leave_deferred) {
-                        self.dispatch_input(Input::Leave);
+                    if let Some(input) = self.deferred_departure.take() {
+                        self.dispatch_input(input);
                     }
                 }
             }
@@ -363,7 +365,7 @@ impl Node {
         let status = self.participant.as_ref().map(|participant| participant.get_status(&self.environment));
         let status = status.or_else(|| self.applicant.as_ref().map(|(applicant, _)| applicant.get_status()));
         let mut status = status.unwrap_or_default();
-        if self.is_leave_deferred {
+        if self.deferred_departure.is_some() {
             status.handover_wait_reason = Some(REJOIN_WAIT_REASON.to_owned());
             status.wait_reasons.insert(0, REJOIN_WAIT_REASON.to_owned());
         }

@@ -8,6 +8,7 @@ mod departure;
 mod departure_barrier;
 mod fork;
 mod ledger_updates;
+mod pause;
 mod recovery;
 mod status;
 mod voter_search;
@@ -104,6 +105,7 @@ pub(crate) struct Participant {
     proposal_router: ProposalRouter,
     clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
+    pause: Option<pause::PendingPause>,
     departure: Departure,
     departure_barrier: DepartureBarrier,
     has_exited: bool,
@@ -156,6 +158,7 @@ impl Participant {
             proposal_router: ProposalRouter::default(),
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
+            pause: None,
             departure_barrier: DepartureBarrier::default(),
             has_exited: false,
         };
@@ -228,6 +231,10 @@ impl Participant {
                     }
                 }
                 self.group.announcements.renew_announcement(context);
+                context.remove_expired_presence();
+                if context.stage_index == 0 {
+                    context.environment.unavailability_log.sample_ledger(ledger, context.now);
+                }
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_weights(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
@@ -274,7 +281,8 @@ impl Participant {
                 self.admission.submit_proposal(context, proposal);
             }
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
-            Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
+            Input::Leave => self.request_departure(environment),
+            Input::Pause => self.request_pause(environment),
             Input::RefreshStageMetrics => self.metrics_poller.send_due_request(context, &self.group),
             Input::Links { .. } | Input::MemoryLimits(_) | Input::AddressesChanged(_) => {}
         }
@@ -346,6 +354,7 @@ impl Participant {
         if self.has_exited {
             return;
         }
+        self.advance_pause(environment);
         self.advance_departure_barrier(environment);
         if self.advance_departure(environment) {
             return self.request_exit(environment, ExitReason::Left);
@@ -368,7 +377,7 @@ impl Participant {
         report.health.is_leaving = self.is_departure_reported();
         let has_contact = self.group.has_coordinator_contact(context.now);
         let late_term = self.group.announcements.get_overdue_term(context, self.contact_time);
-        notify_validators(context, report.health, late_term);
+        notify_validators(context, report.health, self.group.get_process_age(context.now), late_term);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);
         self.report_monitor.check_own_state(context, report.health, announcement.map(|it| it.member_id));

@@ -1,10 +1,12 @@
 //! `shapeshift pause`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use shapeshift_node::{ControlChange, ManualPause, get_unix_seconds};
+use anyhow::bail;
+use shapeshift_node::{ControlChange, ManualPause, NodeStatus, get_unix_seconds};
 
 use crate::node_controls::NodeTarget;
+use crate::node_process::LEAVE_TIMEOUT;
 use crate::progress::{print_error_line, print_line};
 
 const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
@@ -35,13 +37,22 @@ pub async fn run_command(Arguments { target, duration }: Arguments) -> anyhow::R
         print_line(&format!("The node is not running. A start leaves it {reason}."));
         return Ok(());
     }
-    let status =
-        target.wait_for_status(|it| it.metrics.is_standby || it.metrics.controls.pause_reason.is_none()).await?;
+    let start_time = Instant::now();
+    let is_decided = |reply: &NodeStatus| {
+        let is_needed = reply.status.handover_wait_reason.is_some() && start_time.elapsed() > LEAVE_TIMEOUT;
+        reply.metrics.is_standby || reply.metrics.controls.pause_reason.is_none() || is_needed
+    };
+    let status = target.wait_for_status(is_decided).await?;
     match status {
         Some(reply) if reply.metrics.is_standby => {
             reply.status.warnings.iter().for_each(|warning| print_error_line(&format!("warning: {warning}")));
             print_line(&format!("The node is {reason}."));
         }
+        Some(reply) if reply.metrics.controls.pause_reason.is_some() => bail!(
+            "the pause is stored, but the run still needs this node: {}. It keeps working, and pauses as soon as it can \
+             hand over. Ctrl-C stops it anyway",
+            reply.status.handover_wait_reason.unwrap_or_default()
+        ),
         Some(_) => print_line("The pause has already ended."),
         None => print_line(&format!("The node has exited. A start leaves it {reason}.")),
     }

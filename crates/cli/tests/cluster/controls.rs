@@ -123,6 +123,31 @@ fn local_cluster_finishes_while_one_of_its_voters_is_paused() {
 }
 
 #[test]
+fn paused_holder_exits_successfully_only_after_a_handover() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--steps 1000000 --stages 2 --rotation-interval 1s --link 100mbit,40ms");
+    local.wait_for_step(1);
+    let holder = workspace.read_stage_nodes(1).remove(0);
+    let directory = &holder.data_dir;
+    holder.kill_process();
+    wait_until("`local` to reap the node", || workspace.read_nodes().iter().all(|it| it.pid != holder.pid));
+    workspace.run_successfully(&format!("pause --data-dir {directory}"));
+    let mut process = workspace.restart_node(&holder);
+    let status = workspace.wait_for_status(directory, |status| status["is_standby"] == true);
+    assert!(status["warnings"].to_string().contains("the run may need this node"), "{status}");
+    send_signal(process.get_id(), Signal::INT);
+    assert_eq!(process.wait_for_exit().code(), Some(1), "{}", process.read_output());
+    assert!(process.read_output().contains("Keep its --data-dir"));
+
+    workspace.run_successfully(&format!("resume --data-dir {directory}"));
+    let mut process = workspace.restart_node(&holder);
+    workspace.wait_for_available_replica(directory);
+    workspace.run_successfully(&format!("pause --data-dir {directory}"));
+    send_signal(process.get_id(), Signal::INT);
+    process.wait_for_success();
+}
+
+#[test]
 fn paused_node_exports_the_stage_that_it_held() {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local("--steps 2 --stages 2 --keep-running --rotation-interval 1h");

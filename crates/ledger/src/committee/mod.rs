@@ -4,7 +4,7 @@ mod ratification;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use shapeshift_bft::Committee;
 use shapeshift_bft::{MAX_VALIDATOR_COUNT, NodeId, Stage};
@@ -16,7 +16,8 @@ use crate::{Ledger, MemberId, get_quorum_size};
 /// The operators of this many stages validate. Four stages tolerate three faulty validators at any width.
 pub const VALIDATOR_STAGE_COUNT: usize = 4;
 
-fn list_keys(committee: &Committee) -> impl Iterator<Item = PublicKey> + Clone + '_ {
+/// Returns the identities of the validators of `committee`.
+pub fn list_keys(committee: &Committee) -> impl Iterator<Item = PublicKey> + Clone + '_ {
     committee.get_validators().iter().map(|validator| PublicKey(validator.0))
 }
 
@@ -51,8 +52,7 @@ impl Ledger {
 
     /// Returns the committee that this state requires. A save quorum of each of its stages is a quorum of it.
     pub fn get_committee(&self) -> Committee {
-        self.create_committee(|stage_index| self.create_stage(stage_index, &BTreeSet::new()))
-            .unwrap_or_else(|| self.ratifications.get_committee().clone())
+        self.predict_committee_without(&BTreeSet::new())
     }
 
     fn list_node_ids(&self, member_ids: impl Iterator<Item = MemberId>) -> Vec<NodeId> {
@@ -81,33 +81,22 @@ impl Ledger {
         (self.list_validators().filter(|member_id| is_counted(*member_id)).count(), self.get_committee().get_quorum())
     }
 
-    /// Like [`Self::count_validator_votes`], for the committee that the removal of `targets` leaves.
-    pub fn count_votes_after_removal(
-        &self,
-        targets: &BTreeSet<MemberId>,
-        is_counted: impl Fn(MemberId) -> bool,
-    ) -> (usize, usize) {
-        let vote_count = self.list_validators().filter(|id| !targets.contains(id) && is_counted(*id)).count();
-        let committee = self.create_committee(|stage_index| self.create_stage(stage_index, targets));
-        (vote_count, committee.map_or(1, |committee| committee.get_quorum()))
+    /// Returns the committee that the removal of `targets` leaves.
+    pub fn predict_committee_without(&self, targets: &BTreeSet<MemberId>) -> Committee {
+        self.create_committee(|stage_index| self.create_stage(stage_index, targets))
+            .unwrap_or_else(|| self.ratifications.get_committee().clone())
     }
 
-    /// Whether the validators that satisfy `is_counted` would be a quorum if `replicas` were the set of `stage_index`.
-    pub fn keeps_validator_quorum(
-        &self,
-        stage_index: usize,
-        replicas: &BTreeSet<MemberId>,
-        is_counted: impl Fn(MemberId) -> bool,
-    ) -> bool {
-        let mut members = self.select_voting_machines(replicas);
-        members.retain(|member_id| self.is_active_quorum_member(*member_id));
-        let validators = self.list_node_ids(members.into_iter());
-        let changed = Stage { save_quorum: get_quorum_size(validators.len()).min(validators.len()), validators };
-        let create_stage =
-            |index| if index == stage_index { changed.clone() } else { self.create_stage(index, &BTreeSet::new()) };
-        self.create_committee(create_stage).is_some_and(|committee| {
-            let member_ids = list_keys(&committee).filter_map(|key| self.find_member_id(&key));
-            member_ids.filter(|member_id| is_counted(*member_id)).count() >= committee.get_quorum()
+    /// Returns the committee that follows if `replica_sets` replace the sets of their stages.
+    pub fn predict_committee(&self, replica_sets: &BTreeMap<usize, &BTreeSet<MemberId>>) -> Option<Committee> {
+        self.create_committee(|stage_index| {
+            let Some(replicas) = replica_sets.get(&stage_index) else {
+                return self.create_stage(stage_index, &BTreeSet::new());
+            };
+            let members = self.select_voting_machines(replicas).into_iter();
+            let members = members.filter(|member_id| self.is_active_quorum_member(*member_id));
+            let validators = self.list_node_ids(members.take(MAX_VALIDATOR_COUNT / VALIDATOR_STAGE_COUNT));
+            Stage { save_quorum: get_quorum_size(validators.len()).min(validators.len()), validators }
         })
     }
 

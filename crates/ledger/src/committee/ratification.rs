@@ -115,6 +115,15 @@ impl Ratifications {
         list_keys(&self.committee).enumerate().filter(move |(index, _)| is_missing(*index)).map(|(_, key)| key)
     }
 
+    /// Returns the ratified committee and the one that the pending statement names, each with the validators that have
+    /// not signed its successor yet.
+    pub fn list_signing_committees(&self) -> Vec<(Committee, Vec<PublicKey>)> {
+        let list_all = |committee: Committee| (committee.clone(), list_keys(&committee).collect());
+        let Some(pending) = &self.pending else { return vec![list_all(self.committee.clone())] };
+        let next = pending.statement.derive_committee(&self.committee).map(list_all);
+        [(self.committee.clone(), self.list_missing_signers().collect())].into_iter().chain(next).collect()
+    }
+
     fn get_last_ratified(&self) -> Option<&Statement> {
         self.latest.as_ref().or(self.changes.last()).map(|signed| &signed.statement)
     }

@@ -4,6 +4,7 @@
 //! has no paused state, and the operating system frees all memory, including the GPU's.
 
 mod change;
+mod handover_result;
 mod pause;
 mod schedule;
 mod standby;
@@ -21,13 +22,15 @@ use tokio::sync::Notify;
 
 pub use self::change::ControlChange;
 use self::change::{requires_restart, store_changes};
+pub(crate) use self::handover_result::delete_handover_result;
+use self::handover_result::write_handover_result;
 pub use self::pause::ManualPause;
 use self::pause::{CAP_RESERVE_DIVISOR, find_pause_reason};
 pub use self::schedule::DailySchedule;
 pub use self::standby::Standby;
 use self::traffic::MonthlyTraffic;
 use crate::dataset::run_blocking;
-use crate::directory::{NodeDirectory, write_private_file};
+use crate::directory::NodeDirectory;
 use crate::error::NodeError;
 use crate::settings::{Limits, NodeSettings};
 
@@ -128,20 +131,36 @@ impl ControlMonitor {
         byte_count
     }
 
-    /// Counts traffic and follows the upload limit until the process must leave its run and restart. Returns why.
+    /// Returns once the process must leave its run and restart, and says why.
     pub async fn wait_for_restart(&self) -> String {
+        let has_new_limits = |state: &ControlState| requires_restart(&self.initial_limits, &state.limits);
+        let state = self.apply_controls_until(|state| state.pause_reason.is_some() || has_new_limits(state)).await;
+        state.pause_reason.unwrap_or_else(|| "restarting with new limits".to_owned())
+    }
+
+    /// Returns once a restart no longer waits for the handover, and says why. A pause waits for `min_duration`, and
+    /// then until it ends or the whole cap of the month is spent.
+    pub async fn wait_for_forced_restart(&self, min_duration: Duration) -> String {
+        let start_time = Instant::now();
+        let is_forced = |state: &ControlState| {
+            let is_cap_spent = state.limits.monthly_traffic_bytes.is_some_and(|cap| state.monthly_traffic_bytes >= cap);
+            start_time.elapsed() >= min_duration && (state.pause_reason.is_none() || is_cap_spent)
+        };
+        self.apply_controls_until(is_forced).await.pause_reason.unwrap_or_else(|| "restarting".to_owned())
+    }
+
+    /// Counts traffic and follows the upload limit until `condition` holds.
+    async fn apply_controls_until(&self, condition: impl Fn(&ControlState) -> bool) -> ControlState {
         let (mut write_time, mut written_bytes) = (Instant::now(), 0);
         let mut write_task: Option<tokio::task::JoinHandle<()>> = None;
         loop {
             self.controls.wait_for_poll().await;
             let byte_count = self.count_traffic();
-            let ControlState { limits, pause_reason, .. } = self.controls.get_state();
+            let state = self.controls.get_state();
+            let limits = &state.limits;
             self.network.set_upload_limit(limits.upload_bits_per_second);
-            if let Some(reason) = pause_reason {
-                return reason;
-            }
-            if requires_restart(&self.initial_limits, &limits) {
-                return "restarting with new limits".to_owned();
+            if condition(&state) {
+                return state;
             }
             let reserve_bytes = limits.monthly_traffic_bytes.map_or(u64::MAX, |cap| cap / CAP_RESERVE_DIVISOR);
             let is_due = write_time.elapsed() >= TRAFFIC_WRITE_INTERVAL || byte_count - written_bytes >= reserve_bytes;
@@ -153,10 +172,12 @@ impl ControlMonitor {
         }
     }
 
-    /// Tells the next process why the run may still need this node's copy.
-    pub async fn store_handover_failure(&self, reason: String) {
-        let path = self.controls.directory.get_handover_failure_path();
-        let _ = run_blocking(move || write_private_file(&path, reason.as_bytes())).await;
+    /// Tells the next process why the run may still need this node, or with `None` that it does not.
+    pub async fn store_handover_result(&self, failure: Option<String>) {
+        let directory = self.controls.directory.clone();
+        if let Err(error) = run_blocking(move || write_handover_result(&directory, failure.as_deref())).await {
+            tracing::warn!(%error, "cannot store the result of the handover");
+        }
     }
 
     /// Stores the count of traffic, before the process ends.

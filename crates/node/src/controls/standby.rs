@@ -8,6 +8,7 @@ use shapeshift_protocol::status::Status;
 use shapeshift_protocol::version::Position;
 
 use super::Controls;
+use super::handover_result::read_handover_failure;
 use crate::control::{Connection, ControlRequest, Listener, write_export, write_reply};
 use crate::dataset::run_blocking;
 use crate::error::NodeError;
@@ -28,10 +29,11 @@ pub struct Standby {
 
 impl Standby {
     pub fn new(controls: Arc<Controls>) -> Arc<Self> {
-        let handover_failure = std::fs::read_to_string(controls.directory.get_handover_failure_path()).ok();
         let (mut status, identity) = (Status::default(), controls.identity);
         let mut metrics = NodeMetrics { pid: shapeshift_platform::process::get_process_id(), ..NodeMetrics::default() };
-        if let Ok(Some(node)) = StoppedNode::read(&controls.directory) {
+        let node = StoppedNode::read(&controls.directory).ok().flatten();
+        let handover_failure = read_handover_failure(&controls.directory, node.as_ref(), &identity);
+        if let Some(node) = node {
             status = Status { stage_index: node.get_stage_index(&identity), ..Status::from_ledger(&node.ledger) };
             metrics.work = WorkSummary::from_ledger(&node.ledger, identity).map(WorkSummary::without_assignment);
         }

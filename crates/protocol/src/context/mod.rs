@@ -6,8 +6,10 @@
 
 mod gate;
 mod outbox;
+mod presence;
 mod record_writes;
 mod send_credit;
+mod storage_monitor;
 #[cfg(test)]
 mod tests;
 mod vote_monitor;
@@ -23,6 +25,7 @@ use shapeshift_model::compute::{Job, JobError};
 
 use self::gate::Gate;
 use self::outbox::Outbox;
+pub(crate) use self::presence::SurveyStart;
 use self::record_writes::RecordWrite;
 use self::vote_monitor::VoteMonitor;
 pub(crate) use self::vote_monitor::{NOTICE_INTERVAL, get_protection_duration};
@@ -93,6 +96,9 @@ pub(crate) struct Environment {
     pub proposals: Vec<Submission>,
     pub gate: Gate,
     pub vote_monitor: VoteMonitor,
+    presence_survey: presence::PresenceSurvey,
+    pub storage_monitor: storage_monitor::StorageMonitor,
+    pub unavailability_log: crate::control::UnavailabilityLog,
     pub ledger_log: LedgerLogState,
     /// The last generation that this node has promised a recovery to stop.
     pub promised_generation: Option<u64>,
@@ -133,6 +139,9 @@ impl Environment {
             proposals: Vec::new(),
             gate: Gate::default(),
             vote_monitor: VoteMonitor::default(),
+            presence_survey: Default::default(),
+            storage_monitor: Default::default(),
+            unavailability_log: Default::default(),
             ledger_log: LedgerLogState::default(),
             promised_generation: None,
             job_submission_times: BTreeMap::new(),
@@ -159,6 +168,7 @@ impl Environment {
     /// Advances the clock. The unfinished jobs and storage requests have kept their resources busy meanwhile.
     pub fn advance_time(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.now, now);
+        self.storage_monitor.advance_time(elapsed);
         if !self.job_submission_times.is_empty() {
             self.resource_monitor.add_busy_duration(Resource::Compute, elapsed);
         }
@@ -205,6 +215,7 @@ impl Environment {
         | StorageRequest::Delete { name }) = &request;
         self.record_writes.remove(name);
         self.next_request_id += 1;
+        self.storage_monitor.record_request(self.next_request_id, &request);
         self.outbox.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
         self.next_request_id
     }

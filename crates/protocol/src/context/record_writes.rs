@@ -28,6 +28,7 @@ impl Environment {
     /// Like [`Self::store`], for the write of the vote log with `write_number`.
     pub fn store_votes(&mut self, write_number: u64, request: StorageRequest) -> u64 {
         let request_id = FIRST_VOTE_REQUEST_ID + write_number;
+        self.storage_monitor.record_request(request_id, &request);
         self.outbox.outputs.push_back(Output::Store { request_id, request });
         request_id
     }
@@ -44,6 +45,7 @@ impl Environment {
     }
 
     pub fn handle_storage_result(&mut self, request_id: u64, has_succeeded: bool) {
+        self.storage_monitor.record_result(request_id, has_succeeded);
         if request_id >= FIRST_VOTE_REQUEST_ID {
             return;
         }

@@ -56,10 +56,6 @@ impl VoteMonitor {
         self.vote_times.get(peer).is_some_and(|time| *time > start_time)
     }
 
-    pub fn has_recent_vote(&self, peer: &PublicKey) -> bool {
-        self.vote_times.contains_key(peer)
-    }
-
     /// Whether `member_id` is a validator that votes, and has not asked for its eviction.
     pub fn protects_member(&self, ledger: &Ledger, member_id: MemberId, now: Instant) -> bool {
         let duration = get_protection_duration(ledger);

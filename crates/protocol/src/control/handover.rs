@@ -1,104 +1,12 @@
-//! Decides whether a departure, a removal or a rollback may complete without endangering the saved version, a checkpoint or a dataset.
+//! Keeps the access of the members whose copies a departure or a rollback still needs.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
 
 use super::membership::Membership;
-use crate::held_copies::{
-    HeldCopies, count_checkpoint_holders, describe_sourceless_dataset, get_required_holder_count,
-};
+use crate::held_copies::{count_checkpoint_holders, get_required_holder_count};
 use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand};
 use crate::ledger::{Command, Ledger, MemberId};
-
-/// Says why the stage of `member_id` may still need one of its `copies`, or returns `None` if enough other reachable
-/// members hold them. `is_ledger_current` is false while the node has no contact with the coordinator.
-pub(crate) fn describe_handover_wait(
-    ledger: &Ledger,
-    member_id: MemberId,
-    copies: &HeldCopies,
-    is_ledger_current: bool,
-) -> Option<String> {
-    let (saved, stage_index) = (ledger.saved.as_ref()?, ledger.get_member_stage(member_id)?);
-    let (step, is_vetted) = (saved.position.step, ledger.is_quorum_member(member_id));
-    let is_holder = ledger.is_quorum_replica(member_id) || (is_vetted && copies.may_hold_saved_version);
-    if is_vetted && !is_ledger_current && (is_holder || !copies.checkpoints.is_empty()) {
-        return Some(format!("no coordinator confirms that other replicas hold step {step} of stage {stage_index}"));
-    }
-    let holders = saved.stages[stage_index].holders.iter().filter(|id| **id != member_id && ledger.is_live(**id));
-    let (holder_count, required_count) = (ledger.count_quorum_members(holders), ledger.get_quorum_size(stage_index));
-    let shortage = describe_shortage(format!("step {step}"), stage_index, holder_count, required_count);
-    let shortage = shortage.filter(|_| is_holder).or_else(|| {
-        copies.checkpoints.iter().find_map(|checkpoint| {
-            describe_checkpoint_shortage(ledger, checkpoint, stage_index, |id| id != member_id, usize::MAX)
-        })
-    });
-    let shortage = shortage.or_else(|| describe_dataset_shortage(ledger, &[member_id].into(), &BTreeSet::new()));
-    shortage.map(|shortage| format!("without this node, {shortage}"))
-}
-
-/// Says which dataset would lack a source without `targets` and `leavers`, if one of `targets` may hold it.
-pub(super) fn describe_dataset_shortage(
-    ledger: &Ledger,
-    targets: &BTreeSet<MemberId>,
-    leavers: &BTreeSet<MemberId>,
-) -> Option<String> {
-    let digests = ledger.list_sourceless_datasets(|id| !targets.contains(&id) && !leavers.contains(&id));
-    let digest = digests.into_iter().find(|digest| targets.iter().any(|id| ledger.may_hold_dataset(*id, *digest)))?;
-    Some(describe_sourceless_dataset(digest))
-}
-
-/// Says which copy the stage would lack without `targets` and `leavers`, if one of `targets` holds it. `reported_holders`
-/// hold the saved version, whether or not the ledger records that.
-pub(super) fn describe_copy_shortage(
-    ledger: &Ledger,
-    targets: &BTreeSet<MemberId>,
-    leavers: &BTreeSet<MemberId>,
-    reported_holders: &BTreeSet<MemberId>,
-) -> Option<String> {
-    let (saved, stage_index) = (ledger.saved.as_ref()?, ledger.get_member_stage(*targets.first()?)?);
-    let remains = |id: MemberId| !targets.contains(&id) && !leavers.contains(&id);
-    let holders = saved.stages[stage_index].holders.union(reported_holders).copied();
-    let mut holders = holders.filter(|id| ledger.is_active_quorum_member(*id));
-    if holders.clone().any(|id| targets.contains(&id)) && !holders.any(|id| remains(id) && ledger.is_live(id)) {
-        return describe_shortage(format!("step {}", saved.position.step), stage_index, 0, 1);
-    }
-    // Only available replicas download a checkpoint, so a removal does not wait for more copies than they can make.
-    let recipients =
-        ledger.get_available_replicas(stage_index).filter(|id| remains(*id) && ledger.is_quorum_member(*id));
-    let max_required_count = BTreeSet::from_iter(recipients.map(|id| ledger.get_operator(id))).len().max(1);
-    let is_held = |checkpoint: &&Checkpoint| {
-        ledger.get_checkpoint_holders(checkpoint, stage_index).any(|id| targets.contains(id))
-    };
-    let mut checkpoints = ledger.checkpoints.retained.iter().filter(is_held);
-    checkpoints.find_map(|checkpoint| {
-        describe_checkpoint_shortage(ledger, checkpoint, stage_index, remains, max_required_count)
-    })
-}
-
-fn describe_checkpoint_shortage(
-    ledger: &Ledger,
-    checkpoint: &Checkpoint,
-    stage_index: usize,
-    remains: impl Fn(MemberId) -> bool,
-    max_required_count: usize,
-) -> Option<String> {
-    let holder_count = count_checkpoint_holders(ledger, checkpoint, stage_index, remains);
-    let subject = format!("the checkpoint of step {}", checkpoint.saved.position.step);
-    describe_shortage(subject, stage_index, holder_count, get_required_holder_count(checkpoint).min(max_required_count))
-}
-
-fn describe_shortage(
-    subject: String,
-    stage_index: usize,
-    holder_count: usize,
-    required_count: usize,
-) -> Option<String> {
-    (holder_count < required_count).then(|| {
-        format!(
-            "{subject} of stage {stage_index} has {holder_count} of the {required_count} reachable vetted holders that it needs"
-        )
-    })
-}
 
 /// Returns one of `leavers` for each checkpoint that no other reachable member holds. An eviction would end the access
 /// that it needs to upload the checkpoint.

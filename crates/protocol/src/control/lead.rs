@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::absences::AbsenceCounter;
 use super::announcement::AnnouncementTracker;
 use super::coordinator_route::choose_alternates;
 use super::stage_summary::{StageView, summarize_stage};
@@ -33,6 +34,7 @@ pub(super) struct Lead {
     /// Since when the stage has had a second lead and saved nothing.
     split_time: Option<Instant>,
     coordinator_link: LinkMonitor,
+    absence_counter: AbsenceCounter,
     demotion_deadline: Instant,
     report_time: Option<Instant>,
     last_report: StageReport,
@@ -53,6 +55,7 @@ impl Lead {
             relay_id: None,
             split_time: None,
             coordinator_link: LinkMonitor::default(),
+            absence_counter: AbsenceCounter::default(),
             demotion_deadline: now + DEMOTION_TIMEOUT,
             report_time: None,
             last_report: StageReport::default(),
@@ -124,6 +127,7 @@ impl Lead {
             self.certificate_times.clear();
         }
         let mut report = summarize_stage(context, view);
+        report.absence_seconds = self.absence_counter.count_absences(context, view, self.has_coordinator_contact(now));
         report.announcement_version = announcements.get_version();
         let get_key = |certificate: &VersionCertificate| (certificate.record.attempt, certificate.record.version);
         let saved = context.ledger.get_saved_version(context.stage_index);

@@ -5,14 +5,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::absences::{Absences, ContactLevel};
+use super::departure_rule::count_present_members;
 use super::grace_periods::{GracePeriods, get_grace_period};
 use super::handover::{select_checkpoint_sources, select_dataset_sources};
 use super::missing_inputs::{can_be_live, waive_missing_input};
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
-use super::{HEARTBEAT_INTERVAL, decode_margin};
-use crate::context::Context;
+use super::{HEARTBEAT_INTERVAL, MAX_TIMEOUT_MARGIN, decode_margin};
+use crate::context::{Context, SurveyStart};
 use crate::event::{Event, QuarantineCause};
 use crate::ledger::admission::AdmissionCommand;
+use crate::ledger::committee::{VALIDATOR_STAGE_COUNT, list_keys};
 use crate::ledger::evidence::{Evidence, Submission, VersionCertificate};
 use crate::ledger::{Command, Ledger, MemberId, StageShrink};
 use crate::message::{MemberSummary, Performance, StageReport};
@@ -35,10 +38,10 @@ pub(super) struct ReceivedReport {
 }
 
 pub(super) struct Membership {
-    start_time: Instant,
     reports: BTreeMap<usize, ReceivedReport>,
-    /// When each member last reported a working disk.
-    contact_times: BTreeMap<MemberId, Instant>,
+    absences: Absences,
+    /// When each leaving validator was first reported.
+    departure_starts: BTreeMap<MemberId, SurveyStart>,
     /// The stages that have reported since the last decision.
     undecided_stages: BTreeSet<usize>,
     pub quarantines: Quarantines,
@@ -52,11 +55,11 @@ pub(super) struct Membership {
 
 impl Membership {
     pub fn new(ledger: &Ledger, now: Instant) -> Self {
-        let (reports, contact_times, undecided_stages, learner_silence_times) = Default::default();
+        let (reports, departure_starts, undecided_stages, learner_silence_times) = Default::default();
         Self {
-            start_time: now,
             reports,
-            contact_times,
+            absences: Absences::new(now),
+            departure_starts,
             undecided_stages,
             quarantines: Quarantines::from_ledger(ledger, now),
             withholding: WithholdingIncidents::default(),
@@ -67,9 +70,9 @@ impl Membership {
         }
     }
 
-    /// Discards all evidence of silence, after the coordinator itself was stalled or cut off.
+    /// Discards the coordinator's own evidence of silence, after it was stalled or cut off.
     pub fn restart_timeouts(&mut self, now: Instant) {
-        self.start_time = now;
+        self.absences.restart_timeouts(now);
     }
 
     pub fn record_report(&mut self, ledger: &Ledger, stage_index: usize, mut received: ReceivedReport) {
@@ -81,8 +84,7 @@ impl Membership {
         }
         let missing_input = waive_missing_input(ledger, &mut received.report);
         received.report.metrics.missing_input = missing_input.map(|input| (ledger.get_saved_step() + 1, input));
-        let working = received.report.members.iter().filter(|member| !member.health.has_storage_failed);
-        self.contact_times.extend(working.map(|member| (member.member_id, received.time)));
+        self.absences.record_contacts(received.time, &received.report.members);
         let supersedes = self.reports.get(&stage_index).is_none_or(|previous| {
             let (age, report) = (received.time - previous.time, &received.report);
             // A delayed lead's reports describe the past.
@@ -135,8 +137,15 @@ impl Membership {
 
     pub fn decide_changes(&mut self, context: &mut Context, timing: StepTiming, commands: &mut Vec<Submission>) {
         let Context { ledger, now, .. } = *context;
-        self.expire_learners(ledger, now, commands);
         let undecided_stages = std::mem::take(&mut self.undecided_stages);
+        for stage_index in &undecided_stages {
+            let ReceivedReport { time, report, .. } = &self.reports[stage_index];
+            self.absences.record_lead_counts(context, *stage_index, *time, report);
+        }
+        self.expire_learners(ledger, now, commands);
+        if undecided_stages.iter().any(|stage_index| *stage_index < VALIDATOR_STAGE_COUNT) {
+            self.survey_validators(context);
+        }
         let has_broken_links = |stage_index: &usize| {
             self.grace_periods.has_broken_links() || !self.reports[stage_index].report.broken_links.is_empty()
         };
@@ -150,7 +159,8 @@ impl Membership {
         self.record_withholding(ledger, now, &undecided_stages);
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
-            let age = now - received.map_or(self.start_time, |received| received.time.max(self.start_time));
+            let start_time = self.absences.start_time;
+            let age = now - received.map_or(start_time, |received| received.time.max(start_time));
             let timeout = REPORT_TIMEOUT + self.timeout_margin;
             if age > timeout && age > timeout + self.get_stage_grace_period(ledger, stage_index, timing) {
                 let live_replicas = ledger.replicas[stage_index].iter().filter(|member_id| ledger.is_live(**member_id));
@@ -163,6 +173,45 @@ impl Membership {
                 self.decide_stage(context, stage_index, &awaited_members, timing, commands);
             }
         }
+    }
+
+    /// While a validator is leaving, asks the present and the future validators whether they run.
+    fn survey_validators(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        let reports = self.reports.range(..VALIDATOR_STAGE_COUNT);
+        let members = reports.flat_map(|(_, received)| &received.report.members);
+        let leavers = members.clone().filter(|it| it.health.is_leaving && ledger.is_validator(it.member_id));
+        let get_start = |id| self.departure_starts.get(&id).copied().unwrap_or(SurveyStart::new(ledger, context.now));
+        self.departure_starts = leavers.map(|member| (member.member_id, get_start(member.member_id))).collect();
+        if let Some(start) = self.departure_starts.values().max() {
+            let member_ids = members.map(|member| member.member_id).filter(|id| ledger.is_active_quorum_member(*id));
+            context.request_presence(*start, member_ids.chain(ledger.list_validators()));
+        }
+    }
+
+    /// Whether more than two thirds of the committee would be present if `replicas` were the set of `stage_index` after
+    /// `commands`. Leavers count, because they stay while a ratification needs them.
+    fn keeps_two_thirds(
+        &self,
+        context: &Context,
+        stage_index: usize,
+        replicas: &BTreeSet<MemberId>,
+        commands: &[Submission],
+    ) -> bool {
+        let dropped = context.ledger.replicas[stage_index].difference(replicas);
+        let Some(start) = dropped.filter_map(|member_id| self.departure_starts.get(member_id)).max() else {
+            return true;
+        };
+        let earlier_sets = commands.iter().filter_map(|submission| match &submission.command {
+            Command::SetReplicas { stage_index, replicas, .. }
+            | Command::ShrinkStage(StageShrink { stage_index, replicas, .. }) => Some((*stage_index, replicas)),
+            _ => None,
+        });
+        let replica_sets = earlier_sets.chain([(stage_index, replicas)]).collect();
+        context.ledger.predict_committee(&replica_sets).is_some_and(|committee| {
+            let is_present = |member_id| context.find_voting_presence(*start, member_id).is_some();
+            count_present_members(context.ledger, list_keys(&committee), is_present) >= committee.get_supermajority()
+        })
     }
 
     /// Records the missing proofs in the reports of `stage_indices`, and keeps one end of each incident a suspect.
@@ -218,23 +267,43 @@ impl Membership {
         self.timeout_margin.saturating_add(if has_spares { timeout.min(FORMATION_EVICTION_TIMEOUT) } else { timeout })
     }
 
-    /// Whether `member_id` has reported no working disk for the eviction timeout.
-    pub fn has_contact_expired(&self, ledger: &Ledger, now: Instant, member_id: MemberId) -> bool {
-        !self.contact_times.contains_key(&member_id) && now - self.start_time > self.get_eviction_timeout(ledger)
+    /// Whether `member_id` has not reached `level` for the eviction timeout.
+    pub fn has_contact_expired(&self, ledger: &Ledger, now: Instant, member_id: MemberId, level: ContactLevel) -> bool {
+        self.absences.get_duration(ledger, now, member_id, level) > self.get_eviction_timeout(ledger)
     }
 
-    /// Returns the absent replicas of `stage_index`, if the others are no quorum.
+    fn get_shrink_timeout(&self, ledger: &Ledger) -> Duration {
+        let eviction_timeout = ledger.get_config().membership.eviction_timeout;
+        let timeout = (eviction_timeout / SHRINK_TIMEOUT_DIVISOR).max(MIN_SHRINK_TIMEOUT).min(eviction_timeout);
+        self.timeout_margin.saturating_add(timeout)
+    }
+
+    /// Returns the time after which an absent validator is evicted early, if the committee has little margin. Admission
+    /// stops once a third is absent, and an eviction can then no longer be ratified.
+    fn find_validator_timeout(&self, context: &Context) -> Option<Duration> {
+        let Context { ledger, now, .. } = *context;
+        let is_absent = |member_id: &MemberId| {
+            let duration = self.absences.get_duration(ledger, now, *member_id, ContactLevel::WorkingDisk);
+            duration > REPORT_PRECEDENCE + self.timeout_margin
+        };
+        let (committee, absent_count) = (ledger.get_committee(), ledger.list_validators().filter(is_absent).count());
+        let tolerated_count = committee.get_validators().len() - committee.get_supermajority();
+        // Without a leaver, the survey is that of a removal.
+        let departing_count = self.departure_starts.len().max(usize::from(context.has_open_survey()));
+        if departing_count > 0 && absent_count + departing_count > tolerated_count {
+            return Some(self.timeout_margin + MIN_SHRINK_TIMEOUT);
+        }
+        // One validator that restarts always has the whole eviction timeout.
+        (absent_count > 1 && 2 * absent_count > tolerated_count).then(|| self.get_shrink_timeout(ledger))
+    }
+
+    /// Returns the replicas of `stage_index` that are absent or still read their disks, if the others are no quorum.
     fn list_lost_majority(&self, ledger: &Ledger, now: Instant, stage_index: usize) -> Option<BTreeSet<MemberId>> {
         if ledger.saved.is_none() || ledger.has_available_quorum(stage_index) {
             return None;
         }
-        let eviction_timeout = ledger.get_config().membership.eviction_timeout;
-        let timeout = (eviction_timeout / SHRINK_TIMEOUT_DIVISOR).max(MIN_SHRINK_TIMEOUT).min(eviction_timeout);
-        let is_absent = |member_id: &MemberId| {
-            let contact_time =
-                self.contact_times.get(member_id).map_or(self.start_time, |time| self.start_time.max(*time));
-            now - contact_time > self.timeout_margin.saturating_add(timeout)
-        };
+        let timeout = self.get_shrink_timeout(ledger);
+        let is_absent = |id: &MemberId| self.absences.get_duration(ledger, now, *id, ContactLevel::Restored) > timeout;
         let present_count = ledger.get_quorum_replicas(stage_index).filter(|id| !is_absent(id)).count();
         (present_count < ledger.get_quorum_size(stage_index))
             .then(|| ledger.replicas[stage_index].iter().copied().filter(is_absent).collect())
@@ -247,15 +316,20 @@ impl Membership {
         }
         self.learner_check_time = now;
         let timeout = self.get_eviction_timeout(ledger);
-        self.contact_times.retain(|_, time| now - *time <= timeout);
+        let max_timeout = ledger.get_config().membership.eviction_timeout.max(MIN_SHRINK_TIMEOUT);
+        self.absences.remove_old_contacts(now, max_timeout.saturating_add(MAX_TIMEOUT_MARGIN));
         let is_silent = |id: &MemberId| {
-            !ledger.is_replica(*id) && self.contact_times.get(id).is_none_or(|time| now - *time > REPORT_PRECEDENCE)
+            let contact_time = self.absences.find_contact_time(*id, ContactLevel::WorkingDisk);
+            !ledger.is_replica(*id) && contact_time.is_none_or(|time| now - time > REPORT_PRECEDENCE)
         };
         let learners =
             ledger.admission.records.list_present_ids().filter(|id| ledger.admission.is_active(*id) && is_silent(id));
         self.learner_silence_times =
             learners.map(|id| (id, self.learner_silence_times.get(&id).copied().unwrap_or(now))).collect();
-        let expired = self.learner_silence_times.iter().filter(|(_, time)| now - self.start_time.max(**time) > timeout);
+        let expired = self.learner_silence_times.iter().filter(|(member_id, time)| {
+            let reported_duration = self.absences.get_reported_duration(ledger, now, **member_id);
+            reported_duration.max(now - self.absences.start_time.max(**time)) > timeout
+        });
         commands
             .extend(expired.map(|(member_id, _)| Command::from(AdmissionCommand::ExpireLearner(*member_id)).into()));
     }
@@ -278,11 +352,19 @@ impl Membership {
         let mut certificates = report.holder_certificates.clone();
         certificates.retain(|certificate| ledger.is_saved_record(stage_index, &certificate.record));
         let lost_replicas = self.list_lost_majority(ledger, now, stage_index);
+        let validator_timeout = LazyCell::new(|| self.find_validator_timeout(context));
+        let is_expired = |id: MemberId| {
+            let duration = self.absences.get_duration(ledger, now, id, ContactLevel::WorkingDisk);
+            duration > self.get_eviction_timeout(ledger)
+                || (duration > MIN_SHRINK_TIMEOUT
+                    && ledger.is_validator(id)
+                    && validator_timeout.is_some_and(|timeout| duration > timeout))
+        };
         let choose_change = |certificates: &[VersionCertificate]| {
             let holders = list_holders(ledger, stage_index, &members, certificates);
             let choose_replicas = |lost_replicas: &BTreeSet<MemberId>| {
-                let is_absent = |id| lost_replicas.contains(&id) || self.has_contact_expired(ledger, now, id);
-                self.choose_replicas(context, stage_index, &members, &holders, is_absent)
+                let is_absent = |id| lost_replicas.contains(&id) || is_expired(id);
+                self.choose_replicas(context, stage_index, &members, &holders, is_absent, commands)
             };
             let (position, ledger_index) = (ledger.get_saved_position(), ledger.index);
             if let Some((lost_replicas, position)) = lost_replicas.as_ref().zip(position)
@@ -329,6 +411,7 @@ impl Membership {
     }
 
     /// A new replica set, given the `holders` of the saved version: learners that caught up join, absent replicas leave.
+    /// `commands` precede it in the entry.
     fn choose_replicas(
         &self,
         context: &Context,
@@ -336,6 +419,7 @@ impl Membership {
         members: &[&MemberSummary],
         holders: &BTreeSet<MemberId>,
         is_absent: impl Fn(MemberId) -> bool,
+        commands: &[Submission],
     ) -> Option<BTreeSet<MemberId>> {
         let Context { ledger, now, .. } = *context;
         let current = &ledger.replicas[stage_index];
@@ -346,7 +430,9 @@ impl Membership {
         let leavers = members.iter().filter(|member| member.health.is_leaving);
         let leavers = BTreeSet::from_iter(leavers.map(|member| member.member_id));
         let is_leaving = |id: &MemberId| leavers.contains(id);
-        let followers = members.iter().filter(|member| can_be_live(member.health) && !is_leaving(&member.member_id));
+        let followers = members
+            .iter()
+            .filter(|it| can_be_live(it.health) && !it.health.is_leaving && !it.health.has_storage_failed);
         let (promoted, trailing): (Vec<_>, Vec<_>) =
             followers.map(|member| member.member_id).partition(|member_id| holders.contains(member_id));
         let extended: BTreeSet<_> = current.iter().copied().chain(promoted).collect();
@@ -361,10 +447,12 @@ impl Membership {
 
         let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &leavers);
         let dataset_sources = select_dataset_sources(ledger, &leavers);
-        let stays = |id: &MemberId| {
-            (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id))
-                && ledger.admission.is_active(*id)
+        let is_present = |id: &MemberId| {
+            ledger.admission.is_active(*id)
                 && (!is_absent(*id) || context.environment.vote_monitor.protects_member(ledger, *id, now))
+        };
+        let stays = |id: &MemberId| {
+            (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id)) && is_present(id)
         };
         let retain_replicas = |is_retained: &dyn Fn(&MemberId) -> bool| {
             add_trailing(extended.iter().copied().filter(is_retained).collect())
@@ -375,23 +463,23 @@ impl Membership {
             members.iter().filter(|member| !is_leaving(&member.member_id) && !member.health.has_storage_failed);
         let successors: BTreeSet<_> =
             working.map(|member| member.member_id).filter(|id| holders.contains(id)).collect();
-        let mut departing =
-            Vec::from_iter(current.iter().copied().filter(|id| !stays(id) && ledger.is_quorum_member(*id)));
-        departing.sort_by_key(|id| (ledger.admission.is_removed(*id), !members.iter().any(|it| it.member_id == *id)));
-        let reduced = retain_required_replicas(ledger, retain_replicas(&stays), &departing, &successors);
-        // While another stage lacks its majority, the ledger may need the votes of leavers.
-        let may_vote = |id: MemberId| {
-            ledger.is_live(id)
-                || !ledger.is_validator(id)
-                || id == context.member_id
-                || context.environment.vote_monitor.has_recent_vote(&ledger.members[&id].public_key)
+        let reduce_replicas = |stays: &dyn Fn(&MemberId) -> bool| {
+            let mut departing =
+                Vec::from_iter(current.iter().copied().filter(|id| !stays(id) && ledger.is_quorum_member(*id)));
+            let is_silent = |id: &MemberId| !members.iter().any(|it| it.member_id == *id);
+            departing.sort_by_key(|id| (ledger.admission.is_removed(*id), is_silent(id)));
+            retain_required_replicas(ledger, retain_replicas(stays), &departing, &successors)
         };
         let is_admissible = |replicas: &BTreeSet<_>| {
             ledger.check_replica_admission(replicas).is_ok()
-                && (leavers.is_subset(replicas) || ledger.keeps_validator_quorum(stage_index, replicas, may_vote))
+                && self.keeps_two_thirds(context, stage_index, replicas, commands)
         };
-        let replicas = reduced
+        // The validators may need a leaver until the absent ones are evicted.
+        let stays_or_validates =
+            |id: &MemberId| stays(id) || (self.departure_starts.contains_key(id) && is_present(id));
+        let replicas = reduce_replicas(&stays)
             .into_iter()
+            .chain(std::iter::once_with(|| reduce_replicas(&stays_or_validates)).flatten())
             .chain(std::iter::once_with(|| retain_replicas(&|id| stays(id) || ledger.is_quorum_member(*id))))
             .filter(is_admissible)
             .find(has_majority)?;

@@ -1,5 +1,6 @@
 //! The two-level control plane: members report to their stage lead, and leads report to the coordinator.
 
+mod absences;
 mod acknowledgements;
 mod announcement;
 mod bottleneck;
@@ -10,6 +11,7 @@ mod command_queue;
 mod coordinator;
 mod coordinator_route;
 mod delay_monitor;
+mod departure_rule;
 mod failure_detector;
 mod grace_periods;
 mod handover;
@@ -34,13 +36,14 @@ mod work_limits;
 
 use std::time::Duration;
 
+pub(crate) use self::absences::UnavailabilityLog;
 pub(crate) use self::bottleneck::BottleneckRelay;
 pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::coordinator_route::{ProposalRouter, is_bulk_command, relay_bulk_commands};
 pub(crate) use self::delay_monitor::DelayMonitor;
-pub(crate) use self::handover::describe_handover_wait;
+pub(crate) use self::departure_rule::{DepartureCheck, DepartureKind, is_signing_member, list_successors};
 pub(crate) use self::lead_penalties::ReportMonitor;
 pub(crate) use self::outage::{
     describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,

@@ -1,20 +1,22 @@
-//! Withholds a removal or a revocation while it would take the validators' quorum, or the last copies of the saved version or
-//! a checkpoint. A revocation also waits for another source of each dataset. Its target exits at the entry.
+//! Withholds a removal or a revocation while the run needs its target, which exits at the entry.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::handover::{describe_copy_shortage, describe_dataset_shortage};
-use super::membership::{Membership, ReceivedReport};
-use crate::context::Context;
+use super::absences::ContactLevel;
+use super::departure_rule::{DepartureCheck, DepartureKind, list_successors};
+use super::membership::Membership;
+use crate::context::{Context, SurveyStart};
+use crate::held_copies::HeldCopies;
 use crate::ledger::admission::{AdmissionCommand, FounderAction, Proposal};
+use crate::ledger::checkpoints::Checkpoint;
 use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, Ledger, MemberId};
 
 /// Submitters repeat the proposals beyond this count.
 const MAX_REMOVAL_COUNT: usize = 256;
-/// A validator's removal waits at most this long for the ratification of the previous change of the committee.
-const RATIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A check reads every report for each removal, so it is not repeated on every input.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the members that `proposal` removes.
 pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTreeSet<MemberId> {
@@ -34,42 +36,77 @@ pub(crate) fn list_removal_targets(ledger: &Ledger, proposal: &Proposal) -> BTre
         .collect()
 }
 
-/// Says why the removal of `targets` is withheld, if the ledger shows it.
-pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
-    describe_quorum_wait(ledger, targets).or_else(|| {
-        let key = ledger.members[targets.iter().find(|id| ledger.admission.is_active(**id))?].public_key;
-        if let Some(shortage) = describe_copy_shortage(ledger, targets, &BTreeSet::new(), &BTreeSet::new()) {
-            return Some(format!("the removal of member {key} waits, because without it {shortage}"));
-        }
-        let shortage = describe_dataset_shortage(ledger, targets, &BTreeSet::new())?;
-        Some(format!("only the founders can remove member {key} now, because without it {shortage}"))
-    })
+/// Returns the copies that `targets` may hold. `lacks_saved_version` says that a member is known not to have it.
+fn list_target_copies<'a>(
+    ledger: &'a Ledger,
+    targets: &BTreeSet<MemberId>,
+    lacks_saved_version: impl Fn(MemberId) -> bool,
+) -> HeldCopies<'a> {
+    let is_held = |checkpoint: &&Checkpoint| {
+        let mut stages = targets.iter().map(|id| (id, ledger.members[id].stage_index));
+        stages.any(|(id, stage_index)| ledger.get_checkpoint_holders(checkpoint, stage_index).any(|it| it == id))
+    };
+    HeldCopies {
+        may_hold_saved_version: targets.iter().any(|id| ledger.is_quorum_member(*id) && !lacks_saved_version(*id)),
+        checkpoints: ledger.checkpoints.retained.iter().filter(is_held).collect(),
+    }
 }
 
-fn describe_quorum_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
-    let validator = ledger.list_validators().find(|member_id| targets.contains(member_id))?;
-    let (vote_count, quorum) = ledger.count_votes_after_removal(targets, |id| ledger.is_live(id));
-    (vote_count < quorum).then(|| {
-        format!(
-            "the removal of validator {} waits, because the ledger would keep {vote_count} of the {quorum} reachable \
-             validators that it needs",
-            ledger.members[&validator].public_key
-        )
-    })
+/// Says why the removal of `targets` is withheld, if the ledger shows it.
+pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
+    let key = ledger.members[targets.iter().find(|id| ledger.admission.is_active(**id))?].public_key;
+    let is_live = |member_id| ledger.is_live(member_id);
+    // The ledger records only a quorum of the holders.
+    let reported_holders = &ledger.replicas.iter().flatten().copied().filter(|id| is_live(*id)).collect();
+    let check = DepartureCheck {
+        ledger,
+        kind: DepartureKind::Removal { reported_holders },
+        member_ids: targets,
+        copies: list_target_copies(ledger, targets, |_| false),
+        is_source: &is_live,
+        is_signer: &is_live,
+    };
+    Some(format!("the removal of member {key} waits, because without it {}", check.describe_shortage()?))
 }
 
 struct Removal {
     proposal: Box<Proposal>,
     unix_time: u64,
     targets: BTreeSet<MemberId>,
-    submission_time: Instant,
-    /// Since when the removal would keep a quorum.
-    quorum_time: Option<Instant>,
-    /// Whether the stage still needs a copy that one of `targets` holds.
-    awaits_copies: bool,
+    survey_start: SurveyStart,
 }
 
 impl Removal {
+    /// Whether the run can do without the targets, as the reports and the survey show.
+    fn is_permitted(&self, context: &Context, membership: &Membership) -> bool {
+        let (Context { ledger, now, .. }, targets, start) = (context, &self.targets, self.survey_start);
+        let reports = membership.get_reports(*now).map(|(_, received)| &received.report);
+        let reports = reports.filter(|report| report.saved_position == ledger.get_saved_position());
+        let members = Vec::from_iter(reports.flat_map(|report| &report.members));
+        let reported_holders = &members.iter().filter(|it| it.holds_saved_version).map(|it| it.member_id).collect();
+        // A member that is silent, restarts or reads its disk may hold the saved version without reporting it.
+        let lacks_saved_version = |id| {
+            !ledger.is_recorded_holder(ledger.members[&id].stage_index, id)
+                && members.iter().any(|it| {
+                    it.member_id == id
+                        && !(it.holds_saved_version || it.health.is_restoring || it.health.follows_saved_version())
+                })
+        };
+        let check = DepartureCheck {
+            ledger,
+            kind: DepartureKind::Removal { reported_holders },
+            member_ids: targets,
+            copies: list_target_copies(ledger, targets, lacks_saved_version),
+            is_source: &|id| context.find_presence(start, id).is_some_and(|it| it.is_source()),
+            is_signer: &|id| context.find_voting_presence(start, id).is_some_and(|it| !it.is_leaving),
+        };
+        // The machines may be lost or stolen, so the run gives up their copies and signatures after the eviction timeout.
+        match targets.iter().all(|id| membership.has_contact_expired(ledger, *now, *id, ContactLevel::Heartbeat)) {
+            true => check.describe_quorum_shortage().is_none(),
+            false => check.describe_shortage().is_none(),
+        }
+    }
+
     fn into_command(self) -> Command {
         AdmissionCommand::Execute { proposal: self.proposal, unix_time: self.unix_time }.into()
     }
@@ -78,6 +115,8 @@ impl Removal {
 #[derive(Default)]
 pub(super) struct PendingRemovals {
     removals: Vec<Removal>,
+    /// When the last check has permitted none of them.
+    refusal_time: Option<Instant>,
 }
 
 impl PendingRemovals {
@@ -100,9 +139,7 @@ impl PendingRemovals {
                 proposal: proposal.clone(),
                 unix_time: *unix_time,
                 targets,
-                submission_time: now,
-                quorum_time: None,
-                awaits_copies: false,
+                survey_start: SurveyStart::new(ledger, now),
             });
         }
         true
@@ -117,67 +154,26 @@ impl PendingRemovals {
         });
     }
 
-    /// Sets `awaits_copies`. The targets of the earlier removals that do not wait count as leavers.
-    fn check_copies(&mut self, Context { ledger, now, .. }: &Context, membership: &Membership) {
-        let (mut leavers, mut reported_holders) = (BTreeSet::new(), BTreeSet::new());
-        for (_, ReceivedReport { report, .. }) in membership.get_reports(*now) {
-            let is_same_position = report.saved_position == ledger.get_saved_position();
-            for member in &report.members {
-                leavers.extend(member.health.is_leaving.then_some(member.member_id));
-                reported_holders.extend((is_same_position && member.holds_saved_version).then_some(member.member_id));
-            }
-        }
-        for removal in &mut self.removals {
-            let Removal { proposal, targets, awaits_copies, .. } = removal;
-            // The founders can supply a dataset again, so their removals do not wait for a copy that may fit no disk.
-            let is_revocation = matches!(proposal.terms.action, FounderAction::RevokeMachine { .. });
-            // The machine may be lost or stolen, so its copies are given up after the eviction timeout.
-            *awaits_copies = targets.iter().any(|id| !membership.has_contact_expired(ledger, *now, *id))
-                && (describe_copy_shortage(ledger, targets, &leavers, &reported_holders).is_some()
-                    || (is_revocation && describe_dataset_shortage(ledger, targets, &leavers).is_some()));
-            leavers.extend(targets.iter().filter(|_| !*awaits_copies));
-        }
-    }
-
     /// Returns one removal that may follow the commands of `entry`.
     pub fn take_safe_removal(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         membership: &Membership,
         entry: &[Submission],
     ) -> Option<Command> {
-        if self.removals.is_empty() {
-            return None;
-        }
         let Context { ledger, now, .. } = *context;
-        self.check_copies(context, membership);
-        let members = membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
-        let leavers = BTreeSet::from_iter(members.filter(|it| it.health.is_leaving).map(|it| it.member_id));
+        // The rule reads the replica sets that the ledger has before this entry.
         let changes_replicas =
             entry.iter().any(|it| matches!(it.command, Command::SetReplicas { .. } | Command::ShrinkStage(_)));
-        let timeout = RATIFICATION_TIMEOUT + context.environment.timeout_margin;
-        let index = self.removals.iter_mut().position(
-            |Removal { targets, submission_time, quorum_time, awaits_copies, .. }| {
-                if *awaits_copies || !targets.iter().any(|id| ledger.is_validator(*id)) {
-                    return !*awaits_copies;
-                }
-                // A report lists a crashed validator until its timeout.
-                let has_voted = |id: MemberId| {
-                    id == context.member_id
-                        || context
-                            .environment
-                            .vote_monitor
-                            .has_voted_since(&ledger.members[&id].public_key, *submission_time)
-                };
-                let (vote_count, quorum) =
-                    ledger.count_votes_after_removal(targets, |id| !leavers.contains(&id) && has_voted(id));
-                // A removed validator signs nothing, so several removals at once could stop all ratifications.
-                !changes_replicas
-                    && vote_count >= quorum
-                    && (ledger.ratifications.get_pending_index().is_none()
-                        || now - *quorum_time.get_or_insert(now) >= timeout)
-            },
-        )?;
-        Some(self.removals.remove(index).into_command())
+        let is_checked = self.refusal_time.is_some_and(|time| now - time < CHECK_INTERVAL);
+        if self.removals.is_empty() || changes_replicas || is_checked {
+            return None;
+        }
+        let index = self.removals.iter().position(|removal| removal.is_permitted(context, membership));
+        self.refusal_time = index.is_none().then_some(now);
+        for Removal { targets, survey_start, .. } in self.removals.iter().rev().filter(|_| index.is_none()) {
+            context.request_presence(*survey_start, list_successors(ledger, targets));
+        }
+        Some(self.removals.remove(index?).into_command())
     }
 }

@@ -99,6 +99,10 @@ impl StageGroup {
         }
     }
 
+    pub fn get_process_age(&self, now: Instant) -> Duration {
+        now - self.start_time
+    }
+
     pub fn is_lead(&self) -> bool {
         self.lead.is_some()
     }
@@ -205,6 +209,8 @@ impl StageGroup {
         }
         if report.health.is_leaving {
             self.demotion_count = u32::MAX;
+        } else if self.own_report.health.is_leaving {
+            self.demotion_count = 0;
         }
         self.own_report = report;
         self.update_group(context);

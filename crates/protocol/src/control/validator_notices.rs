@@ -1,15 +1,29 @@
 //! What a validator tells the others, so that their objections rest on more than its votes.
 
+use std::time::Duration;
+
 use crate::context::{Context, NOTICE_INTERVAL};
 use crate::message::{ControlMessage, Health, Message};
 
-/// Consents to this node's eviction if it is leaving or its disk has failed. A voter also complains about the coordinator
-/// of `overdue_term`, which may commit with the other stages although it is cut off from stage 0.
-pub(crate) fn notify_validators(context: &mut Context, health: Health, overdue_term: Option<u64>) {
+/// A replica keeps its protection for this long after its start, like one that has stopped voting.
+const MIN_REPLAY_DURATION: Duration = Duration::from_secs(10);
+
+/// Consents to this node's eviction if it is leaving, if its disk has failed, or if its stage waits for its long replay.
+/// A voter also complains about the coordinator of `overdue_term`, which may commit with the other stages although it
+/// is cut off from stage 0.
+pub(crate) fn notify_validators(
+    context: &mut Context,
+    health: Health,
+    process_age: Duration,
+    overdue_term: Option<u64>,
+) {
     let Context { ledger, now, member_id, .. } = *context;
     let monitor = &mut context.environment.vote_monitor;
     monitor.remove_expired_peers(now);
-    let consent = (health.is_leaving || health.has_storage_failed).then_some(ControlMessage::EvictionConsent);
+    let blocks_stage =
+        health.is_restoring && process_age >= MIN_REPLAY_DURATION && !ledger.has_available_quorum(context.stage_index);
+    let consent =
+        (health.is_leaving || health.has_storage_failed || blocks_stage).then_some(ControlMessage::EvictionConsent);
     let complaint =
         overdue_term.filter(|_| ledger.is_voter(member_id)).map(|term| ControlMessage::CoordinatorComplaint { term });
     if (consent.is_some() || complaint.is_some())

@@ -43,10 +43,22 @@ pub enum ControlMessage {
     Bottleneck(Bottleneck),
     /// To the coordinator, from a replica that has been ready for a while but is not live in the ledger.
     LeadObjection,
-    /// To the other validators, from one that is leaving or whose disk has failed.
+    /// To the other validators, from one that is leaving, whose disk has failed, or whose replay blocks its stage.
     EvictionConsent,
     /// To the validators, from a voter that does not reach the coordinator of `term`.
     CoordinatorComplaint { term: u64 },
+    /// From a leaving member or the coordinator, to a member on which a departure relies.
+    PresenceRequest { ledger_index: u64 },
+    /// The answer, once the sender's disk has that index.
+    Presence(Presence),
+}
+
+/// The state of a member's process and disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Presence {
+    pub incarnation: u64,
+    pub durable_index: u64,
+    pub health: Health,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +123,9 @@ pub struct Health {
     pub is_current: bool,
     pub has_storage_failed: bool,
     pub is_leaving: bool,
+    /// The member is reading its stage from its disk. It may hold the saved version, but cannot acknowledge anything.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_restoring: bool,
     /// Present if the member follows the saved version, and only this keeps it from being current.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_input: Option<MissingInput>,
@@ -120,6 +135,11 @@ impl Health {
     /// Whether the member can vote, rotate and serve, with or without the inputs of training.
     pub fn follows_saved_version(&self) -> bool {
         self.is_current || self.missing_input.is_some()
+    }
+
+    /// Whether the member follows the saved version and stays, so that its copies can replace those of another.
+    pub fn is_source(&self) -> bool {
+        self.follows_saved_version() && !self.is_leaving
     }
 }
 
@@ -206,6 +226,9 @@ pub struct StageReport {
     pub members: Vec<MemberSummary>,
     /// Replicas whose heartbeats have timed out.
     pub silent_members: Vec<MemberId>,
+    /// For how long the lead has reached a coordinator, but no working disk of a replica or an active learner.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absence_seconds: Vec<(MemberId, u32)>,
     /// Members that answer much later or less steadily than their peers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub slow_members: Vec<MemberId>,

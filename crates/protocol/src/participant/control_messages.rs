@@ -63,6 +63,10 @@ impl Participant {
                 context.environment.vote_monitor.record_complaint(peer, term, context.now)
             }
             ControlMessage::EvictionConsent => context.environment.vote_monitor.record_consent(peer, context.now),
+            ControlMessage::PresenceRequest { ledger_index } => {
+                self.answer_presence_request(environment, sender, ledger_index)
+            }
+            ControlMessage::Presence(presence) => context.record_presence(sender, presence),
             ControlMessage::LeadObjection => {
                 self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))
             }

@@ -4,12 +4,15 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::{LEAVE_TIMEOUT, Participant};
-use crate::context::{Context, Environment};
-use crate::control::{describe_handover_wait, describe_removal_wait, list_removal_targets};
-use crate::held_copies::{HeldDatasets, describe_sourceless_dataset};
+use crate::context::{Context, Environment, SurveyStart};
+use crate::control::{
+    DepartureCheck, DepartureKind, describe_removal_wait, is_signing_member, list_removal_targets, list_successors,
+};
+use crate::held_copies::describe_sourceless_dataset;
 use crate::io::StoredContents;
 use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
+use crate::message::Health;
 
 /// A learner that has caught up waits this long, because an entry in flight may make it a replica.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -23,8 +26,10 @@ pub(crate) const REJOIN_WAIT_REASON: &str =
 pub(super) struct Departure {
     /// Whether this process started with a checkpoint or another archived version on disk.
     had_archives: bool,
-    /// A copy of `Environment::held_datasets`.
-    held_datasets: HeldDatasets,
+    /// Why the run still needs this leaving node.
+    pub wait_reason: Option<String>,
+    /// Present once the ledger is known to be current.
+    pub survey_start: Option<SurveyStart>,
     /// The targets of the last removal of a member that was submitted through this node, and when.
     submitted_removal: Option<(BTreeSet<MemberId>, Instant)>,
 }
@@ -43,46 +48,82 @@ impl Departure {
 }
 
 impl Participant {
+    /// Handles `Input::Leave`.
+    pub(super) fn request_departure(&mut self, environment: &mut Environment) {
+        self.pause = None;
+        self.leave_deadline.get_or_insert(environment.now + LEAVE_TIMEOUT);
+        self.departure.wait_reason = self.describe_handover_wait(&self.process.get_context(environment));
+    }
+
     /// Returns whether this node is leaving and may exit now.
     pub(super) fn advance_departure(&mut self, environment: &mut Environment) -> bool {
-        self.departure.held_datasets.clone_from(&environment.held_datasets);
-        let (ledger, now, member_id) = (self.get_ledger(), environment.now, self.process.member_id);
         let Some(deadline) = self.leave_deadline else { return false };
+        let context = &mut self.process.get_context(environment);
+        let Context { ledger, now, member_id, .. } = *context;
+        if self.departure_barrier.is_passed && ledger.is_quorum_member(member_id) {
+            let start = *self.departure.survey_start.get_or_insert(SurveyStart::new(ledger, now));
+            context.request_presence(start, list_successors(ledger, &[member_id].into()));
+        }
+        self.departure.wait_reason = self.describe_handover_wait(context);
+        let public_key = context.environment.public_key;
+        // A signature that the ratification could do without still widens its margin.
+        let can_sign = ledger.ratifications.list_missing_signers().any(|signer| signer == public_key)
+            && context.environment.ledger_log.failure.is_none()
+            && !self.group.own_report.health.has_storage_failed;
         let is_promotable = self.replica.follows_saved_version() && ledger.admission.is_active(member_id);
-        let is_signer = ledger.ratifications.awaits_signer(environment.public_key);
-        let has_waited = match (ledger.is_replica(member_id) || is_signer, is_promotable) {
-            (true, _) => now >= deadline,
+        let has_waited = match (ledger.is_replica(member_id) || is_signing_member(ledger, member_id), is_promotable) {
+            (true, _) => now >= deadline && !can_sign,
             (false, true) => now + LEAVE_TIMEOUT >= deadline + PROMOTION_TIMEOUT,
             (false, false) => true,
         };
-        has_waited && self.describe_handover_wait().is_none()
+        has_waited && self.departure.wait_reason.is_none()
     }
 
-    pub(super) fn describe_handover_wait(&self) -> Option<String> {
-        let held_datasets = &self.departure.held_datasets;
-        let is_ledger_current = self.departure_barrier.is_passed;
-        let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
+    pub(super) fn answer_presence_request(&self, environment: &mut Environment, sender: MemberId, ledger_index: u64) {
+        // A gateway reports its departure only after its charges.
+        let is_leaving = self.leave_deadline.is_some();
+        let health = Health { is_leaving, ..self.group.own_report.health };
+        self.process.get_context(environment).answer_presence_request(sender, ledger_index, health);
+    }
+
+    fn describe_handover_wait(&self, context: &Context) -> Option<String> {
+        let Context { ledger, member_id, stage_index, .. } = *context;
+        let mut copies = self.replica.list_held_copies(ledger, stage_index);
         // A first voter without a ledger starts from the genesis, which lists no checkpoint.
-        let has_copies =
-            copies.may_hold_saved_version || self.departure.had_archives || held_datasets.had_shards_without_ledger;
-        if !self.is_registered && self.get_ledger().saved.is_none() && has_copies {
+        let has_copies = copies.may_hold_saved_version
+            || self.departure.had_archives
+            || context.environment.held_datasets.had_shards_without_ledger;
+        if !self.is_registered && ledger.saved.is_none() && has_copies {
             return Some(REJOIN_WAIT_REASON.to_owned());
         }
-        self.describe_charge_wait()
-            .or_else(|| describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current))
-            .or_else(|| self.describe_dataset_wait(held_datasets))
-            .or_else(|| self.describe_vote_wait())
-    }
-
-    /// Covers the shards that the ledger does not record, because this node is evicted or has not reported them yet.
-    fn describe_dataset_wait(&self, held_datasets: &HeldDatasets) -> Option<String> {
-        let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
-        ledger.saved.as_ref().filter(|_| self.process.stage_index == 0 && ledger.is_quorum_member(member_id))?;
-        if held_datasets.had_shards_without_ledger && held_datasets.digests.is_none() {
-            return Some("this node has not yet listed its datasets".to_owned());
+        if let Some(reason) = self.describe_charge_wait() {
+            return Some(reason);
         }
-        let digests = held_datasets.list_irreplaceable_digests(ledger, member_id);
-        digests.first().map(|digest| format!("without this node, {}", describe_sourceless_dataset(*digest)))
+        let is_vetted = ledger.is_quorum_member(member_id);
+        copies.may_hold_saved_version =
+            ledger.is_quorum_replica(member_id) || (is_vetted && copies.may_hold_saved_version);
+        if is_vetted && !self.departure_barrier.is_passed {
+            if ledger.saved.is_some() && (copies.may_hold_saved_version || !copies.checkpoints.is_empty()) {
+                let step = ledger.get_saved_step();
+                return Some(format!(
+                    "no coordinator confirms that other replicas hold step {step} of stage {stage_index}"
+                ));
+            } else if is_signing_member(ledger, member_id) {
+                return Some("no coordinator confirms that the other validators can do without this node".to_owned());
+            }
+        }
+        let find_presence = |id| context.find_presence(self.departure.survey_start?, id);
+        let check = DepartureCheck {
+            ledger,
+            kind: DepartureKind::Exit,
+            member_ids: &[member_id].into(),
+            copies,
+            // No save relies on an open member, so it asks nobody.
+            is_source: &|id| !is_vetted || find_presence(id).is_some_and(|health| health.is_source()),
+            is_signer: &|id| find_presence(id).is_some_and(|health| !health.is_leaving),
+        };
+        let shortage = check.describe_shortage().map(|shortage| format!("without this node, {shortage}"));
+        shortage.or_else(|| describe_dataset_wait(context, &check))
     }
 
     /// Whether this node reports its departure. The eviction that follows would delete a gateway's expired reservations,
@@ -97,16 +138,6 @@ impl Participant {
         (charge_count > 0).then(|| format!("the ledger has not committed the charges of {charge_count} answers"))
     }
 
-    /// Says why the validators still need this node's vote.
-    fn describe_vote_wait(&self) -> Option<String> {
-        let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
-        ledger.saved.as_ref().filter(|_| ledger.is_validator(member_id))?;
-        let (vote_count, quorum) = ledger.count_validator_votes(|id| id != member_id && ledger.is_live(id));
-        (vote_count < quorum).then(|| {
-            format!("without this node, the ledger has {vote_count} of the {quorum} reachable validators that it needs")
-        })
-    }
-
     /// Explains the removals that this node withholds as coordinator, and the one that was submitted through it.
     pub(super) fn list_removal_waits(&self, now: Instant) -> BTreeSet<String> {
         let submitted = self.departure.submitted_removal.iter().filter(|(_, time)| now - *time < SUBMISSION_TIMEOUT);
@@ -114,4 +145,17 @@ impl Participant {
         let targets = withheld.chain(submitted.map(|(targets, _)| targets));
         targets.filter_map(|targets| describe_removal_wait(self.get_ledger(), targets)).collect()
     }
+}
+
+/// Covers the shards that the ledger does not record, because this node is evicted or has not reported them yet.
+fn describe_dataset_wait(context: &Context, check: &DepartureCheck) -> Option<String> {
+    let (ledger, member_id, held_datasets) = (context.ledger, context.member_id, &context.environment.held_datasets);
+    if context.stage_index != 0 || !ledger.is_quorum_member(member_id) {
+        return None;
+    }
+    if held_datasets.had_shards_without_ledger && held_datasets.digests.is_none() {
+        return Some("this node has not yet listed its datasets".to_owned());
+    }
+    let digests = held_datasets.list_irreplaceable_digests(ledger, member_id, |id| check.keeps_datasets(id));
+    digests.first().map(|digest| format!("without this node, {}", describe_sourceless_dataset(*digest)))
 }

@@ -20,6 +20,13 @@ pub(super) struct DepartureBarrier {
     pub is_passed: bool,
 }
 
+impl DepartureBarrier {
+    /// Makes the next request to leave wait for another read barrier.
+    pub fn cancel_request(&mut self) {
+        (self.registration_count, self.is_passed) = (None, false);
+    }
+}
+
 impl Participant {
     /// Updates `DepartureBarrier::is_passed`. It is called on every tick, also before the node is asked to leave.
     pub(super) fn advance_departure_barrier(&mut self, environment: &mut Environment) {

@@ -43,6 +43,10 @@ impl Participant {
                 _ => describe_outage(&mut status, ledger, environment.now - self.contact_time),
             }
         }
+        if let Some(duration) = environment.storage_monitor.find_stall_duration(environment.timeout_margin) {
+            let seconds = duration.as_secs();
+            status.wait_reasons.push(format!("a write to this node's disk has not finished for {seconds} s"));
+        }
         if environment.stall_monitor.is_stalling() {
             status
                 .warnings
@@ -94,8 +98,11 @@ impl Participant {
         status.wait_reasons.extend(self.list_removal_waits(environment.now));
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);
-            status.handover_wait_reason = self.describe_handover_wait();
+            status.handover_wait_reason.clone_from(&self.departure.wait_reason);
             status.wait_reasons.splice(..0, status.handover_wait_reason.clone());
+        } else if let Some(pause) = &self.pause {
+            status.handover_wait_reason = Some(pause.wait_reason.clone());
+            status.warnings.push(format!("this node keeps working until it can pause: {}", pause.wait_reason));
         }
         status
     }

@@ -348,8 +348,14 @@ impl Replica {
             missing_seed_epoch: self.seeds.get_missing_seed_epoch(context),
             health: Health {
                 is_current: self.is_current,
-                has_storage_failed: self.persistence.get_failure().is_some(),
+                has_storage_failed: self.persistence.get_failure().is_some()
+                    || context
+                        .environment
+                        .storage_monitor
+                        .find_stall_duration(context.environment.timeout_margin)
+                        .is_some(),
                 is_leaving: false,
+                is_restoring: self.persistence.has_unread_segments(),
                 missing_input: self.missing_input,
             },
             performance: Performance {

@@ -444,11 +444,15 @@ fn revocation_of_the_last_source_of_a_dataset_waits_for_another_copy() {
 }
 
 #[test]
-fn founders_can_remove_the_last_source_of_a_dataset() {
+fn removal_of_the_last_source_of_a_dataset_waits_for_another_copy() {
     let (mut cluster, indices) = form_cluster_with_one_dataset_source();
-    let member_id = cluster.get_member_id(indices[0]).unwrap();
-    cluster.execute_action(indices[1], FounderAction::RemoveIdentity(cluster.nodes[indices[0]].identity));
-    cluster.wait_until(|cluster| cluster.ledger.admission.is_removed(member_id));
+    let action = FounderAction::RemoveIdentity(cluster.nodes[indices[0]].identity);
+    let proposals = [cluster.run.create_proposal(action, 2)];
+    assert!(!submit_proposals(&mut cluster, &proposals, 30), "the last source of the dataset was removed");
+
+    cluster.handle_input(indices[1], Input::PartialDatasets(Vec::new()));
+    assert!(submit_proposals(&mut cluster, &proposals, 60));
+    assert!(cluster.ledger.admission.is_removed(cluster.get_member_id(indices[0]).unwrap()));
 }
 
 #[test]

@@ -1,0 +1,74 @@
+//! Absent validators and replicas are evicted before they stop the ledger, admission or their stage.
+
+use std::time::Duration;
+
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_simulator::scripted::TestCluster;
+
+use super::departure_rule::{assert_admission, form_cluster};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+const HUNG_DURATION: Duration = Duration::from_secs(1_000_000);
+
+#[test]
+fn validator_with_a_hung_disk_says_so_and_is_evicted() {
+    let mut cluster = form_cluster(&[3, 3], Duration::from_secs(10));
+    let hung = cluster.list_replicas(1)[2];
+    cluster.set_write_duration(hung, HUNG_DURATION);
+    cluster.wait_until(|cluster| !cluster.list_replicas(1).contains(&hung));
+    let reasons = cluster.get_status(hung).wait_reasons.concat();
+    assert!(reasons.contains("a write to this node's disk has not finished"), "{reasons}");
+    cluster.stop_node(2);
+    cluster.wait_until(|cluster| !cluster.list_replicas(0).contains(&2));
+    assert_admission(&mut cluster);
+}
+
+#[test]
+fn validators_that_crash_in_quick_succession_stop_neither_the_ledger_nor_admission() {
+    let mut cluster = form_cluster(&[5, 5, 5, 5], DEFAULT_TIMEOUT);
+    cluster.execute_action(0, FounderAction::Pause);
+    let victims = Vec::from_iter([4, 3].into_iter().flat_map(|replica_index| {
+        Vec::from_iter((0..4).map(|stage_index| cluster.list_replicas(stage_index)[replica_index]))
+    }));
+    for index in victims {
+        cluster.stop_node(index);
+        cluster.run_for(Duration::from_secs(6));
+    }
+    assert_admission(&mut cluster);
+}
+
+/// Cuts off the coordinator every 10 s, and returns whether `condition` holds within `timeout`.
+fn change_coordinators(cluster: &mut TestCluster, timeout: Duration, condition: impl Fn(&TestCluster) -> bool) -> bool {
+    let deadline = cluster.elapsed + timeout;
+    while cluster.elapsed < deadline && !condition(cluster) {
+        cluster.partition = [cluster.leader.expect("the run has a coordinator")].into();
+        cluster.run_for(Duration::from_secs(4));
+        cluster.partition.clear();
+        cluster.run_for(Duration::from_secs(6));
+    }
+    condition(cluster)
+}
+
+#[test]
+fn changes_of_the_coordinator_restart_neither_a_shrink_nor_an_eviction() {
+    for (crashed_count, timeout) in [(3, DEFAULT_TIMEOUT), (1, 2 * DEFAULT_TIMEOUT)] {
+        let mut cluster = form_cluster(&[3, 3, 3, 3, 5], DEFAULT_TIMEOUT);
+        cluster.execute_action(0, FounderAction::Pause);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.list_replicas(4)[5 - crashed_count..].iter().for_each(|index| cluster.stop_node(*index));
+        assert!(change_coordinators(&mut cluster, timeout, |it| it.list_replicas(4).len() == 5 - crashed_count));
+        assert!(cluster.term_count > 2, "term_count={}", cluster.term_count);
+    }
+}
+
+#[test]
+fn stage_continues_with_two_holders_while_its_majority_replays() {
+    let mut cluster = form_cluster(&[5, 5], DEFAULT_TIMEOUT);
+    for index in cluster.list_replicas(1).split_off(2) {
+        cluster.stop_node(index);
+        cluster.set_job_duration(index, HUNG_DURATION);
+        cluster.restart_node(index);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    cluster.wait_for_steps(3);
+}

@@ -1,0 +1,14 @@
+# A pause took a stage's last holders
+
+**Found by** the project itself.
+
+**Symptom.** `pause`, `--schedule` and the monthly cap stopped a node after 30 s, even if that stopped the run.
+
+**Cause.** The process applied its timeout for Ctrl-C to pauses.
+
+**Fix.** A pause follows the [departure rule](../departure-rule.md), and the node keeps working until it can hand over.
+
+**Cost.** A needed node works outside its schedule, and `pause` exits with 1. A cap that is wholly spent still pauses it, and can
+stop the run.
+
+**Test.** The scripted `departure_rule::replicas_that_pause_together_keep_their_stage_working_until_each_has_a_successor`.
