@@ -172,7 +172,7 @@ for good:
 
 1. Start every surviving node. `--dry-run` changes nothing. It prints the newest ledger of each history, its holders in
    stage 0, the silent replicas, and whether a loss is possible.
-2. Name every running member of stage 0 with `--voter`, of which one must hold the saved version. Sign the proposal as
+2. Name one running machine of each operator of stage 0 with `--voter`, of which one must hold the saved version. Sign the proposal as
    above, and submit it through a survivor's node.
 3. The first voter stops the run, checks the conditions below, and starts a new *generation* with those voters
    (protocol). The other nodes follow without a restart. Unsaved work is discarded, and
@@ -182,33 +182,41 @@ for good:
 | The founders also sign | Default with `--data-dir` | With only `--genesis` |
 | --- | --- | --- |
 | `--ledger`, the history to continue. Entries that extend it by the time of the submission are kept | The newest ledger of the first voter's history | The first voter's ledger |
-| `--generation`, above that of every earlier recovery, completed or not | The next one | 1 |
+| `--generation`, above that of every earlier recovery that has requested promises | The next one | 1 |
 | `--accept-loss` | No | No |
 
 A refusal ends the command with its reason, and the run resumes if it can.
 
 | Refusal | After | Remedy |
 | --- | --- | --- |
-| No quorum of the validators answers, so silent ones could have committed a later save, deposit or charge; a possible validator of an unfinished recovery is silent; or a member holds another history | 5 s | Start the missing nodes, or sign `--accept-loss` |
+| No quorum of the validators answers, so silent ones could have committed a later save, deposit or charge; a possible validator of an unfinished recovery is silent; a generation is skipped; more than `f` of the answers are from empty disks; or a member holds or knows of another history | 5 s | Start the missing nodes, or sign `--accept-loss` |
 | Another recovery has used the generation | At once | Sign the `--generation` that the message names |
+| More than `f` running operators have a newer ledger that the first voter cannot obtain, even with `--accept-loss` | 10 to 40 s | Name one of them as the first `--voter` |
 | Two histories continue the signed ledger | At once | Sign one with `--ledger` |
 | A named voter, the signed ledger, or a holder of some stage's saved version is missing | 50 s | Start it. After 40 s without a fork, a holder of a checkpoint suffices; the run then stays stopped until a holder returns or the founders roll back |
 
 If the outcome is unknown, for example because the first voter has failed, start it again or recover with other voters.
 Of two concurrent recoveries of one generation, the one that expires later continues, unless the other has requested promises.
 
+Without `--accept-loss`, a node follows only if the new ledger descends from its own. Any other node stops and keeps its ledger and its
+weights until a recovery with `--accept-loss`. If its history is worthless, as after an abandoned upgrade, its owner can instead
+move `state/` away and rejoin.
+
 After `--accept-loss`:
 
 - **A node follows unless its history has continued after the recovery's seal.** A follower keeps its ledger and its weights
   until the new generation has saved a version. Until then `--dry-run` lists that history as archived, and a further
   recovery with its `--ledger` returns to it.
-- **A node stops and keeps its ledger and its weights** if its last entry is later than the seal, and its history has a save, a
+- **A node stops and keeps its ledger and its weights** if its last entry is later than the seal, or it has reported a newer ledger that
+  the first voter could not obtain, and its history has a save, a
   proposal or a charge that the recovery lacks. The nodes of the new generation warn of it, and `--dry-run` lists both
   histories. Only a further recovery with `--accept-loss`, from either history, ends that.
 - **A node that returns with lost entries lists the IDs of the lost deposits** and other proposals in its `status`, also
-  after a restart. Each is the `--id` that its `propose` or `top-up` has printed, and is equivalent to the text that was
+  after a restart. The list is in commit order, includes the entry on which its validator was locked, and gives the account and
+  the amount of each deposit and revocation. Each is the `--id` that its `propose` or `top-up` has printed, and is equivalent to the text that was
   passed. Repeat that command with it, which applies it at most once.
 - **Unused invitations are void,** because a lost entry may have spent them. Issue new ones with `invite --data-dir`, or
-  with `invite --genesis` and `--generation N`. Members, and further machines of their operators, need none.
+  with `invite --genesis` and the `--generation` that `--dry-run` prints. That names the history too, so an invitation is void in any
+  other. Members, and further machines of their operators, need none.
 - **Recover on only one side of a partition.** Two recoveries of one generation halt every node when it heals, until the
   founders choose one history.

@@ -161,6 +161,8 @@ pub struct Ledger {
     pub history_digest: Digest,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     lineage: Lineage,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    history: recovery::HistoryRecord,
     pub members: Segmented<BTreeMap<MemberId, Member>>,
     #[serde(skip)]
     member_ids: BTreeMap<PublicKey, MemberId>,
@@ -241,6 +243,7 @@ impl Ledger {
             index: 0,
             history_digest: Digest([0; 32]),
             lineage: Lineage::default(),
+            history: Default::default(),
             members: Segmented::default(),
             member_ids: BTreeMap::new(),
             next_member_id: 0,

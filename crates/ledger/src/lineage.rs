@@ -3,34 +3,34 @@
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
+use crate::recovery::Ancestry;
 
+/// The ranges that messages carry.
 const MAX_RANGE_COUNT: usize = 128;
+/// Bounds the ledger to about 7 MiB of ranges, although a dishonest coordinator can start one with each entry.
+const MAX_OLDER_RANGE_COUNT: usize = 1 << 18;
 
 /// Entries with consecutive indices: the first index, a prefix of the history digest there, and the last index.
 ///
 /// A process skips an index unless it has proposed the previous entry too. One process has therefore written all entries
 /// of a range, and a fork starts a range.
-type EntryRange = (u64, u64, u64);
+pub(crate) type EntryRange = (u64, u64, u64);
 
 /// The newest ranges of a ledger's entries, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Lineage(Vec<EntryRange>);
 
-impl Lineage {
-    /// Whether each of the two histories has an entry that the other lacks.
-    pub fn conflicts_with(&self, other: &Self) -> bool {
-        let get_last_index = |lineage: &Self| lineage.0.last().map(|(.., last_index)| *last_index);
-        let (older, newer) = if get_last_index(self) <= get_last_index(other) { (self, other) } else { (other, self) };
-        newer.contains_history(older) == Some(false)
-    }
+/// Whether `ranges` have all entries of the range `other`. `None` if that precedes them.
+fn contains_entries(ranges: &[EntryRange], &(first_index, digest, last_index): &EntryRange) -> Option<bool> {
+    let (first, prefix, last) = *ranges[..ranges.partition_point(|(first, ..)| *first <= first_index)].last()?;
+    Some((first, prefix) == (first_index, digest) && last >= last_index)
+}
 
+impl Lineage {
     /// Whether this history has the last entry of `other`. `None` if that precedes the oldest range.
     pub fn contains_history(&self, other: &Self) -> Option<bool> {
-        let &(first_index, digest, last_index) = other.0.last()?;
-        let contains_entry =
-            |&(first, prefix, last): &EntryRange| (first, prefix) == (first_index, digest) && last >= last_index;
-        (self.0.first()?.0 <= first_index).then(|| self.0.iter().any(contains_entry))
+        contains_entries(&self.0, other.0.last()?)
     }
 
     /// Returns the lineage of the entries up to `index`.
@@ -57,25 +57,37 @@ impl Ledger {
         if self.has_raft_rules() && self.lineage.0.is_empty() {
             return;
         }
-        let Lineage(ranges) = &mut self.lineage;
+        let prefix = self.get_digest_prefix();
+        let (Lineage(ranges), older_ranges) = (&mut self.lineage, &mut self.history.older_ranges);
         match ranges.last_mut() {
             Some((_, _, last_index)) if last_index.checked_add(1) == Some(self.index) => *last_index = self.index,
             _ => {
-                let prefix = *self.history_digest.0.first_chunk().expect("a digest has 32 bytes");
-                ranges.push((self.index, u64::from_le_bytes(prefix), self.index));
-                ranges.drain(..ranges.len().saturating_sub(MAX_RANGE_COUNT));
+                ranges.push((self.index, prefix, self.index));
+                ranges.drain(..ranges.len().saturating_sub(MAX_RANGE_COUNT)).for_each(|it| older_ranges.push(it));
+                if older_ranges.len() > MAX_OLDER_RANGE_COUNT {
+                    older_ranges.drain(..MAX_OLDER_RANGE_COUNT / 2);
+                }
             }
         }
     }
 
-    /// Whether neither ledger can descend from the other. A founders' recovery supersedes every earlier generation.
+    pub(crate) fn get_digest_prefix(&self) -> u64 {
+        u64::from_le_bytes(*self.history_digest.0.first_chunk().expect("a digest has 32 bytes"))
+    }
+
+    /// Like [`Lineage::contains_history`], with all recorded ranges.
+    pub(crate) fn contains_range(&self, other: &Lineage) -> Option<bool> {
+        self.lineage.contains_history(other).or_else(|| contains_entries(&self.history.older_ranges, other.0.last()?))
+    }
+
+    /// Whether both ledgers are of one generation, and there is proof that neither descends from the other.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let (older, newer) = if self.index <= other.index { (self, other) } else { (other, self) };
         if older.index == newer.index {
             return older.history_digest != newer.history_digest;
         }
         older.get_generation_number() == newer.get_generation_number()
-            && (newer.lineage.conflicts_with(&older.lineage)
+            && (newer.compare_history(&older.compute_id()) == Ancestry::Conflict
                 || newer.contradicts_save(older)
                 || newer.ratifications.contradicts_statements(&older.ratifications))
     }
@@ -85,7 +97,7 @@ impl Ledger {
     }
 
     /// Also covers a ledger that is older than this one's lineage.
-    fn contradicts_save(&self, older: &Self) -> bool {
+    pub(crate) fn contradicts_save(&self, older: &Self) -> bool {
         let list_digests = |ledger: &Self| -> Vec<_> {
             ledger.saved.iter().flat_map(|saved| &saved.stages).map(|stage| stage.digest).collect()
         };

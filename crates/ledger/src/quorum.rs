@@ -58,7 +58,7 @@ impl Ledger {
 
     /// Returns one of `replicas` for each operator: its present voting machine, or else its oldest available one. A
     /// vetted machine precedes an open one, which has no vote.
-    pub(crate) fn select_voting_machines(&self, replicas: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+    pub fn select_voting_machines(&self, replicas: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
         if replicas.iter().all(|id| self.admission.get_invitation(*id).is_none_or(|terms| terms.delegation.is_none())) {
             return replicas.clone();
         }

@@ -14,14 +14,11 @@ impl World {
         }
     }
 
-    /// Whether the machine at `index` was invited before a recovery that has accepted a loss, and is no member.
+    /// Whether the machine at `index` was invited for another history or before an accepted loss, and is no member.
     pub(crate) fn has_void_invitation(&self, index: MachineIndex) -> bool {
         let (ledger, machine) = (&self.consensus.ledger, &self.machines[index]);
-        let mut lossy_restarts = ledger.admission.list_recoveries().filter(|proposal| proposal.accepts_loss());
-        ledger.find_member_id(&machine.public_key).is_none()
-            && lossy_restarts.any(|restart| {
-                restart.get_recovery_generation() > machine.invitation.as_ref().map(|it| it.get_terms().generation)
-            })
+        let generation_id = machine.invitation.as_ref().map_or(0, |it| it.get_terms().generation);
+        ledger.find_member_id(&machine.public_key).is_none() && ledger.is_void_generation(generation_id)
     }
 
     pub(crate) fn retire_machine(&mut self, index: MachineIndex) {

@@ -199,7 +199,7 @@ impl World {
             .iter()
             .map(|voter| Contact { public_key: ledger.members[voter].public_key, addresses: Vec::new() });
         let invitation = (index >= VOTER_COUNT).then(|| {
-            self.scenario.invite_identity(public_key, contacts.collect(), self.consensus.ledger.get_generation_number())
+            self.scenario.invite_identity(public_key, contacts.collect(), self.consensus.ledger.get_generation_id())
         });
         self.add_invited_machine(secret_key, invitation);
     }

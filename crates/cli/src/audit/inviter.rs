@@ -34,7 +34,7 @@ impl Inviter {
         let (signer, stage_indices) = match self {
             Self::Operator => {
                 let vetting = founders
-                    .invite(&ledger.genesis, Some(public_key), Vec::new(), ledger.get_generation_number())?
+                    .invite(&ledger.genesis, Some(public_key), Vec::new(), ledger.get_generation_id())?
                     .get_vetting();
                 (InvitationSigner::Operator(key, vetting.context("the founders' invitation vets no operator")?), None)
             }

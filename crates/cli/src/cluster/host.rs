@@ -10,7 +10,8 @@ use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
 use shapeshift_testbed::cluster::{ClusterHost, PendingAnswer, ProgressObserver};
 
 use crate::founder::{
-    DEFAULT_VALIDITY, Founders, InvitationSigner, apply_founder_changes, generate_random_bytes, read_key, write_key,
+    DEFAULT_VALIDITY, Founders, InvitationSigner, apply_founder_changes, generate_random_bytes, load_ledger, read_key,
+    write_key,
 };
 use crate::inference::request_answer;
 use crate::process_tuning;
@@ -45,6 +46,9 @@ impl ClusterHost for CommandLineHost {
         contacts: Vec<Contact>,
         generation: u64,
     ) -> anyhow::Result<InvitationToken> {
+        // Only the ledger has the ID of a generation after the first.
+        let ledger = (generation > 0).then(|| load_ledger(&self.directory, false)).flatten();
+        let generation = ledger.map_or(generation, |ledger| ledger.get_generation_id());
         match self.vetted_signer.as_ref().filter(|_| invitee.is_some()) {
             Some(signer) => {
                 // A machine invitation names no identity.

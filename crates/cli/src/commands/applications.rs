@@ -11,6 +11,7 @@ use shapeshift_protocol::Ledger;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::{ApplicationToken, InvitationTerms, InvitationToken};
+use shapeshift_protocol::ledger::recovery::parse_generation_id;
 use shapeshift_protocol::metering::format_unix_time;
 
 use crate::founder::{
@@ -58,7 +59,7 @@ enum Action {
         #[arg(long, value_name = "DURATION", default_value = DEFAULT_VALIDITY, value_parser = humantime::parse_duration)]
         expires_in: Duration,
         /// As for `invite`. [default: the present one with --data-dir, else 0]
-        #[arg(long, value_name = "N")]
+        #[arg(long, value_name = "ID", value_parser = parse_generation_id)]
         generation: Option<u64>,
     },
     /// Reject applications, which frees their slots in the queue. One founder suffices, and `approve` undoes it.
@@ -157,7 +158,7 @@ async fn run_action(
         }
         Action::Approve { identities, expires_in, generation } => {
             let (identities, applications) = (read_identities(identities)?, session.list_applications().await?);
-            let generation = generation.or(ledger.map(Ledger::get_generation_number)).unwrap_or(0);
+            let generation = generation.or(ledger.map(Ledger::get_generation_id)).unwrap_or(0);
             let create_decision = |identity: PublicKey| {
                 let application = applications.iter().find(|application| application.identity == identity);
                 let application =

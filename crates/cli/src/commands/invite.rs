@@ -10,6 +10,7 @@ use shapeshift_protocol::Ledger;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::ApplicationToken;
+use shapeshift_protocol::ledger::recovery::parse_generation_id;
 
 use crate::founder::{
     DEFAULT_VALIDITY, FounderOptions, InvitationSigner, choose_contacts, compute_expiry_time, generate_random_bytes,
@@ -47,16 +48,16 @@ pub struct Arguments {
     /// A member that the volunteer contacts first. Default: the current voters with --data-dir, else the first voters.
     #[arg(long = "contact", value_name = "PUBLIC_KEY@HOST:PORT", value_parser = parse_contact)]
     contacts: Vec<Contact>,
-    /// The generation of the run's last recovery. One with --accept-loss makes the invitations for earlier generations
-    /// void. [default: the present one with --data-dir, else 0]
-    #[arg(long, value_name = "N", conflicts_with = "operator_key")]
+    /// The generation of the run's last recovery, as `propose recover --dry-run` prints it. One with --accept-loss makes
+    /// the invitations for earlier generations void. [default: the present one with --data-dir, else 0]
+    #[arg(long, value_name = "ID", conflicts_with = "operator_key", value_parser = parse_generation_id)]
     generation: Option<u64>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (genesis, directory) = (arguments.founder.load_genesis()?, arguments.founder.data_dir.as_deref());
     let ledger = directory.and_then(|directory| load_ledger(directory, arguments.contacts.is_empty()));
-    let generation = arguments.generation.or(ledger.as_ref().map(Ledger::get_generation_number)).unwrap_or(0);
+    let generation = arguments.generation.or(ledger.as_ref().map(Ledger::get_generation_id)).unwrap_or(0);
     let signer = match (&arguments.operator_key, &arguments.vetter_key) {
         (Some(path), _) => {
             InvitationSigner::load_operator(&genesis, path, arguments.vetting.as_deref(), directory, generation)?

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::ledger::recovery::{LedgerId, RestartTerms};
+use shapeshift_protocol::ledger::recovery::{LedgerId, RestartTerms, format_generation_id};
 use shapeshift_protocol::status::LedgerQueryResult;
 
 #[derive(clap::Args)]
@@ -15,13 +15,13 @@ pub struct RecoveryOptions {
     /// Print the histories that the reachable nodes hold and who is silent, and change nothing. Needs --data-dir.
     #[arg(long)]
     pub dry_run: bool,
-    /// A surviving replica of stage 0. Name every one that is running.
+    /// A surviving replica of stage 0. Name one running machine of each operator, as --dry-run lists them.
     #[arg(long = "voter", value_name = "PUBLIC_KEY", required_unless_present = "dry_run")]
     voters: Vec<PublicKey>,
     /// The history to continue, as --dry-run prints it. [default: that of the first --voter]
     #[arg(long, value_name = "LEDGER")]
     ledger: Option<LedgerId>,
-    /// A number above those of the run's earlier recoveries. [default: the next one with --data-dir, else 1]
+    /// The number after those of the run's earlier recoveries. [default: the next one with --data-dir, else 1]
     #[arg(long, value_name = "N")]
     generation: Option<u64>,
     /// Recover even if silent nodes or another history may have later saves, deposits, charges or revocations, which are
@@ -94,14 +94,15 @@ fn describe_ledgers(result: &LedgerQueryResult) -> String {
         let kind = if history.is_archived { "Archived history" } else { "History" };
         write_line(format!("{kind} up to {}", history.newest_ledger.describe_ledger()));
         write_line(format!("  --ledger {}", history.newest_ledger));
-        let (voters, others): (Vec<_>, Vec<_>) = history.holders.iter().partition(|(_, index)| *index == 0);
-        voters.iter().for_each(|(voter, _)| write_line(format!("  --voter {voter}")));
-        write_line(format!("  and {} vetted members of other stages", others.len()));
+        history.voters.iter().for_each(|voter| write_line(format!("  --voter {voter}")));
+        let other_count = history.holders.iter().filter(|(_, stage_index)| *stage_index > 0).count();
+        write_line(format!("  and {other_count} vetted members of other stages"));
     }
     for (identity, stage_index) in &result.silent_replicas {
         write_line(format!("Silent in stage {stage_index}: {identity}"));
     }
     write_line(format!("Next generation: {}", result.next_generation));
+    write_line(format!("Invitations until then: --generation {}", format_generation_id(result.generation_id)));
     if let Some(cause) = &result.possible_loss {
         write_line(format!("A recovery needs --accept-loss while {cause}."));
     }

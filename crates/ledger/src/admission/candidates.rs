@@ -7,6 +7,7 @@ use super::draw::{Candidate, MAX_CANDIDATE_COUNT};
 use super::invitation::{InvitationError, InvitationTerms};
 use super::state::{AdmissionStatus, MemberRecord};
 use crate::identity::PublicKey;
+use crate::recovery::extract_generation_number;
 use crate::{Ledger, MemberId};
 
 impl Ledger {
@@ -28,7 +29,7 @@ impl Ledger {
                 && candidate.contact.has_bounded_addresses()
                 && admission.candidates.iter().all(|queued| queued.contact.public_key != identity)
                 // The invitation of a later generation could otherwise be spent in both.
-                && candidate.terms.generation <= self.get_generation_number()
+                && extract_generation_number(candidate.terms.generation) <= self.get_generation_number()
                 && self.check_spendable(identity, &candidate.terms).is_ok()
                 // The ledger has no time until the draw, which checks the expiry.
                 && self.check_operator(identity, &candidate.terms, 0).is_ok()

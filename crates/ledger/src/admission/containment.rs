@@ -53,6 +53,12 @@ impl Containment {
         Some(self.reports.get(&member_id)?.suspended_until_epoch).filter(|end| *end > epoch)
     }
 
+    /// Keeps the length of the suspensions that last beyond `epoch`, although a restart skips `epoch_count` epochs.
+    pub fn skip_epochs(&mut self, epoch: u64, epoch_count: u64) {
+        let suspended = self.reports.values_mut().filter(|reports| reports.suspended_until_epoch > epoch);
+        suspended.for_each(|reports| reports.suspended_until_epoch += epoch_count);
+    }
+
     /// Returns whether the reporter's `ledger_index` shows an incident that has not been counted.
     pub fn add_reporter(&mut self, sender: MemberId, reporter: MemberId, step: u64, ledger_index: u64) -> bool {
         let reports = self.reports.entry(sender).or_default();

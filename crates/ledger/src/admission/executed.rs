@@ -52,8 +52,8 @@ impl Ledger {
         self.admission.executed_proposals.contains(&id) || self.admission.executed_actions.contains_key(&id)
     }
 
-    pub(crate) fn count_executed_proposals(&self) -> usize {
-        self.admission.executed_proposals.len() + self.admission.executed_actions.len()
+    pub(crate) fn list_executed_ids(&self) -> impl Iterator<Item = &[u8; 16]> {
+        self.admission.executed_proposals.iter().chain(self.admission.executed_actions.keys().map(|id| &**id))
     }
 
     /// Whether the ID of `proposal` was executed with an action that is not equivalent. It is false for an ID that was
@@ -104,6 +104,7 @@ impl Ledger {
         let reference =
             if let FounderAction::TopUp { reference, .. } = action { Some((*reference).into()) } else { None };
         self.admission.executed_actions.insert(proposal.terms.id.into(), ExecutedAction(effect, account, reference));
+        self.append_execution(proposal);
     }
 
     /// Each founder seals a name differently, so the second digest covers the account's ID instead.

@@ -17,6 +17,7 @@ use super::vetting::{Delegation, DelegationProof, Vetting, VettingAuthority};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::{PublicKey, SecretKey, Signature};
 use crate::metering::format_unix_time;
+use crate::recovery::format_generation_id;
 
 const INVITATION_DOMAIN: &str = "shapeshift invitation v1";
 const REDEMPTION_DOMAIN: &str = "shapeshift redemption v1";
@@ -34,7 +35,8 @@ pub struct InvitationTerms {
     /// `None` if the founders have signed the invitation.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub delegation: Option<Delegation>,
-    /// The generation for which the invitation was issued. A later restart that accepts a loss makes it void.
+    /// The ID of the generation for which the invitation was issued. It is void in any other history, and after a later
+    /// restart that accepts a loss.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub generation: u64,
 }
@@ -128,7 +130,8 @@ pub enum InvitationError {
     #[error("the operator's stage has reached the limit of {limit} machines beyond each operator's first")]
     StageLimitReached { limit: usize },
     #[error(
-        "a recovery has made the unused invitations void; ask for one that is issued with --generation {generation}"
+        "a recovery has made the unused invitations void; ask for one that is issued with --generation {}",
+        format_generation_id(*generation)
     )]
     Void { generation: u64 },
 }

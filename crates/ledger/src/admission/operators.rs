@@ -98,12 +98,11 @@ impl Ledger {
             }
         }
         // A lost entry may have spent the invitation and drawn a stage. An operator's stage needs no further draw.
-        let mut lossy_restarts = admission.list_recoveries().filter(|proposal| proposal.accepts_loss());
-        if lossy_restarts.any(|restart| restart.get_recovery_generation() > Some(terms.generation))
+        if self.is_void_generation(terms.generation)
             && self.find_operator_stage(operator).is_none()
             && self.find_member_id(&identity).is_none()
         {
-            return Err(InvitationError::Void { generation: self.get_generation_number() });
+            return Err(InvitationError::Void { generation: self.get_generation_id() });
         }
         if self.requires_vetted_terms(identity) && !terms.is_vetted {
             return Err(InvitationError::VettingRequired);

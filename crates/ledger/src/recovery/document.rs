@@ -6,10 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::AcceptedLoss;
-use crate::Ledger;
 use crate::admission::Proposal;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::version::Digest;
+use crate::{Genesis, Ledger};
 
 const SEAL_DOMAIN: &str = "shapeshift restart seal v1";
 
@@ -95,27 +95,58 @@ impl RestartDocument {
         self.proposal.terms == other.proposal.terms && digest == other_digest
     }
 
-    /// Whether the present founders of `ledger`, or their successors, have signed a restart whose first voter `ledger`
-    /// has not removed.
+    /// Whether `ledger` has removed the first voter, whose seal it therefore does not trust.
+    pub fn has_removed_voter(&self, ledger: &Ledger) -> bool {
+        let member_id = self.get_first_voter().and_then(|voter| ledger.find_member_id(&voter));
+        member_id.is_some_and(|member_id| ledger.admission.is_removed(member_id))
+    }
+
+    /// Whether the founders have signed a restart whose first voter `ledger` has not removed.
     pub fn verify_proposal(&self, ledger: &Ledger) -> bool {
-        let is_removed = |voter| ledger.find_member_id(&voter).is_some_and(|id| ledger.admission.is_removed(id));
+        !self.has_removed_voter(ledger) && self.verify_founders(ledger)
+    }
+
+    /// Whether the present founders of `ledger`, or their successors, have signed the restart.
+    fn verify_founders(&self, ledger: &Ledger) -> bool {
         // A restart that has given up a replacement needs the present founders of `ledger`.
         let later_changes =
             self.founder_changes.strip_prefix(&ledger.amendments.founder_changes[..]).unwrap_or_default();
-        let apply_changes = || {
-            (later_changes.iter())
-                .try_fold((*ledger.genesis).clone(), |genesis, change| genesis.apply_founder_change(change).ok())
-        };
-        self.get_first_voter().is_some_and(|voter| !is_removed(voter))
+        self.get_first_voter().is_some()
             && self.proposal.run_id == ledger.get_run_id()
-            && apply_changes().is_some_and(|genesis| {
+            && apply_founder_changes(ledger, later_changes).is_some_and(|genesis| {
                 let mut founder_sets = genesis.list_founder_sets().take(later_changes.len() + 1);
                 founder_sets.any(|founders| self.proposal.verify_signatures(founders).is_ok())
             })
     }
 
-    /// Like [`Self::verify_proposal`], and the first voter has sealed the restart.
-    pub fn verify_seal(&self, ledger: &Ledger) -> bool {
-        self.seal.as_ref().is_some_and(|seal| seal.verify_signature(&self.proposal)) && self.verify_proposal(ledger)
+    fn has_valid_seal(&self) -> bool {
+        self.seal.as_ref().is_some_and(|seal| seal.verify_signature(&self.proposal))
     }
+
+    /// Whether the founders have signed the restart, and its first voter, which may be removed, has sealed it.
+    pub fn verify_seal(&self, ledger: &Ledger) -> bool {
+        self.has_valid_seal() && self.verify_founders(ledger)
+    }
+
+    /// Whether the restart is sealed, and is authorized only by founders that `ledger` has replaced.
+    pub fn needs_replaced_founder(&self, ledger: &Ledger) -> bool {
+        !self.verify_founders(ledger)
+            && self.has_valid_seal()
+            && ledger.genesis.verify_with_any_founders(|genesis| self.proposal.verify_signatures(genesis)).is_ok()
+    }
+}
+
+impl Ledger {
+    /// Whether the founders have signed `founder_changes`, which this ledger lacks and after which they have not
+    /// authorized its generation.
+    pub fn is_restart_revoked_by(&self, founder_changes: &[Proposal]) -> bool {
+        let later_changes = founder_changes.strip_prefix(&self.amendments.founder_changes[..]).unwrap_or_default();
+        let genesis = apply_founder_changes(self, later_changes).filter(|_| !later_changes.is_empty());
+        let restart = self.admission.find_last_recovery().zip(genesis);
+        restart.is_some_and(|(proposal, genesis)| proposal.verify_signatures(&genesis).is_err())
+    }
+}
+
+fn apply_founder_changes(ledger: &Ledger, changes: &[Proposal]) -> Option<Genesis> {
+    changes.iter().try_fold((*ledger.genesis).clone(), |genesis, change| genesis.apply_founder_change(change).ok())
 }

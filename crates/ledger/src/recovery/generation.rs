@@ -4,14 +4,14 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{AcceptedLoss, RestartSeal};
+use super::{AcceptedLoss, RestartRecord, RestartSeal};
 use crate::admission::{AdmissionRefusal, AdmissionStatus, Draw, Proposal, get_majority_size};
 use crate::committee::Ratifications;
 use crate::identity::{PublicKey, Signer};
 use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, extend_history};
 
 /// A generation's first ledger index and consensus term are its number times this.
-const GENERATION_SPAN: u64 = 1 << 40;
+pub(super) const GENERATION_SPAN: u64 = 1 << 40;
 /// The lost voters may have committed entries that no survivor has. Skipping this many attempts and rounds ensures
 /// that no number has two meanings.
 const SKIPPED_NUMBER_COUNT: u64 = 100;
@@ -84,16 +84,21 @@ impl Ledger {
     }
 
     /// Returns the first ledger of the generation that `proposal` starts from this one. The members that satisfy
-    /// `has_answered` have promised to follow it, and `signer` is its first voter.
+    /// `has_answered` have promised to follow it, and `signer` is its first voter. A loss that it accepts does not cover
+    /// the ledgers of `excluded_members`.
     pub fn create_first_ledger(
         &self,
         proposal: &Proposal,
         unix_time: Duration,
         has_answered: impl Fn(MemberId) -> bool,
+        excluded_members: Vec<PublicKey>,
         signer: &Signer,
     ) -> Result<Self, Refusal> {
         let mut first = self.clone();
         first.execute_proposal(proposal, unix_time.as_secs())?;
+        first.serving.skip_indices(first.index - self.index);
+        let saved_epoch = self.get_saved_position().map_or(0, |saved| saved.epoch);
+        first.admission.containment.skip_epochs(saved_epoch, first.generation_epoch - self.next_epoch);
         // A stage without a quorum is spared the eviction timeout. Its silent replicas stay in the replica set until
         // the coordinator sees that the others hold the saved version, and they can return.
         let stages = (1..self.get_stage_count())
@@ -104,8 +109,10 @@ impl Ledger {
         // The digest covers the whole state, so that two restarts from one ledger conflict.
         first.history_digest = extend_history(first.history_digest, first.index, &first.to_bytes());
         first.extend_lineage();
+        let record = RestartRecord { base: self.compute_id(), generation_id: first.derive_generation_id() };
+        first.history.restarts.push(record);
         let accepted_loss = if proposal.accepts_loss() {
-            Some(AcceptedLoss::new(self, first.get_generation_number(), unix_time.as_millis() as u64))
+            Some(AcceptedLoss::new(self, first.get_generation_number(), unix_time.as_millis() as u64, excluded_members))
         } else {
             self.restart_seal.as_ref().and_then(|seal| seal.accepted_loss.clone())
         };

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::generation::GENERATION_SPAN;
 use crate::admission::{FounderAction, Proposal, TextError, decode_text, encode_text};
 use crate::identity::{PublicKey, compute_digest};
 use crate::version::Digest;
@@ -25,33 +26,13 @@ pub struct LedgerId {
     voter_set_digest: [u8; 32],
 }
 
-/// Enough of a ledger to compare its history with another's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LedgerSummary {
-    pub id: LedgerId,
-    pub lineage: Lineage,
-}
-
-impl LedgerSummary {
-    pub fn from_ledger(ledger: &Ledger) -> Self {
-        let (index, history_digest, lineage) = (ledger.index, ledger.history_digest, ledger.get_lineage().clone());
-        let (saved_step, last_range) = (ledger.get_saved_step(), lineage.get_last_range());
+impl Ledger {
+    pub fn compute_id(&self) -> LedgerId {
+        let (index, history_digest) = (self.index, self.history_digest);
+        let (saved_step, last_range) = (self.get_saved_step(), self.get_lineage().get_last_range());
         let voter_set_digest =
-            compute_digest(COMMITTEE_DOMAIN, &(ledger.awaits_upgrade(), ledger.ratifications.get_committee()));
-        Self { id: LedgerId { index, history_digest, saved_step, last_range, voter_set_digest }, lineage }
-    }
-
-    /// Whether the ledger is `other` or descends from it. A ledger that precedes the lineage counts as an ancestor.
-    pub fn contains_ledger(&self, other: &LedgerId) -> bool {
-        if self.id.index == other.index {
-            return self.id.history_digest == other.history_digest;
-        }
-        self.id.index > other.index && self.lineage.contains_history(&other.last_range) != Some(false)
-    }
-
-    /// Whether each of the two ledgers has an entry that the other lacks.
-    pub fn conflicts_with(&self, other: &Self) -> bool {
-        !self.contains_ledger(&other.id) && !other.contains_ledger(&self.id)
+            compute_digest(COMMITTEE_DOMAIN, &(self.awaits_upgrade(), self.ratifications.get_committee()));
+        LedgerId { index, history_digest, saved_step, last_range, voter_set_digest }
     }
 }
 
@@ -111,6 +92,15 @@ impl Proposal {
 }
 
 impl LedgerId {
+    pub(super) fn get_last_range(&self) -> &Lineage {
+        &self.last_range
+    }
+
+    /// Whether the ledger is the result of a restart, without any later entry.
+    pub(super) fn is_first_of_generation(&self) -> bool {
+        self.index > 0 && self.index.is_multiple_of(GENERATION_SPAN)
+    }
+
     /// Whether both ledgers have the same ratified committee.
     pub fn has_same_validators(&self, other: &Self) -> bool {
         self.voter_set_digest == other.voter_set_digest

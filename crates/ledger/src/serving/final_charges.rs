@@ -119,6 +119,14 @@ impl FinalCharges {
 }
 
 impl ServingLedger {
+    /// Keeps the age of the released reservations, although a restart skips `index_count` ledger indices.
+    pub(crate) fn skip_indices(&mut self, index_count: u64) {
+        for lease in self.leases.values_mut() {
+            let processes = lease.older_processes.iter_mut().chain(&mut lease.replaced_process);
+            processes.for_each(|process| process.release_index += index_count);
+        }
+    }
+
     /// The voters have checked the signature.
     pub(crate) fn apply_final_charges(
         &mut self,
@@ -154,5 +162,24 @@ impl ServingLedger {
         payments.update_reservations(self.leases.values_mut().flat_map(Lease::iterate_reservations));
         metering.allocate_revenue();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recovery::tests::{create_ledger, restart_ledger};
+
+    #[test]
+    fn released_reservations_keep_their_age_across_a_restart() {
+        let mut ledger = create_ledger();
+        let process = ReplacedProcess { incarnation: 1, release_index: ledger.index, reservations: BTreeMap::new() };
+        ledger.serving.leases.insert(MemberId(0), Lease { replaced_process: Some(process), ..Lease::default() });
+        let mut first = restart_ledger(&ledger, 1, false);
+        let lease = first.serving.leases.get_mut(&MemberId(0)).unwrap();
+        for (entry_count, is_retained) in [(RETENTION_ENTRY_COUNT, true), (RETENTION_ENTRY_COUNT + 1, false)] {
+            lease.remove_expired_processes(first.index + entry_count);
+            assert_eq!(lease.replaced_process.is_some(), is_retained);
+        }
     }
 }

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use super::role::{RETRY_INTERVAL, send_to_validators, take_timeout};
 use crate::context::Context;
-use crate::identity::PublicKey;
+use crate::identity::{PublicKey, Signer};
+use crate::ledger::Ledger;
 use crate::ledger::admission::{AdmissionCommand, DrawVote, compute_commitment};
 use crate::message::VoterMessage;
 
@@ -63,10 +64,7 @@ impl DrawVoter {
             return;
         }
         let is_overdue = self.phase.is_some_and(|(_, start_time)| now - start_time >= ABSENCE_TIMEOUT + 2 * margin);
-        let secret = context
-            .environment
-            .signer
-            .derive_secret("shapeshift draw secret v1", &(context.ledger.get_run_id(), phase.0));
+        let secret = derive_draw_secret(context.ledger, &context.environment.signer);
         if admission.draw.is_sealed() {
             self.reveal_secret(context, secret, is_overdue);
         } else {
@@ -126,6 +124,15 @@ impl DrawVoter {
         if let Some(voter) = first_absent.filter(|_| is_overdue) {
             propose_vote(context, DrawVote::ReportAbsence(voter));
         }
+    }
+}
+
+/// A history that a restart has given up may have revealed the secrets of this round.
+fn derive_draw_secret(ledger: &Ledger, signer: &Signer) -> [u8; 32] {
+    let content = (ledger.get_run_id(), ledger.admission.draw.round);
+    match &ledger.restart_seal {
+        Some(seal) => signer.derive_secret("shapeshift draw secret v2", &(content, seal.first_digest)),
+        None => signer.derive_secret("shapeshift draw secret v1", &content),
     }
 }
 

@@ -113,11 +113,11 @@ pub fn read_stored_index(contents: &StoredContents) -> Result<Option<u64>, Decod
     Ok(StoredLedger::from_contents(contents)?.map(|stored| stored.index))
 }
 
-/// Appends `endorsed` to the log `name`.
-pub(crate) fn store_copy(environment: &mut Environment, name: &str, endorsed: &EndorsedLedger) {
+/// Appends `endorsed` to the log `name`, and returns the request's ID.
+pub(crate) fn store_copy(environment: &mut Environment, name: &str, endorsed: &EndorsedLedger) -> u64 {
     let record = StoredRecord::State(Box::new(Snapshot::new(&endorsed.ledger, endorsed.endorsement.as_ref())));
     let (name, record) = (name.to_owned(), encode_versioned(&record).into());
-    environment.store(StorageRequest::AppendLog { name, record, sync: true });
+    environment.store(StorageRequest::AppendLog { name, record, sync: true })
 }
 
 /// Returns the last ledger of [`store_copy`], unless an earlier release has written it.

@@ -1,16 +1,18 @@
 //! The messages of the founders' recovery.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{LockedEntry, Message, Priority, Snapshot};
 use crate::ledger::admission::Proposal;
-use crate::ledger::recovery::{LedgerSummary, RestartDocument};
+use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument};
 use crate::version::Version;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryMessage {
-    /// Asks for a `Report`, and changes nothing.
-    Query,
+    /// Asks for a `Report` that compares with the sender's ledger, and changes nothing.
+    Query(Box<LedgerId>),
     /// A signed restart, for the first voter that it names.
     Submit(Box<Proposal>),
     /// The first voter's answer to `Submit`.
@@ -19,6 +21,8 @@ pub enum RecoveryMessage {
     Prepare {
         document: Box<RestartDocument>,
         version: Option<Version>,
+        /// The ledger with which the report compares.
+        named_ledger: Box<LedgerId>,
         /// The recipient also ends every earlier generation permanently.
         requires_promise: bool,
     },
@@ -45,20 +49,29 @@ pub struct LedgerReport {
     pub retained_version: Option<Version>,
     /// The ID of the restart for which the node's promise is durable. It signs no further vote.
     pub promised_id: Option<[u8; 16]>,
+    /// The node has halted, because it knows of another history.
+    pub is_halted: bool,
+    /// The node may have voted for entries that it no longer has.
+    pub has_lost_votes: bool,
+    pub unix_time: Duration,
 }
 
-/// Tells a peer, which need not be a member, which generation the sender is in.
+/// Tells a peer, which need not be a member, which generation and history the sender is in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handshake {
     /// The sealed restart of the highest generation that the sender knows, or two if they conflict.
     pub documents: Vec<RestartDocument>,
-    pub ledger_index: u64,
+    pub ledger: LedgerId,
     /// The sender's ledger names the recipient.
     pub is_member: bool,
     /// The sender's generation has saved a version, so the founders can no longer return to the previous one.
     pub has_saved: bool,
     /// The sender does not follow the document, because its own history exceeds the accepted loss.
     pub exceeds_accepted_loss: bool,
+    /// The sender's history lacks the last entry of the recipient's, which is of the same generation.
+    pub has_conflict: bool,
+    /// The replacements of founders because of which a history does not accept the recipient's restart.
+    pub revoking_changes: Vec<Proposal>,
     pub is_reply: bool,
 }
 

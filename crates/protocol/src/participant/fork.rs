@@ -20,6 +20,7 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapshot, SnapshotKind};
+use crate::recovery::exceeds_fault_tolerance;
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
@@ -79,13 +80,43 @@ impl Fork {
         status.coordinator = None;
         status.wait_reasons = vec![format!(
             "the ledger has forked: this node's history, with saved step {}, conflicts with another, which has step {}; \
-             the run is stopped until the founders choose one with `shapeshift propose recover`",
+             the run is stopped until the founders choose one with `shapeshift propose recover --accept-loss`",
             status.saved_step, self.record.saved_step
         )];
     }
 }
 
 impl Participant {
+    /// Returns the ledger in `snapshot`, which this node's validators have not signed, if it still proves a fork.
+    ///
+    /// It does if it has ratified another committee than this node's ledger, or if more validators show such a ledger than
+    /// may lie. A fork without such a ratification can verify this node's ledger, and stops by itself.
+    pub(super) fn verify_fork(
+        &mut self,
+        environment: &Environment,
+        peer: PublicKey,
+        snapshot: Snapshot,
+    ) -> Option<EndorsedLedger> {
+        let (feed, own) = (&self.process.feed, self.process.feed.get_ledger());
+        let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
+        // First voters that have lost all their files must not stop the run with an empty history.
+        if (ledger.saved.is_none() && own.saved.is_some())
+            || (own.awaits_upgrade() || ledger.awaits_upgrade())
+            || (ledger.get_run_id(), &ledger.restart_seal) != (own.get_run_id(), &own.restart_seal)
+            || !feed.conflicts_with(&ledger)
+        {
+            return None;
+        }
+        let witnesses = &mut self.recovery.fork_witnesses;
+        witnesses.extend(own.find_member_id(&peer).filter(|id| own.is_validator(*id)).map(|_| peer));
+        let has_rival_ratification = || {
+            own.verify_ratifications(Some(&ledger)).is_none()
+                && snapshot.verify(environment, &ledger, own.get_run_id(), None).is_ok()
+        };
+        (exceeds_fault_tolerance(own, &*witnesses) || has_rival_ratification())
+            .then_some(EndorsedLedger { ledger, endorsement: snapshot.endorsement })
+    }
+
     /// Stops this node across restarts, and through its notices the run.
     pub(super) fn record_fork(&mut self, environment: &mut Environment, other: EndorsedLedger) {
         if self.fork.is_some() {

@@ -7,6 +7,7 @@ use crate::event::{Event, omit_zero_loss};
 use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ExitReason};
+use crate::ledger::recovery::Ancestry;
 use crate::ledger::{Command, Ledger};
 use crate::message::{EntryBatch, FeedMessage, Message, Snapshot};
 
@@ -79,16 +80,28 @@ impl Participant {
 
     pub(super) fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
         let result = self.process.feed.verify_snapshot(environment, snapshot.clone());
-        match result.or_else(|error| self.verify_after_locked_entry(environment, snapshot).map(Some).ok_or(error)) {
+        match result
+            .or_else(|error| self.verify_after_locked_entry(environment, snapshot.clone()).map(Some).ok_or(error))
+        {
             Ok(Some(other)) if self.process.feed.conflicts_with(&other.ledger) => {
                 self.record_fork(environment, other);
             }
             // A halted node keeps its ledger for the founders.
             Ok(Some(other))
                 if self.fork.is_some() && self.get_ledger().compare_generation(other.ledger.index).is_eq() => {}
+            Ok(Some(other))
+                if self.get_ledger().compare_generation(other.ledger.index).is_eq()
+                    && other.ledger.compare_history(&self.get_ledger().compute_id()) != Ancestry::Ancestor =>
+            {
+                let reason = "the run no longer records this node's ledger as its ancestor; move state/ledger.log away to rejoin";
+                environment.reject_message(peer, reason)
+            }
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}
-            Err(error) => environment.reject_message(peer, error),
+            Err(error) => match self.verify_fork(environment, peer, snapshot) {
+                Some(other) => self.record_fork(environment, other),
+                None => environment.reject_message(peer, error),
+            },
         }
     }
 

@@ -7,9 +7,12 @@ use crate::context::Environment;
 use crate::feed::{EndorsedLedger, create_offer};
 use crate::identity::PublicKey;
 use crate::io::ExitReason;
-use crate::message::{RecoveryMessage, Snapshot, SnapshotKind};
+use crate::ledger::Ledger;
+use crate::ledger::recovery::Ancestry;
+use crate::message::{LedgerReport, RecoveryMessage, Snapshot, SnapshotKind};
 use crate::recovery::{CoordinatorContact, RecoveryOutcome};
 use crate::status::LedgerQueryResult;
+use crate::validator::Formation;
 
 /// An election takes less time than this.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,20 +38,30 @@ impl Participant {
         };
         let outcome = self.recovery.handle_tick(&mut self.process.get_context(environment), contact);
         self.handle_recovery_outcome(environment, outcome);
+        self.install_successor(environment);
     }
 
     pub(super) fn handle_recovery_outcome(&mut self, environment: &mut Environment, outcome: Option<RecoveryOutcome>) {
-        self.recovery.check_accepted_loss(&self.process.feed);
+        self.recovery.check_accepted_loss(&environment.public_key, &self.process.feed);
         let context = &mut self.process.get_context(environment);
         match outcome {
             Some(RecoveryOutcome::RequestLedger { .. } | RecoveryOutcome::AdmissionLost)
                 if self.recovery.exceeds_accepted_loss() => {}
-            Some(RecoveryOutcome::SendReport { peer, version }) => {
+            Some(RecoveryOutcome::SendReport { peer, version, named_ledger }) => {
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
                 // An entry that this validator has decided is in neither the ledger nor the lock until its votes are synced.
                 if self.validator.is_settled() {
                     let locked_entry = self.validator.find_locked_entry(context.ledger);
-                    self.recovery.send_report(context, peer, retained_version, locked_entry);
+                    let mut report = LedgerReport {
+                        locked_entry,
+                        retained_version,
+                        ..self.recovery.create_report(context, &named_ledger)
+                    };
+                    report.is_halted |= self.fork.is_some();
+                    // A first voter at the genesis has no votes either, but knows only beside its key that it has had any.
+                    report.has_lost_votes =
+                        context.ledger.index == 0 && matches!(self.validator.formation, Formation::Never);
+                    context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));
                 }
             }
             Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),
@@ -56,13 +69,15 @@ impl Participant {
                 Some(_) => self.process.feed.observe_peer_index(environment, peer, index),
                 None => self.request_ledger(environment, peer),
             },
+            Some(RecoveryOutcome::RequestForkProof { peer }) if self.fork.is_none() => {
+                self.request_ledger(environment, peer)
+            }
+            // The founders have named this node, and it has checked their conditions against its own ledger too.
             Some(RecoveryOutcome::InstallLedger(ledger)) => {
-                self.install_ledger(environment, (*ledger).into());
-                // Only an entry shows that a quorum holds the first ledger, and a forming run may have no other command.
-                self.request_read_barrier();
+                (self.recovery.successor, self.recovery.has_sealed_successor) = (Some((*ledger).into()), true)
             }
             Some(RecoveryOutcome::AdmissionLost) => self.request_exit(environment, ExitReason::AdmissionLost),
-            None => {}
+            Some(RecoveryOutcome::RequestForkProof { .. }) | None => {}
         }
     }
 
@@ -79,17 +94,34 @@ impl Participant {
         }
     }
 
-    /// Continues with a newer ledger that need not descend from this node's.
+    /// Continues with a ledger of a later generation if that descends from this node's, or the loss is accepted.
     pub(super) fn replace_history(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
-        let context = &mut self.process.get_context(environment);
-        if !self.recovery.accept_successor(context, &self.process.feed, &endorsed.ledger) {
+        let generation_number = endorsed.ledger.get_generation_number();
+        if self.recovery.successor.as_ref().is_none_or(|it| it.ledger.get_generation_number() < generation_number) {
+            self.recovery.successor = Some(endorsed);
+            self.recovery.has_sealed_successor = false;
+            self.install_successor(environment);
+        }
+    }
+
+    /// Waits until everything that the successor lacks is durable in the archive.
+    fn install_successor(&mut self, environment: &mut Environment) {
+        let Some(endorsed) = self.recovery.successor.take() else { return };
+        let (feed, successor, is_own) = (&self.process.feed, &endorsed.ledger, self.recovery.has_sealed_successor);
+        let (context, own) = (&mut self.process.get_context(environment), feed.get_ledger());
+        if !is_own && !self.recovery.accept_successor(context, feed, successor) {
             return;
         }
-        let is_ancestor = endorsed.ledger.get_lineage().contains_history(self.get_ledger().get_lineage()) == Some(true);
-        if !is_ancestor || self.fork.is_some() {
-            let endorsement = self.process.feed.get_endorsement().cloned();
-            let own = EndorsedLedger { ledger: self.get_ledger().clone(), endorsement };
-            self.recovery.superseded.archive_ledger(environment, own, &endorsed.ledger);
+        let has_entries = |ledger: &Ledger| successor.compare_history(&ledger.compute_id()) == Ancestry::Ancestor;
+        // After a power loss, a committed entry may exist only as the validators' lock.
+        let locked = self.validator.find_locked_entry(own).and_then(|it| it.apply_entry(environment, own));
+        let (locked, is_ancestor) = (locked.filter(|it| !has_entries(it)), has_entries(own));
+        let requires_archive = !is_ancestor || locked.is_some() || self.fork.is_some();
+        if !self.validator.is_settled()
+            || (requires_archive && !self.recovery.superseded.archive_ledger(environment, (feed, locked), successor))
+        {
+            self.recovery.successor = Some(endorsed);
+            return;
         }
         if self.process.feed.install_ledger(environment, endorsed) {
             let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
@@ -100,15 +132,20 @@ impl Participant {
                 return self.request_exit(environment, ExitReason::AdmissionLost);
             }
             (self.coordinator, self.fork) = (None, None);
+            self.recovery.clear_witnesses();
             // The new history may lack this process's registration, although no other has replaced it.
             self.is_registered &= self.process.get_context(environment).is_registered();
             self.address_book.clear();
-            self.recovery.check_accepted_loss(&self.process.feed);
+            self.recovery.check_accepted_loss(&environment.public_key, &self.process.feed);
             if !is_ancestor {
                 self.history_id = self.history_id.wrapping_add(1);
                 self.serving.discard_history(&mut self.process.get_context(environment));
             }
             self.handle_ledger_change(environment);
+            // Only an entry shows that a quorum holds the first ledger, and a forming run may have no other command.
+            if is_own {
+                self.request_read_barrier();
+            }
         }
     }
 }

@@ -17,7 +17,7 @@ const REQUEST_COUNT: usize = 4;
 pub(super) struct RestartBase {
     named_ledger: LedgerId,
     /// `None` until this node has a ledger that contains `named_ledger`.
-    newest: Option<(Ledger, LedgerSummary)>,
+    newest: Option<Ledger>,
     /// `newest` after the entry that silent validators may have committed, with the height and the round of its prevotes.
     extended: Option<(Ledger, (u64, u32))>,
     discards_locked_entry: bool,
@@ -39,6 +39,10 @@ impl RestartBase {
         }
     }
 
+    pub fn get_named_ledger(&self) -> &LedgerId {
+        &self.named_ledger
+    }
+
     /// Returns the ledger from which the restart continues.
     pub fn get_ledger(&self) -> Option<&Ledger> {
         self.extended
@@ -50,7 +54,7 @@ impl RestartBase {
 
     /// Returns [`Self::get_ledger`] without a locked entry.
     pub fn get_committed_ledger(&self) -> Option<&Ledger> {
-        self.newest.as_ref().map(|(ledger, _)| ledger)
+        self.newest.as_ref()
     }
 
     /// Continues the base with `locked` if that is authentic, follows it, and is later than the other locked entries.
@@ -68,31 +72,33 @@ impl RestartBase {
         self.discards_locked_entry = true;
     }
 
-    /// Whether `summary` descends from the named ledger and has an entry that the base lacks.
-    fn lacks_ledger(&self, summary: &LedgerSummary) -> bool {
-        summary.contains_ledger(&self.named_ledger)
-            && self.newest.as_ref().is_none_or(|(_, newest)| !newest.contains_ledger(&summary.id))
+    /// Whether the base lacks the last entry of the ledger with `id`.
+    fn lacks_ledger(&self, id: &LedgerId) -> bool {
+        self.newest.as_ref().is_none_or(|newest| !newest.contains_ledger(id))
     }
 
     /// Takes the authentic `ledger` as the base if it is a newer descendant of the named one. Returns whether it has.
     pub fn offer_ledger(&mut self, ledger: &Ledger) -> bool {
-        let summary = LedgerSummary::from_ledger(ledger);
-        if !self.lacks_ledger(&summary) {
+        let id = ledger.compute_id();
+        if !ledger.contains_ledger(&self.named_ledger) || !self.lacks_ledger(&id) {
             return false;
         }
-        if self.newest.as_ref().is_some_and(|(_, newest)| !summary.contains_ledger(&newest.id)) {
-            self.conflicting_ledger = Some(summary.id);
+        if self.newest.as_ref().is_some_and(|newest| !ledger.contains_ledger(&newest.compute_id())) {
+            self.conflicting_ledger = Some(id);
             return false;
         }
-        (self.newest, self.extended) = (Some((ledger.clone(), summary)), None);
+        (self.newest, self.extended) = (Some(ledger.clone()), None);
         true
     }
 
-    /// Returns the ledger that `report` claims and the base lacks, and whether that is the archived one.
+    /// Returns the descendant of the named ledger that `report` claims and the base lacks, and whether that is the
+    /// archived one.
     pub fn find_missing_ledger<'a>(&self, report: &'a LedgerReport) -> Option<(&'a LedgerSummary, bool)> {
-        let is_archived = !report.ledger.contains_ledger(&self.named_ledger);
+        let may_descend =
+            |it: &LedgerSummary| it.contains_ledger(&self.named_ledger) || it.lacks_verdict(&self.named_ledger);
+        let is_archived = !may_descend(&report.ledger);
         let summary = if is_archived { report.archived_ledger.as_ref()? } else { &report.ledger };
-        self.lacks_ledger(summary).then_some((summary, is_archived))
+        (may_descend(summary) && self.lacks_ledger(&summary.id)).then_some((summary, is_archived))
     }
 
     /// Asks the members that have waited longest, and among those the vetted ones with the newest claims.
@@ -125,11 +131,11 @@ impl RestartBase {
 
     /// Says why the named ledger does not determine one history, if it does not.
     pub fn describe_conflict(&self) -> Option<String> {
-        let (other, (_, newest)) = self.conflicting_ledger.as_ref().zip(self.newest.as_ref())?;
+        let (other, newest) = self.conflicting_ledger.as_ref().zip(self.newest.as_ref())?;
         Some(format!(
             "{} and {} conflict, and both continue {}; list the histories with `propose recover --dry-run`, and name one \
              with --ledger",
-            newest.id.describe_ledger(),
+            newest.compute_id().describe_ledger(),
             other.describe_ledger(),
             self.named_ledger.describe_ledger()
         ))

@@ -69,7 +69,7 @@ impl HandshakeSchedule {
         self.informed_peers.difference(&previous).copied().chain(std::mem::take(&mut self.unknown_senders)).collect()
     }
 
-    /// Returns the members that may be in another generation, or may never have heard of the run.
+    /// Returns the members that may be in another generation or history, or may never have heard of the run.
     pub fn select_absent_members(&self, context: &mut Context, contact: CoordinatorContact) -> Vec<PublicKey> {
         let ledger = context.ledger;
         let is_due = self.round_count.is_multiple_of(ABSENT_MEMBER_PERIOD);
@@ -83,9 +83,10 @@ impl HandshakeSchedule {
                 // A first voter that returns without any files cannot tell that from its first start.
                 let mut peers = ledger.genesis.get_voter_keys();
                 peers.retain(|voter| ledger.find_member_id(voter).is_some_and(is_inactive));
-                let is_restarted = ledger.get_generation_number() > 0;
+                // A member of another history is unavailable in this one until it is evicted.
                 let is_candidate = |id, member: &Member| {
-                    is_inactive(id) && (member.stage_index == 0 || (is_restarted && ledger.is_quorum_member(id)))
+                    (is_inactive(id) || !member.is_available)
+                        && (member.stage_index == 0 || ledger.is_quorum_member(id))
                 };
                 if is_due {
                     peers.extend(select_members(context, COORDINATOR_PEER_COUNT, is_candidate));

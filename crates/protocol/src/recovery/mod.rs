@@ -4,17 +4,19 @@
 //! 2. They sign a generation, a ledger, the voters, and whether they accept a loss.
 //! 3. The first voter checks those conditions, collects promises, and seals the generation's first ledger ([`restart`]).
 //! 4. [`handshakes`] carry the sealed document. A node that sees it stops ([`suspension`]), archives its ledger
-//!    ([`superseded`]) and follows. Two documents of one generation halt it, and so does a history that exceeds the
-//!    accepted loss ([`AcceptedLoss`](crate::ledger::recovery::AcceptedLoss)).
+//!    ([`superseded`]) and follows. Two documents of one generation halt it, and so does a history of its own that the
+//!    restart lacks, unless the founders have accepted that loss ([`succession`]).
 //!
 //! The validator signs nothing while [`RecoveryRole::is_generation_suspended`]. The same procedure starts the first chain of
 //! a run that an earlier release has stored.
 
 mod base;
+mod comparison;
 mod handshakes;
 mod query;
 mod reports;
 mod restart;
+mod succession;
 mod superseded;
 mod suspension;
 
@@ -24,18 +26,18 @@ use std::time::{Duration, Instant};
 pub(crate) use self::handshakes::CoordinatorContact;
 use self::handshakes::{HandshakeSchedule, select_ledger_sources};
 use self::query::LedgerQuery;
-use self::reports::is_vetted_member;
+pub(crate) use self::reports::exceeds_fault_tolerance;
 use self::restart::{Restart, RestartOutcome};
 use self::superseded::{SupersededHistory, read_lost_proposals};
 use self::suspension::{Suspension, get_restart_rank, read_stored_promise};
 use crate::context::Context;
-use crate::feed::{LedgerFeed, create_chain_tip};
+use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
 use crate::ledger::admission::Proposal;
-use crate::ledger::recovery::{LedgerSummary, RestartDocument};
-use crate::message::{Handshake, LedgerReport, LockedEntry, RecoveryMessage, RecoveryRefusal};
+use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument};
+use crate::message::{LedgerReport, RecoveryMessage, RecoveryRefusal};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
 use crate::version::Version;
@@ -52,23 +54,16 @@ pub(crate) fn check_recovery_records(contents: &StoredContents) -> Result<(), Re
     read_lost_proposals(contents).map(drop)
 }
 
-/// Whether following `document` would give up more of the history in `feed` than the founders have accepted.
-fn exceeds_accepted_loss(document: &RestartDocument, feed: &LedgerFeed) -> bool {
-    let (ledger, loss) = (feed.get_ledger(), document.seal.as_ref().and_then(|seal| seal.accepted_loss.as_ref()));
-    document.get_generation_number() > ledger.get_generation_number()
-        && loss.zip(feed.get_endorsement()).is_some_and(|(loss, endorsement)| {
-            loss.is_exceeded_by(ledger, create_chain_tip(ledger, Some(endorsement)).get_next_time())
-        })
-}
-
 /// What the rest of the node must do after the role has handled an input.
 pub(crate) enum RecoveryOutcome {
     /// Archive `version`, and call [`RecoveryRole::send_report`].
-    SendReport { peer: PublicKey, version: Option<Version> },
+    SendReport { peer: PublicKey, version: Option<Version>, named_ledger: Box<LedgerId> },
     /// The first voter of a restart asks for the present or the archived ledger.
     SendLedger { peer: PublicKey, is_archived: bool },
     /// `peer` claims a ledger with `index`, which supersedes this node's.
     RequestLedger { peer: PublicKey, index: u64 },
+    /// `peer` claims another history of this generation.
+    RequestForkProof { peer: PublicKey },
     /// This node has sealed the first ledger of a generation.
     InstallLedger(Box<Ledger>),
     /// A generation that lacks this node's admission has saved a version.
@@ -80,6 +75,14 @@ struct Submission {
     proposal: Proposal,
     time: Instant,
     refusal: Option<(RecoveryRefusal, Instant)>,
+}
+
+/// A vetted member that has recently claimed another history than that of this node's generation.
+struct HaltedPeer {
+    generation_number: u64,
+    /// It does not follow the restart that has begun that generation.
+    has_refused: bool,
+    time: Instant,
 }
 
 pub(crate) struct RecoveryRole {
@@ -94,12 +97,19 @@ pub(crate) struct RecoveryRole {
     suspension: Suspension,
     handshakes: HandshakeSchedule,
     pub superseded: SupersededHistory,
+    /// The ledger of a later generation that replaces this node's once that is archived.
+    pub successor: Option<EndorsedLedger>,
+    /// This process is the first voter of `successor`. It publishes that document only with a durable ledger.
+    pub has_sealed_successor: bool,
+    /// The peers that have sent a conflicting ledger which this node cannot authenticate.
+    pub fork_witnesses: BTreeSet<PublicKey>,
     /// A peer has reported that this generation, which is later than the ledger's, lacks this node's admission.
     excluding_generation: u64,
     /// This node does not follow the known document, and keeps its ledger and its stage until a later one arrives.
     exceeds_accepted_loss: bool,
-    /// The vetted members that have recently reported the same of a document, with its generation and the time.
-    halted_peers: BTreeMap<PublicKey, (u64, Instant)>,
+    halted_peers: BTreeMap<PublicKey, HaltedPeer>,
+    /// The vetted members that reject this generation because of a replaced founder.
+    revoking_peers: BTreeSet<PublicKey>,
 }
 
 impl RecoveryRole {
@@ -111,43 +121,36 @@ impl RecoveryRole {
             restart: None,
             submitter: None,
             refusal: None,
-            suspension: Suspension::new(context.environment, contents),
+            suspension: Suspension::new(context, contents),
             handshakes: HandshakeSchedule::new(context.now),
             superseded: SupersededHistory::new(context.ledger, contents),
+            successor: None,
+            has_sealed_successor: false,
+            fork_witnesses: BTreeSet::new(),
             excluding_generation: 0,
             exceeds_accepted_loss: false,
             halted_peers: BTreeMap::new(),
+            revoking_peers: BTreeSet::new(),
         }
     }
 
     /// Whether this node must not help to make any further entry of its generation final.
     pub fn is_generation_suspended(&self, ledger: &Ledger, now: Instant) -> bool {
-        self.suspension.get_lease(ledger, now).is_some() || self.suspension.has_ended_generation(ledger)
+        self.suspension.get_lease(ledger, now).is_some()
+            || self.suspension.has_ended_generation(ledger)
+            || self.successor.is_some()
     }
 
-    /// Returns the last result of [`Self::check_accepted_loss`].
-    pub fn exceeds_accepted_loss(&self) -> bool {
+    /// Whether a restart has stopped this node until the founders choose a history.
+    fn is_halted(&self, ledger: &Ledger) -> bool {
         self.exceeds_accepted_loss
+            || self.suspension.has_conflicting_documents()
+            || !self.suspension.get_revoking_changes(ledger).is_empty()
     }
 
-    /// Compares the history in `feed` with the loss that the known document accepts.
-    pub fn check_accepted_loss(&mut self, feed: &LedgerFeed) {
-        let document = self.suspension.get_documents().first();
-        self.exceeds_accepted_loss = document.is_some_and(|it| exceeds_accepted_loss(it, feed));
-    }
-
-    /// Returns whether the authentic `successor` may replace the history in `feed`. Otherwise this node halts.
-    pub fn accept_successor(&mut self, context: &mut Context, feed: &LedgerFeed, successor: &Ledger) -> bool {
-        // The first voter installs its own seal, even if its clock is behind the validators'.
-        let own_key = Some(context.environment.public_key);
-        let document = RestartDocument::from_ledger(successor).filter(|it| it.get_first_voter() != own_key);
-        let Some(document) = document.filter(|it| exceeds_accepted_loss(it, feed)) else { return true };
-        if self.suspension.is_new_document(&document) {
-            self.suspension.follow_document(context, document);
-            self.handshakes.handle_new_document();
-        }
-        self.check_accepted_loss(feed);
-        false
+    /// Forgets the claims of other histories, which a new generation has resolved.
+    pub fn clear_witnesses(&mut self) {
+        (self.fork_witnesses, self.revoking_peers) = Default::default();
     }
 
     /// Starts a query unless one is running.
@@ -190,8 +193,8 @@ impl RecoveryRole {
         let is_member = ledger.find_member_id(&peer).is_some();
         let is_first_voter = |proposal: &Proposal| proposal.get_recovery_voters().and_then(<[_]>::first) == Some(&peer);
         match message {
-            RecoveryMessage::Query if is_member => {
-                return Some(RecoveryOutcome::SendReport { peer, version: None });
+            RecoveryMessage::Query(named_ledger) if is_member => {
+                return Some(RecoveryOutcome::SendReport { peer, version: None, named_ledger });
             }
             RecoveryMessage::Submit(proposal) if is_member => self.handle_submission(context, peer, *proposal),
             RecoveryMessage::Refused(refusal) => {
@@ -200,8 +203,16 @@ impl RecoveryRole {
                     submission.refusal = Some((refusal, now));
                 }
             }
-            RecoveryMessage::Prepare { document, version, requires_promise } if is_first_voter(&document.proposal) => {
-                return self.handle_preparation(context, &document, version, requires_promise);
+            RecoveryMessage::Prepare { document, version, named_ledger, requires_promise }
+                if is_first_voter(&document.proposal) =>
+            {
+                // Without a lease, the report shows which restart has used the generation.
+                let has_lease = self.handle_preparation(context, &document, requires_promise)?;
+                return Some(RecoveryOutcome::SendReport {
+                    peer,
+                    version: version.filter(|_| has_lease),
+                    named_ledger,
+                });
             }
             RecoveryMessage::Report(report) => {
                 self.query
@@ -217,7 +228,7 @@ impl RecoveryRole {
             RecoveryMessage::Ledger(snapshot) if self.is_ledger_source(&peer) => {
                 self.restart.as_mut()?.handle_snapshot(context, peer, &snapshot)
             }
-            RecoveryMessage::Handshake(handshake) => return self.handle_handshake(context, peer, *handshake),
+            RecoveryMessage::Handshake(handshake) => return self.handle_handshake(context, peer, &handshake),
             _ => {}
         }
         None
@@ -232,6 +243,7 @@ impl RecoveryRole {
         }
         let proposal_id = proposal.terms.id;
         if proposal.get_recovery_generation() > Some(context.ledger.get_generation_number())
+            && self.successor.is_none()
             && self.restart.as_ref().is_none_or(|restart| restart.is_replaceable_by(&proposal))
         {
             let archived = self.superseded.get_archived_ledger().map(|archived| &archived.ledger);
@@ -242,14 +254,14 @@ impl RecoveryRole {
         }
     }
 
+    /// Returns whether the restart has suspended this node, or `None` if it gets no answer.
     fn handle_preparation(
         &mut self,
         context: &mut Context,
         document: &RestartDocument,
-        version: Option<Version>,
         requires_promise: bool,
-    ) -> Option<RecoveryOutcome> {
-        let (proposal, peer) = (&document.proposal, document.get_first_voter()?);
+    ) -> Option<bool> {
+        let proposal = &document.proposal;
         // This node's own restart holds no lease until its first request arrives.
         let is_outranked = |restart: &Restart| get_restart_rank(restart.get_proposal()) > get_restart_rank(proposal);
         if self.restart.as_ref().is_some_and(is_outranked)
@@ -258,102 +270,34 @@ impl RecoveryRole {
         {
             return None;
         }
-        if self.suspension.prepare_restart(context, proposal, requires_promise) {
-            self.restart.take_if(|restart| restart.get_proposal().terms.id != proposal.terms.id);
-            return Some(RecoveryOutcome::SendReport { peer, version });
-        }
-        // The report shows which restart has used the generation.
-        Some(RecoveryOutcome::SendReport { peer, version: None })
+        let has_lease = self.suspension.prepare_restart(context, proposal, requires_promise);
+        self.restart.take_if(|restart| has_lease && restart.get_proposal().terms.id != proposal.terms.id);
+        Some(has_lease)
     }
 
-    pub fn send_report(
-        &self,
-        context: &mut Context,
-        peer: PublicKey,
-        retained_version: Option<Version>,
-        locked_entry: Option<LockedEntry>,
-    ) {
+    /// Returns a report that compares with `named_ledger`, without what only the other roles know.
+    pub fn create_report(&self, context: &Context, named_ledger: &LedgerId) -> LedgerReport {
         let (ledger, suspension) = (context.ledger, &self.suspension);
         let promised = suspension.get_promised_restart();
         let promised = promised.filter(|_| suspension.is_promise_durable() && suspension.has_ended_generation(ledger));
-        let report = LedgerReport {
-            ledger: LedgerSummary::from_ledger(ledger),
-            archived_ledger: self.superseded.get_archived_ledger().map(|it| LedgerSummary::from_ledger(&it.ledger)),
+        let archived = self.superseded.get_archived_ledger();
+        LedgerReport {
+            ledger: LedgerSummary::from_comparison(ledger, named_ledger),
+            archived_ledger: archived.map(|it| LedgerSummary::from_comparison(&it.ledger, named_ledger)),
             restarts: suspension.list_restarts(ledger),
-            locked_entry,
-            retained_version,
+            locked_entry: None,
+            retained_version: None,
             promised_id: promised.map(|proposal| proposal.terms.id),
-        };
-        context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));
-    }
-
-    /// Returns false, and sends nothing, before the generation's first ledger is durable: a crash could seal another.
-    pub fn send_handshake(&self, context: &mut Context, peer: PublicKey, is_reply: bool) -> bool {
-        let ledger = context.ledger;
-        let is_durable = ledger.compare_generation(context.environment.ledger_log.durable_index).is_eq();
-        if is_durable {
-            let handshake = Handshake {
-                documents: self.suspension.get_documents().to_vec(),
-                ledger_index: ledger.index,
-                is_member: ledger.find_member_id(&peer).is_some(),
-                has_saved: ledger.has_saved_in_generation(),
-                exceeds_accepted_loss: self.exceeds_accepted_loss,
-                is_reply,
-            };
-            context.environment.send_public_message(peer, RecoveryMessage::Handshake(Box::new(handshake)));
+            is_halted: self.is_halted(ledger),
+            has_lost_votes: false,
+            unix_time: context.environment.get_unix_time(),
         }
-        is_durable
-    }
-
-    fn handle_handshake(
-        &mut self,
-        context: &mut Context,
-        peer: PublicKey,
-        handshake: Handshake,
-    ) -> Option<RecoveryOutcome> {
-        let (
-            ledger,
-            Handshake { documents, ledger_index: index, is_member, has_saved, exceeds_accepted_loss, is_reply },
-        ) = (context.ledger, handshake);
-        for document in documents.iter().take(2) {
-            if document.get_generation_number() >= ledger.get_generation_number().max(1)
-                && self.suspension.is_new_document(document)
-                && document.verify_seal(ledger)
-            {
-                self.suspension.follow_document(context, document.clone());
-                self.handshakes.handle_new_document();
-            }
-        }
-        if let Some(document) = documents.first().filter(|_| exceeds_accepted_loss && is_vetted_member(ledger, &peer)) {
-            self.halted_peers.insert(peer, (document.get_generation_number(), context.now));
-        }
-        let known = self.suspension.get_documents();
-        let is_unknown_to_peer = |own: &RestartDocument| !documents.iter().any(|it| it.is_same_restart(own));
-        if !is_reply && (ledger.compare_generation(index).is_gt() || known.iter().any(is_unknown_to_peer)) {
-            self.send_handshake(context, peer, true);
-        }
-        // A run that has not formed may be a second one of first voters that have lost all their files.
-        let may_be_second_run = ledger.saved.is_none() && index > 0 && ledger.find_member_id(&peer).is_none();
-        if !(ledger.compare_generation(index).is_lt() || may_be_second_run)
-            || self.suspension.has_conflicting_documents()
-        {
-            return None;
-        }
-        if is_member {
-            return Some(RecoveryOutcome::RequestLedger { peer, index });
-        }
-        // Any peer can relay a document, but these two claims are not signed.
-        let document =
-            known.first().filter(|it| it.get_generation_number() == Ledger::find_generation_number(index))?;
-        let is_trusted = is_vetted_member(ledger, &peer) || document.proposal.get_recovery_voters()?.contains(&peer);
-        self.excluding_generation = is_trusted.then(|| document.get_generation_number())?;
-        (has_saved && self.suspension.is_promise_durable()).then_some(RecoveryOutcome::AdmissionLost)
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, contact: CoordinatorContact) -> Option<RecoveryOutcome> {
         let generation_number = context.ledger.get_generation_number();
         self.halted_peers
-            .retain(|_, (number, time)| *number == generation_number && context.now - *time < NOTICE_DURATION);
+            .retain(|_, it| it.generation_number == generation_number && context.now - it.time < NOTICE_DURATION);
         if self.handshakes.start_round(context.now) {
             self.suspension.retry_write(context);
             self.send_due_handshakes(context, contact);
@@ -390,7 +334,7 @@ impl RecoveryRole {
             peers.extend(self.handshakes.take_new_peers(context).into_iter().filter(|peer| !is_removed(peer)));
         }
         peers.remove(&context.environment.public_key);
-        if !peers.into_iter().all(|peer| self.send_handshake(context, peer, false)) {
+        if !peers.into_iter().all(|peer| self.send_handshake(context, peer)) {
             self.handshakes.handle_new_document();
         }
     }
@@ -406,6 +350,7 @@ impl RecoveryRole {
 
     pub fn handle_storage_result(&mut self, request_id: u64, is_durable: bool) {
         self.suspension.handle_storage_result(request_id, is_durable);
+        self.superseded.handle_storage_result(request_id, is_durable);
     }
 
     pub fn describe_activity(&self, ledger: &Ledger, now: Instant, status: &mut Status) {
@@ -416,21 +361,25 @@ impl RecoveryRole {
         });
         let restart_wait = self.restart.as_ref().and_then(|restart| restart.describe_wait(now));
         let excess_loss = self.exceeds_accepted_loss.then(|| {
-            format!(
-                "this node's history, with saved step {}, has continued after a recovery that lacks it; {HISTORY_CHOICE}",
-                ledger.get_saved_step()
-            )
+            let has_removed_voter = self.suspension.get_documents().iter().any(|it| it.has_removed_voter(ledger));
+            let cause = if has_removed_voter {
+                "has removed the first voter of a recovery, and follows only one with another first --voter"
+            } else {
+                "has continued after a recovery that lacks it"
+            };
+            format!("this node's history, with saved step {}, {cause}; {HISTORY_CHOICE}", ledger.get_saved_step())
         });
-        let wait_reason = restart_wait.or_else(|| excess_loss.or_else(|| self.suspension.describe_wait(ledger, now)));
+        let wait_reason = restart_wait.or(excess_loss).or_else(|| self.superseded.describe_wait());
+        let wait_reason = wait_reason.or_else(|| self.suspension.describe_wait(ledger, now));
         let reasons = admission_loss.filter(|_| !self.exceeds_accepted_loss).into_iter().chain(wait_reason);
         status.wait_reasons.splice(..0, reasons);
-        if self.suspension.has_conflicting_documents() || self.exceeds_accepted_loss {
+        if self.is_halted(ledger) {
             "stopped: the ledger has forked".clone_into(&mut status.activity);
         }
-        if let Some(peer) = self.halted_peers.keys().next() {
-            status.warnings.push(format!(
-                "member {peer} holds another history, which has continued after the last recovery; {HISTORY_CHOICE}"
-            ));
+        if let Some((peer, HaltedPeer { has_refused, .. })) = self.halted_peers.iter().next() {
+            let cause =
+                if *has_refused { "has continued after the last recovery" } else { "conflicts with this node's" };
+            status.warnings.push(format!("member {peer} holds another history, which {cause}; {HISTORY_CHOICE}"));
         }
         status.warnings.extend(self.superseded.list_warnings(ledger));
         let is_pending =

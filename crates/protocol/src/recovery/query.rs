@@ -8,7 +8,7 @@ use super::reports::{LedgerReports, is_vetted_member, list_recipients};
 use crate::context::Context;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
-use crate::ledger::recovery::LedgerSummary;
+use crate::ledger::recovery::{LedgerId, LedgerSummary};
 use crate::message::RecoveryMessage;
 use crate::status::{HistoryStatus, LedgerQueryResult};
 
@@ -18,6 +18,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct LedgerQuery {
     pub reports: LedgerReports,
+    /// This node's ledger at the start, with which each report compares.
+    own_ledger: LedgerId,
     deadline: Instant,
     next_request_time: Instant,
 }
@@ -25,7 +27,12 @@ pub(super) struct LedgerQuery {
 impl LedgerQuery {
     pub fn new(context: &Context) -> Self {
         let deadline = context.now + QUERY_TIMEOUT + context.environment.timeout_margin;
-        Self { reports: LedgerReports::default(), deadline, next_request_time: context.now }
+        Self {
+            reports: LedgerReports::default(),
+            own_ledger: context.ledger.compute_id(),
+            deadline,
+            next_request_time: context.now,
+        }
     }
 
     /// `halted_peers` hold another history, and the ledger may have evicted them.
@@ -43,7 +50,9 @@ impl LedgerQuery {
         if context.now >= self.next_request_time {
             self.next_request_time = context.now + REQUEST_INTERVAL;
             for peer in recipients {
-                context.environment.send_public_message(peer, RecoveryMessage::Query);
+                context
+                    .environment
+                    .send_public_message(peer, RecoveryMessage::Query(Box::new(self.own_ledger.clone())));
             }
         }
         None
@@ -56,6 +65,7 @@ impl LedgerQuery {
             histories: self.list_histories(ledger),
             silent_replicas: replicas.filter(|(peer, _)| self.reports.get_report(peer).is_none()).collect(),
             next_generation: self.reports.find_used_generation(None).max(ledger.get_generation_number()) + 1,
+            generation_id: ledger.get_generation_id(),
             possible_loss: self.reports.describe_possible_loss(ledger, None, |_| true),
         }
     }
@@ -68,20 +78,32 @@ impl LedgerQuery {
             claims.extend(report.archived_ledger.iter().map(|archived| (peer, archived, true)));
         }
         claims.sort_by_key(|(_, summary, is_archived)| (*is_archived, Reverse(summary.id.index)));
+        // A summary has only recent ranges, whereas this node's ledger recognizes an ancestor of any age.
+        let contains_ledger = |newer: &LedgerSummary, older: &LedgerId| {
+            newer.contains_ledger(older)
+                || (newer.contains_ledger(&self.own_ledger)
+                    && older.index <= self.own_ledger.index
+                    && ledger.contains_ledger(older))
+        };
         let mut newest: Vec<(&LedgerSummary, bool)> = Vec::new();
         for (_, summary, is_archived) in &claims {
-            if !newest.iter().any(|(other, _)| other.contains_ledger(&summary.id)) {
+            if !newest.iter().any(|(other, _)| contains_ledger(other, &summary.id)) {
                 newest.push((summary, *is_archived));
             }
         }
         let create_status = |(newest, is_archived): (&LedgerSummary, bool)| {
             let holders = claims.iter().filter(|(_, summary, is_archived_claim)| {
-                newest.contains_ledger(&summary.id) && (is_archived || !is_archived_claim)
+                contains_ledger(newest, &summary.id) && (is_archived || !is_archived_claim)
             });
             let get_stage = |peer| ledger.get_member_stage(ledger.find_member_id(peer)?);
             let mut holders = Vec::from_iter(holders.filter_map(|(peer, ..)| Some((**peer, get_stage(peer)?))));
             holders.sort_by_key(|(peer, stage_index)| (*stage_index, *peer));
-            HistoryStatus { newest_ledger: newest.id.clone(), holders, is_archived }
+            let machines =
+                holders.iter().filter(|(_, index)| *index == 0).filter_map(|(peer, _)| ledger.find_member_id(peer));
+            let voter_ids = ledger.select_voting_machines(&machines.collect());
+            let mut voters = Vec::from_iter(voter_ids.iter().map(|id| ledger.members[id].public_key));
+            voters.sort();
+            HistoryStatus { newest_ledger: newest.id.clone(), holders, voters, is_archived }
         };
         newest.into_iter().map(create_status).collect()
     }

@@ -1,7 +1,7 @@
 //! The members' reports of their ledgers, and what they rule out.
 
-use std::collections::BTreeMap;
-use std::time::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use crate::context::Environment;
 use crate::identity::PublicKey;
@@ -27,6 +27,18 @@ pub(super) fn list_recipients(environment: &Environment, ledger: &Ledger) -> BTr
 
 pub(super) fn is_vetted_member(ledger: &Ledger, identity: &PublicKey) -> bool {
     ledger.find_member_id(identity).is_some_and(|id| ledger.is_quorum_member(id))
+}
+
+/// Whether `peers` are vetted members of more operators than may lie.
+pub(crate) fn exceeds_fault_tolerance<'a>(ledger: &Ledger, peers: impl IntoIterator<Item = &'a PublicKey>) -> bool {
+    let members = peers.into_iter().filter_map(|peer| ledger.find_member_id(peer));
+    let operators = members.filter(|id| ledger.is_quorum_member(*id)).filter_map(|id| ledger.get_operator(id));
+    BTreeSet::from_iter(operators).len() > ledger.get_committee().get_fault_tolerance().max(1)
+}
+
+/// Whether `base` and the ledger of `summary` each have an entry that the other lacks, or may have one.
+pub(super) fn has_other_history(base: &Ledger, summary: &LedgerSummary) -> bool {
+    !base.contains_ledger(&summary.id) && !summary.contains_ledger(&base.compute_id())
 }
 
 #[derive(Default)]
@@ -67,6 +79,14 @@ impl LedgerReports {
         self.reports.iter().map(|(peer, (report, _))| (peer, report))
     }
 
+    /// Returns the lower median of the clocks of the vetted members of `ledger` at `now`.
+    pub fn compute_median_time(&self, ledger: &Ledger, now: Instant) -> Option<Duration> {
+        let reports = self.reports.iter().filter(|(peer, _)| is_vetted_member(ledger, peer));
+        let mut times = Vec::from_iter(reports.map(|(_, (report, time))| report.unix_time.saturating_add(now - *time)));
+        times.sort_unstable();
+        times.get(times.len().checked_sub(1)? / 2).copied()
+    }
+
     /// Returns the restarts other than the one with `own_id`.
     fn list_other_restarts(&self, own_id: Option<[u8; 16]>) -> impl Iterator<Item = &Proposal> {
         self.restarts.values().filter(move |proposal| Some(proposal.terms.id) != own_id)
@@ -85,12 +105,17 @@ impl LedgerReports {
         own_id: Option<[u8; 16]>,
         has_answered: impl Fn(&PublicKey) -> bool,
     ) -> Option<String> {
-        let summary = LedgerSummary::from_ledger(base);
-        let is_conflicting = |(peer, report): &(&PublicKey, &LedgerReport)| {
-            is_vetted_member(base, peer) && report.ledger.conflicts_with(&summary)
-        };
-        if let Some((peer, report)) = self.list_reports().find(is_conflicting) {
-            return Some(format!("{peer} holds another history, with {}", report.ledger.id.describe_ledger()));
+        let mut vetted_reports = self.list_reports().filter(|(peer, _)| is_vetted_member(base, peer));
+        let conflict = vetted_reports.find_map(|(peer, report)| {
+            if has_other_history(base, &report.ledger) {
+                return Some(format!("{peer} holds another history, with {}", report.ledger.id.describe_ledger()));
+            }
+            // A later restart has resolved the fork that an earlier generation has seen.
+            let is_unresolved = report.is_halted && base.compare_generation(report.ledger.id.index).is_le();
+            is_unresolved.then(|| format!("{peer} has stopped because of another history"))
+        });
+        if conflict.is_some() {
+            return conflict;
         }
         let has_report = |identity: &PublicKey| self.get_report(identity).is_some() && has_answered(identity);
         let has_member_report = |id: MemberId| base.members.get(&id).is_some_and(|it| has_report(&it.public_key));
@@ -103,12 +128,20 @@ impl LedgerReports {
             proposal.accepts_loss() || has_silent_replica || !voters.iter().all(has_report)
         };
         let restarts = self.list_other_restarts(own_id).filter(may_have_continued);
-        let generation = restarts.filter_map(Proposal::get_recovery_generation).max();
-        if let Some(generation) = generation.filter(|generation| *generation > base.get_generation_number()) {
+        let generation =
+            restarts.filter(|it| !base.has_executed_proposal(it)).filter_map(Proposal::get_recovery_generation).max();
+        if let Some(generation) = generation.filter(|generation| *generation >= base.get_generation_number()) {
             return Some(format!("the restart as generation {generation} may have continued among the silent nodes"));
         }
-        (!base.rules_out_later_entries(has_member_report)).then(|| {
-            "no quorum of the validators has answered, so silent nodes may have committed later saves, deposits or charges"
+        // A quorum shares a validator with every commit only while at most `f` of it have lost their votes. The genesis
+        // shows nothing about the committees that have followed it.
+        let tolerated_count = if base.index == 0 { 0 } else { base.get_committee().get_fault_tolerance() };
+        let has_lost_votes = |id: &MemberId| {
+            has_member_report(*id) && self.get_report(&base.members[id].public_key).is_some_and(|it| it.has_lost_votes)
+        };
+        let uncounted_ids = BTreeSet::from_iter(base.list_validators().filter(has_lost_votes).skip(tolerated_count));
+        (!base.rules_out_later_entries(|id| has_member_report(id) && !uncounted_ids.contains(&id))).then(|| {
+            "no quorum of the validators has answered with intact disks, so silent nodes may have committed later saves, deposits or charges"
                 .to_owned()
         })
     }

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::base::{RestartBase, announce_newer_addresses};
-use super::reports::{LedgerReports, is_vetted_member, list_recipients};
+use super::reports::{LedgerReports, exceeds_fault_tolerance, has_other_history, is_vetted_member, list_recipients};
 use super::suspension::get_restart_rank;
 use crate::context::Context;
 use crate::identity::PublicKey;
 use crate::ledger::admission::{Proposal, get_majority_size};
-use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument, RestartTerms};
+use crate::ledger::recovery::{LedgerId, RestartDocument, RestartTerms};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{LedgerReport, RecoveryMessage, Snapshot};
 
@@ -74,7 +74,7 @@ impl Restart {
         if document.get_first_voter() != Some(context.environment.public_key) || !document.verify_proposal(ledger) {
             return None;
         }
-        let mut base = RestartBase::new(terms.ledger.clone().unwrap_or_else(|| LedgerSummary::from_ledger(ledger).id));
+        let mut base = RestartBase::new(terms.ledger.clone().unwrap_or_else(|| ledger.compute_id()));
         let _ = base.offer_ledger(ledger) || archived.is_some_and(|archived| base.offer_ledger(archived));
         let (reports, promise_round) = (LedgerReports::default(), None);
         let (start_time, next_request_time, next_fetch_time) = (now, now, now);
@@ -110,7 +110,7 @@ impl Restart {
         };
         let base = self.base.get_committed_ledger();
         let is_named = |is_same: fn(&LedgerId, &LedgerId) -> bool| {
-            self.terms.ledger.as_ref().is_some_and(|named| is_same(named, &LedgerSummary::from_ledger(&ledger).id))
+            self.terms.ledger.as_ref().is_some_and(|named| is_same(named, &ledger.compute_id()))
         };
         let result = if ledger.awaits_upgrade() {
             // No certificate covers a converted ledger. The earlier release has trusted each voter, and the founders
@@ -152,12 +152,14 @@ impl Restart {
             self.base.discard_locked_entry();
         }
         self.send_requests(context);
-        let unix_time = context.environment.get_unix_time();
         let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT;
         let result = self.check_conditions(now).and_then(|base| {
             let has_answered = |id| self.has_answered(&base.members[&id].public_key);
+            // One clock that is ahead must not extend an accepted loss.
+            let unix_time = self.reports.compute_median_time(base, now).unwrap_or(context.environment.get_unix_time());
+            let (excluded_members, signer) = (self.list_unobtained_holders(base, now), &context.environment.signer);
             let first_ledger =
-                base.create_first_ledger(self.get_proposal(), unix_time, has_answered, &context.environment.signer);
+                base.create_first_ledger(self.get_proposal(), unix_time, has_answered, excluded_members, signer);
             first_ledger.map_err(|refusal| Obstacle::Refusal(refusal.to_string()))
         });
         match (result, &self.promise_round) {
@@ -198,6 +200,7 @@ impl Restart {
             let request = RecoveryMessage::Prepare {
                 document: Box::new(self.document.clone()),
                 version: base.and_then(|base| base.get_saved_version(stage_index)),
+                named_ledger: Box::new(self.base.get_named_ledger().clone()),
                 requires_promise: self.promise_round.is_some(),
             };
             context.environment.send_public_message(peer, request);
@@ -242,6 +245,22 @@ impl Restart {
         let possible_loss =
             bases.find_map(|it| self.reports.describe_possible_loss(it, own_id, |peer| self.has_answered(peer)));
         check_wait(self.describe_missing_ledger(base, now, possible_loss.is_some()))?;
+        let holders = self.list_unobtained_holders(base, now);
+        if exceeds_fault_tolerance(base, &holders) {
+            return Err(Obstacle::Refusal(format!(
+                "{} running members, such as {}, have a newer ledger that the first voter cannot verify or download; \
+                 name one of them as the first --voter",
+                holders.len(),
+                holders[0]
+            )));
+        }
+        let next_generation = used_generation.max(base.get_generation_number()) + 1;
+        let possible_loss = possible_loss.or((self.terms.generation > next_generation).then(|| {
+            format!(
+                "it skips generation {next_generation}, which silent nodes may have begun (if no such recovery has taken \
+                 effect, sign --generation {next_generation})"
+            )
+        }));
         if let Some(cause) = possible_loss.filter(|_| !self.terms.accepts_loss) {
             check_wait((elapsed < MAJORITY_TIMEOUT).then(|| cause.clone()))?;
             return Err(Obstacle::Refusal(format!(
@@ -254,10 +273,24 @@ impl Restart {
         Ok(base)
     }
 
+    fn is_running(&self, peer: &PublicKey, now: Instant) -> bool {
+        self.reports.get_report_time(peer).is_some_and(|time| now - time <= DELIVERY_TIMEOUT)
+    }
+
+    /// Returns the running vetted members whose present ledger continues the named one beyond the base. They are not
+    /// silent, so the founders have not accepted the loss of their entries.
+    fn list_unobtained_holders(&self, base: &Ledger, now: Instant) -> Vec<PublicKey> {
+        let is_holder = |(peer, report): &(&PublicKey, &LedgerReport)| {
+            matches!(self.base.find_missing_ledger(report), Some((_, false)))
+                && self.is_running(peer, now)
+                && is_vetted_member(base, peer)
+        };
+        self.reports.list_reports().filter(is_holder).map(|(peer, _)| *peer).collect()
+    }
+
     fn describe_missing_ledger(&self, base: &Ledger, now: Instant, may_lose_entries: bool) -> Option<String> {
         let is_awaited = |(peer, report): &(&PublicKey, &LedgerReport)| {
-            let is_running = self.reports.get_report_time(peer).is_some_and(|time| now - time <= DELIVERY_TIMEOUT);
-            let is_needed = may_lose_entries && is_running && is_vetted_member(base, peer);
+            let is_needed = may_lose_entries && self.is_running(peer, now) && is_vetted_member(base, peer);
             self.base.find_missing_ledger(report).is_some()
                 && self.base.get_wait_duration(peer, now) <= if is_needed { HOLDER_TIMEOUT } else { DELIVERY_TIMEOUT }
         };
@@ -290,8 +323,8 @@ impl Restart {
     }
 
     fn describe_missing_version(&self, base: &Ledger, elapsed: Duration) -> Option<String> {
-        let (position, summary) = (base.get_saved_position()?, LedgerSummary::from_ledger(base));
-        let has_other_history = self.reports.list_reports().any(|(_, report)| report.ledger.conflicts_with(&summary));
+        let position = base.get_saved_position()?;
+        let has_other_history = self.reports.list_reports().any(|(_, report)| has_other_history(base, &report.ledger));
         let accepts_checkpoint = !has_other_history && elapsed >= HOLDER_TIMEOUT;
         let get_held_stage = |(peer, report): (&PublicKey, &LedgerReport)| {
             let member_id = base.find_member_id(peer)?;

@@ -1,11 +1,16 @@
 //! What a node keeps of a history whose last entries the run has given up.
 
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
 use crate::context::Environment;
 use crate::encoding::decode_versioned;
 use crate::event::Event;
-use crate::feed::{EndorsedLedger, read_last_copy, store_copy};
+use crate::feed::{EndorsedLedger, LedgerFeed, read_last_copy, store_copy};
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
+use crate::ledger::recovery::{Ancestry, LostProposal};
+use crate::message::LedgerStateId;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 /// Each ledger that this node has replaced with one that lacks some of its entries, in the format of `ledger.log`.
@@ -13,21 +18,29 @@ const SUPERSEDED_LEDGER_LOG_NAME: &str = "superseded-ledger.log";
 const LOST_PROPOSAL_LOG_NAME: &str = "lost-proposals.log";
 /// Bounds the size of a status.
 const MAX_LISTED_PROPOSAL_COUNT: usize = 100;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Each proposal's ID, with its reference if it is a top-up.
-type ProposalIds = Vec<([u8; 16], Option<[u8; 16]>)>;
+pub(super) fn read_lost_proposals(contents: &StoredContents) -> Result<Option<Vec<LostProposal>>, RecordError> {
+    Ok(contents.decode_records(LOST_PROPOSAL_LOG_NAME, decode_versioned::<Vec<LostProposal>>)?.pop())
+}
 
-pub(super) fn read_lost_proposals(contents: &StoredContents) -> Result<Option<ProposalIds>, RecordError> {
-    Ok(contents.decode_records(LOST_PROPOSAL_LOG_NAME, decode_versioned::<ProposalIds>)?.pop())
+/// The copy of a ledger that is on its way to the disk.
+struct ArchiveWrite {
+    /// The states of that ledger and of its successor.
+    states: [LedgerStateId; 2],
+    pending_request_ids: Vec<u64>,
+    start_time: Instant,
+    has_failed: bool,
 }
 
 pub(crate) struct SupersededHistory {
     /// The founders can restart from it until the present generation has saved a version, which frees its weights.
     archived: Option<EndorsedLedger>,
+    write: Option<ArchiveWrite>,
     /// Describes the last ledger that this process has set aside.
     notice: Option<String>,
-    /// The proposals that a restart has given up, some of which the founders may have repeated since.
-    lost_proposal_ids: ProposalIds,
+    /// In commit order. The founders may have repeated some of them since.
+    lost_proposals: Vec<LostProposal>,
 }
 
 impl SupersededHistory {
@@ -36,8 +49,9 @@ impl SupersededHistory {
         let archived = is_reversible.then(|| read_last_copy(contents, SUPERSEDED_LEDGER_LOG_NAME)).flatten();
         Self {
             archived: archived.filter(|archived| ledger.compare_generation(archived.ledger.index).is_gt()),
+            write: None,
             notice: None,
-            lost_proposal_ids: read_lost_proposals(contents).expect(CHECKED_AT_START).unwrap_or_default(),
+            lost_proposals: read_lost_proposals(contents).expect(CHECKED_AT_START).unwrap_or_default(),
         }
     }
 
@@ -45,11 +59,41 @@ impl SupersededHistory {
         self.archived.as_ref()
     }
 
-    /// Stores `own` before `successor`, which does not or may not descend from it, replaces it.
-    pub fn archive_ledger(&mut self, environment: &mut Environment, own: EndorsedLedger, successor: &Ledger) {
-        store_copy(environment, SUPERSEDED_LEDGER_LOG_NAME, &own);
-        let ledger = &own.ledger;
-        if successor.get_lineage().contains_history(ledger.get_lineage()) == Some(false) {
+    /// Stores the ledger in `feed`, and `locked`, which is that ledger after its locked entry. Returns true once both are
+    /// durable, and `successor` must then replace them.
+    pub fn archive_ledger(
+        &mut self,
+        environment: &mut Environment,
+        (feed, locked): (&LedgerFeed, Option<Ledger>),
+        successor: &Ledger,
+    ) -> bool {
+        let (ledger, now) = (feed.get_ledger(), environment.now);
+        let copy_ledger = || EndorsedLedger { ledger: ledger.clone(), endorsement: feed.get_endorsement().cloned() };
+        let states = [ledger, successor].map(LedgerStateId::from_ledger);
+        self.write
+            .take_if(|write| write.states != states || (write.has_failed && now - write.start_time >= RETRY_INTERVAL));
+        let Some(write) = &self.write else {
+            let mut lost_proposals = locked.as_ref().unwrap_or(ledger).list_lost_proposals(successor);
+            let known_ids = BTreeSet::from_iter(self.lost_proposals.iter().map(|it| it.0));
+            lost_proposals.retain(|it| !known_ids.contains(&it.0));
+            if !lost_proposals.is_empty() {
+                self.lost_proposals.extend(lost_proposals);
+                environment.store_record(LOST_PROPOSAL_LOG_NAME, &self.lost_proposals);
+            }
+            // The next process reads the last copy, which needs an endorsement.
+            let copies = locked.map(EndorsedLedger::from).into_iter().chain([copy_ledger()]);
+            let pending_request_ids =
+                copies.map(|it| store_copy(environment, SUPERSEDED_LEDGER_LOG_NAME, &it)).collect();
+            self.write = Some(ArchiveWrite { states, pending_request_ids, start_time: now, has_failed: false });
+            return false;
+        };
+        if write.has_failed
+            || !write.pending_request_ids.is_empty()
+            || environment.is_record_pending(LOST_PROPOSAL_LOG_NAME)
+        {
+            return false;
+        }
+        if successor.compare_history(&ledger.compute_id()) == Ancestry::Conflict {
             let (saved, other_saved) = (ledger.get_saved_position(), successor.get_saved_position());
             environment.emit_event(Event::HistorySetAside { saved, other_saved });
             self.notice = Some(format!(
@@ -59,38 +103,50 @@ impl SupersededHistory {
                 ledger.get_saved_step()
             ));
         }
-        // A superseded restart is not to be repeated.
-        let restart_ids = Vec::from_iter(ledger.admission.list_recoveries().map(|proposal| proposal.terms.id));
-        let lost_ids = ledger.list_proposals_missing_from(successor);
-        self.lost_proposal_ids.extend(lost_ids.into_iter().filter(|(id, _)| !restart_ids.contains(id)));
-        self.lost_proposal_ids.sort_unstable();
-        self.lost_proposal_ids.dedup();
-        if !self.lost_proposal_ids.is_empty() {
-            environment.store_record(LOST_PROPOSAL_LOG_NAME, &self.lost_proposal_ids);
+        (self.archived, self.write) = (Some(copy_ledger()), None);
+        true
+    }
+
+    pub(super) fn handle_storage_result(&mut self, request_id: u64, is_durable: bool) {
+        if let Some(write) = self.write.as_mut().filter(|write| write.pending_request_ids.contains(&request_id)) {
+            write.pending_request_ids.retain(|id| *id != request_id);
+            write.has_failed |= !is_durable;
         }
-        self.archived = Some(own);
     }
 
     pub(super) fn handle_ledger_change(&mut self, ledger: &Ledger) {
         self.archived.take_if(|_| ledger.has_saved_in_generation());
     }
 
+    pub(super) fn describe_wait(&self) -> Option<String> {
+        self.write.as_ref().filter(|write| write.has_failed).map(|_| {
+            format!(
+                "this node follows the recovery once it can write state/{SUPERSEDED_LEDGER_LOG_NAME}; check the disk"
+            )
+        })
+    }
+
     pub(super) fn list_warnings(&self, ledger: &Ledger) -> impl Iterator<Item = String> {
-        let ids = Vec::from_iter(self.lost_proposal_ids.iter().filter(|(id, _)| !ledger.has_executed_id(*id)));
-        let commands = ids.iter().take(MAX_LISTED_PROPOSAL_COUNT).map(|(id, reference)| match reference {
+        let lost = Vec::from_iter(self.lost_proposals.iter().filter(|it| !ledger.has_repeated_proposal(it)));
+        let listed = lost.iter().take(MAX_LISTED_PROPOSAL_COUNT);
+        let commands = listed.clone().map(|LostProposal(id, reference, _)| match reference {
             Some(reference) => format!("top-up --id {}", hex::encode(reference)),
             None => format!("propose --id {}", hex::encode(id)),
         });
-        let lost_proposals = (!ids.is_empty()).then(|| {
+        let commands = (!lost.is_empty()).then(|| {
             format!(
                 "a recovery has lost {} deposits or other proposals, so revoked keys may be valid again; repeat each \
-                 command with its --id. `treasury` and `revoke-machine` take none and stay listed after a repetition. \
-                 To dismiss the list, delete state/{LOST_PROPOSAL_LOG_NAME} and restart this node (at most \
-                 {MAX_LISTED_PROPOSAL_COUNT} are listed): {}",
-                ids.len(),
+                 command with its --id, in this order. `treasury` and `revoke-machine` take none. To dismiss the list, \
+                 delete state/{LOST_PROPOSAL_LOG_NAME} and restart this node (at most {MAX_LISTED_PROPOSAL_COUNT} are \
+                 listed): {}",
+                lost.len(),
                 Vec::from_iter(commands).join(", ")
             )
         });
-        self.notice.clone().into_iter().chain(lost_proposals)
+        let effects = Vec::from_iter(listed.filter_map(|LostProposal(id, reference, effect)| {
+            Some(format!("{} {}", hex::encode(reference.unwrap_or(*id)), effect.as_ref()?.describe_effect()?))
+        }));
+        let effects = (!effects.is_empty()).then(|| format!("of the lost commands, {}", effects.join("; ")));
+        self.notice.clone().into_iter().chain(commands).chain(effects)
     }
 }

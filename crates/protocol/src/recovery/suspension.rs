@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | A *lease*, while the first voter checks the founders' conditions | Seconds, so that a refusal costs only a pause |
 //! | A *promise* to that restart, or a sealed document | Until the node has a ledger of that generation or a later one |
-//! | Two documents of one generation | Until a later generation |
+//! | Two documents of one generation, or a replaced founder's restart | Until a later generation |
 
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,7 @@ use crate::ledger::admission::Proposal;
 use crate::ledger::recovery::RestartDocument;
 use crate::status::UPGRADE_WAIT_REASON;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
+use crate::version::Digest;
 
 const PROMISE_LOG_NAME: &str = "promise.log";
 /// Without a promise, a member resumes its generation this long after the first voter's last request.
@@ -34,6 +35,15 @@ pub(super) struct Promise {
     /// At most two sealed restarts of one generation, which the member has received from peers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     documents: Vec<RestartDocument>,
+    /// The first digest of a restart that the member does not follow, and the history digest of the ledger that it keeps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    refusal: Option<(Digest, Digest)>,
+    /// See [`Suspension::ledger_time`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ledger_time: Option<(Digest, u64)>,
+    /// A generation, and the replacements of founders because of which another history rejects it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    revocation: Option<(u64, Vec<Proposal>)>,
 }
 
 pub(super) fn read_stored_promise(contents: &StoredContents) -> Result<Option<Promise>, RecordError> {
@@ -60,15 +70,65 @@ pub(super) struct Suspension {
     documents: Vec<RestartDocument>,
     /// The document of the ledger at its last change.
     ledger_restart: Option<RestartDocument>,
+    /// The ledger's history digest, and a Unix time in milliseconds at which this node had it. That bounds the time of
+    /// its last entry if it has no endorsement.
+    ledger_time: (Digest, u64),
+}
+
+fn read_ledger_time(context: &Context) -> (Digest, u64) {
+    (context.ledger.history_digest, context.environment.get_unix_time().as_millis() as u64)
+}
+
+fn create_refusal(document: &RestartDocument, ledger: &Ledger) -> Option<(Digest, Digest)> {
+    Some((document.seal.as_ref()?.first_digest, ledger.history_digest))
 }
 
 impl Suspension {
-    pub fn new(environment: &mut Environment, contents: &StoredContents) -> Self {
+    pub fn new(context: &mut Context, contents: &StoredContents) -> Self {
         let promise = read_stored_promise(contents).expect(CHECKED_AT_START);
-        environment.promised_generation = promise.as_ref().map(|promise| promise.generation_number);
+        context.environment.promised_generation = promise.as_ref().map(|promise| promise.generation_number);
+        let ledger_time = promise.as_ref().and_then(|it| it.ledger_time).unwrap_or_else(|| read_ledger_time(context));
         let documents = promise.as_ref().map(|promise| promise.documents.clone()).unwrap_or_default();
         // The previous process may have stopped before its sync, so the promise is written again.
-        Self { lease: None, promise: promise.map(|it| (it, WriteState::Failed)), documents, ledger_restart: None }
+        let promise = promise.map(|it| (it, WriteState::Failed));
+        Self { lease: None, promise, documents, ledger_restart: None, ledger_time }
+    }
+
+    pub fn get_ledger_time_ms(&self) -> u64 {
+        self.ledger_time.1
+    }
+
+    pub fn has_refused(&self, document: &RestartDocument, ledger: &Ledger) -> bool {
+        let refusal = self.promise.as_ref().and_then(|(promise, _)| promise.refusal);
+        refusal.is_some() && refusal == create_refusal(document, ledger)
+    }
+
+    /// Records that the history of `document` lacks entries of the ledger, if that is the known document.
+    pub fn refuse_document(&mut self, context: &mut Context, document: &RestartDocument) {
+        if self.documents.iter().any(|it| it.is_same_restart(document)) && !self.has_refused(document, context.ledger) {
+            self.get_promise_mut().refusal = create_refusal(document, context.ledger);
+            self.store_promise(context.environment, context.ledger.get_generation_number(), None);
+        }
+    }
+
+    pub fn get_revoking_changes(&self, ledger: &Ledger) -> &[Proposal] {
+        let revocation = self.promise.as_ref().and_then(|(promise, _)| promise.revocation.as_ref());
+        revocation.filter(|(number, _)| *number == ledger.get_generation_number()).map_or(&[], |(_, changes)| changes)
+    }
+
+    /// Permanently stops the ledger's generation, whose restart needs a founder that `changes` replace.
+    pub fn revoke_generation(&mut self, context: &mut Context, changes: &[Proposal]) {
+        let generation_number = context.ledger.get_generation_number();
+        if self.get_revoking_changes(context.ledger).is_empty() {
+            self.get_promise_mut().revocation = Some((generation_number, changes.to_vec()));
+            self.store_promise(context.environment, generation_number, None);
+            context.emit_event(Event::ForkDetected { saved: context.ledger.get_saved_position(), other_saved: None });
+        }
+    }
+
+    /// The caller stores the change.
+    fn get_promise_mut(&mut self) -> &mut Promise {
+        &mut self.promise.get_or_insert((Promise::default(), WriteState::Failed)).0
     }
 
     pub fn get_documents(&self) -> &[RestartDocument] {
@@ -104,6 +164,9 @@ impl Suspension {
     /// Adds the document of a ledger that has arrived without a handshake. Returns whether that is new.
     pub fn handle_ledger_change(&mut self, context: &mut Context) -> bool {
         let ledger = context.ledger;
+        if self.ledger_time.0 != ledger.history_digest {
+            self.ledger_time = read_ledger_time(context);
+        }
         if self.ledger_restart.as_ref().and_then(|document| document.seal.as_ref()) == ledger.restart_seal.as_ref() {
             return false;
         }
@@ -153,6 +216,8 @@ impl Suspension {
             generation_number: generation_number.max(previous.generation_number),
             proposal: proposal.or(previous.proposal),
             documents: self.documents.clone(),
+            ledger_time: Some(self.ledger_time),
+            ..previous
         };
         let (name, records) = (PROMISE_LOG_NAME.to_owned(), vec![encode_versioned(&promise).into()]);
         let request_id = environment.store(StorageRequest::ReplaceLog { name, records });
@@ -199,8 +264,16 @@ impl Suspension {
         if self.has_conflicting_documents() {
             return Some(format!(
                 "the ledger has forked: two recoveries have begun generation {}; the run is stopped until the founders \
-                 choose one history with `shapeshift propose recover`",
+                 choose one history with `shapeshift propose recover --accept-loss`",
                 self.documents[0].get_generation_number()
+            ));
+        }
+        if !self.get_revoking_changes(ledger).is_empty() {
+            return Some(format!(
+                "the ledger has forked: another history has replaced a founder without whom generation {} is not \
+                 signed; this one is stopped until the present founders choose with `shapeshift propose recover \
+                 --accept-loss`",
+                ledger.get_generation_number()
             ));
         }
         if self.get_lease(ledger, now).is_some() {

@@ -14,6 +14,8 @@ pub struct LedgerQueryResult {
     pub silent_replicas: Vec<(PublicKey, usize)>,
     /// The lowest generation that no restart has used.
     pub next_generation: u64,
+    /// The generation that an invitation to the querying node's history names.
+    pub generation_id: u64,
     /// Why a restart from the querying node's history would need `accepts_loss`.
     pub possible_loss: Option<String>,
 }
@@ -23,6 +25,8 @@ pub struct HistoryStatus {
     pub newest_ledger: LedgerId,
     /// The members that hold `newest_ledger` or an ancestor, each with its stage.
     pub holders: Vec<(PublicKey, usize)>,
+    /// One of the `holders` in stage 0 for each operator.
+    pub voters: Vec<PublicKey>,
     /// A restart has replaced this history on every node that has reported its newest ledger.
     pub is_archived: bool,
 }

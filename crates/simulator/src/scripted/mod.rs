@@ -225,6 +225,10 @@ impl TestCluster {
         self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_unix_time(unix_time));
     }
 
+    pub fn set_formation(&mut self, index: usize, formation: shapeshift_protocol::validator::Formation) {
+        self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_formation(formation));
+    }
+
     pub fn stop_node(&mut self, index: usize) {
         if let Some(mut process) = self.world.machines[index].process.take() {
             process.storage_queue.iter().for_each(|(_, request)| process.store.execute_request(request).unwrap());
@@ -405,7 +409,7 @@ impl TestCluster {
             let is_later =
                 |own: &&Ledger| self.ledger.compare_generation(own.index).is_lt() && !self.is_generation_pinned;
             if let Some(first) = self.world.get_node_ledger(index).filter(is_later) {
-                (self.run.generation_number, self.ledger) = (first.get_generation_number(), first.clone());
+                (self.run.generation_number, self.ledger) = (first.get_generation_id(), first.clone());
             }
         }
     }

@@ -42,7 +42,7 @@ pub struct TestRun {
     pub voters: Vec<SecretKey>,
     /// Fixes the initial weights.
     pub weight_seed: Option<u64>,
-    /// The generation for which the founders issue invitations.
+    /// The ID of the generation for which the founders issue invitations.
     pub generation_number: u64,
 }
 

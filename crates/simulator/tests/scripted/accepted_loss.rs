@@ -87,7 +87,12 @@ fn late_request_for_a_promise_does_not_extend_the_accepted_loss() {
     let document = Box::new(RestartDocument { seal: None, ..sealed.unwrap() });
     let (peer, request) = (
         cluster.nodes[RECOVERY_VOTER].identity,
-        RecoveryMessage::Prepare { document, version: None, requires_promise: true },
+        RecoveryMessage::Prepare {
+            document,
+            version: None,
+            named_ledger: Box::new(cluster.ledger.compute_id()),
+            requires_promise: true,
+        },
     );
     for index in &majority {
         cluster.handle_input(*index, Input::Message { peer, message: request.clone().into() });

@@ -135,7 +135,7 @@ fn form_partitioned_cluster() -> (TestCluster, BTreeSet<usize>) {
 }
 
 /// Admits volunteers until each stage has `replica_count` of them, and returns them.
-fn admit_newcomers(cluster: &mut TestCluster, replica_count: usize) -> Vec<usize> {
+pub fn admit_newcomers(cluster: &mut TestCluster, replica_count: usize) -> Vec<usize> {
     let mut newcomers = Vec::new();
     while (0..2)
         .any(|stage| cluster.list_replicas(stage).iter().filter(|it| newcomers.contains(*it)).count() < replica_count)
@@ -223,8 +223,8 @@ fn member_that_has_missed_a_recovery_waits_for_it_after_the_document_of_another(
 }
 
 /// Replaces a founder on one side of a partition, and recovers on the other with the signatures of founders 0 and 1.
-/// Returns whether the first side follows the recovery after the partition has healed.
-fn follow_recovery_after_founder_replacement(founder_index: usize) -> bool {
+/// Returns the run and the newcomers of the first side.
+fn replace_founder_during_recovery(founder_index: usize) -> (TestCluster, Vec<usize>) {
     let (mut cluster, minority) = form_partitioned_cluster();
     let newcomers = admit_newcomers(&mut cluster, 3);
     cluster.wait_until(|cluster| !cluster.list_replicas(0).contains(&2));
@@ -234,24 +234,28 @@ fn follow_recovery_after_founder_replacement(founder_index: usize) -> bool {
     cluster.run_for(Duration::from_secs(2));
     cluster.partition = (0..cluster.nodes.len()).filter(|index| !minority.contains(index)).collect();
     recover_with_voter(&mut cluster, 2, 1);
-    let is_detected = detect_recovery_after_partition(&mut cluster, &newcomers);
-    cluster.wait_until(|cluster| !is_detected || (0..NODE_COUNT).all(|index| cluster.is_serving(index)));
-    is_detected
+    (cluster, newcomers)
 }
 
 #[test]
 fn generation_that_has_replaced_a_founder_follows_a_recovery_of_the_other_founders() {
-    assert!(follow_recovery_after_founder_replacement(2));
+    let (mut cluster, newcomers) = replace_founder_during_recovery(2);
+    assert!(detect_recovery_after_partition(&mut cluster, &newcomers));
+    cluster.wait_until(|cluster| (0..NODE_COUNT).all(|index| cluster.is_serving(index)));
 }
 
-/// The nodes see the same as if a former voter had the replaced key and the signature of one other founder.
+/// The other side sees the same as if a former voter had the replaced key and the signature of one other founder.
 #[test]
-#[should_panic(expected = "known issue: a recovery that needs a replaced key ends no generation")]
-fn known_issue_generation_that_has_replaced_a_founder_follows_a_recovery_of_that_founder() {
-    assert!(
-        follow_recovery_after_founder_replacement(0),
-        "known issue: a recovery that needs a replaced key ends no generation"
-    );
+fn recovery_that_needs_a_replaced_founder_halts_once_it_meets_the_other_history() {
+    let (mut cluster, newcomers) = replace_founder_during_recovery(0);
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| is_halted(cluster, 2));
+    cluster.restart_node(2);
+    assert!(is_halted(&cluster, 2) && !cluster.pass_read_barrier(2) && cluster.pass_read_barrier(newcomers[0]));
+
+    cluster.run.founders.remove(0);
+    recover_with_voter(&mut cluster, 0, 2);
+    cluster.wait_until(|cluster| (0..NODE_COUNT).all(|index| cluster.is_serving(index) && !is_halted(cluster, index)));
 }
 
 /// Stops `voters`, and waits until the ledger has evicted each.

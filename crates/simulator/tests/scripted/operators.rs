@@ -20,7 +20,7 @@ fn invite_machine(run: &mut TestRun, operator: &SecretKey, vetting: Vetting) -> 
 }
 
 /// Returns an invitation for a machine of the operator whose own key runs node `operator_index`.
-fn invite_sibling(cluster: &mut TestCluster, operator_index: usize) -> InvitationToken {
+pub fn invite_sibling(cluster: &mut TestCluster, operator_index: usize) -> InvitationToken {
     let node = &cluster.nodes[operator_index];
     let vetting = Vetting::from_genesis(&cluster.run.genesis, node.identity);
     let vetting = vetting.or_else(|| node.invitation.as_ref()?.get_vetting()).unwrap();

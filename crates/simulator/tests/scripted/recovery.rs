@@ -265,6 +265,7 @@ fn request_of_an_outranked_recovery_does_not_cancel_another_before_its_first_tic
     cluster.run_for(Duration::from_secs(2));
 
     let request = RecoveryMessage::Prepare {
+        named_ledger: Box::new(cluster.ledger.compute_id()),
         document: Box::new(RestartDocument::from_proposal(&cluster.ledger, *outranked)),
         version: cluster.ledger.get_saved_version(0),
         requires_promise: false,

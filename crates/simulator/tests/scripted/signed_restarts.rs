@@ -77,6 +77,17 @@ fn query_names_the_newest_ledger_and_the_silent_replicas_and_changes_nothing() {
     assert!((0..6).all(|index| cluster.read_disk(index).archives.keys().all(|name| !name.starts_with("recovery"))));
 }
 
+#[test]
+fn query_lists_one_voter_of_each_operator() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let (key, invitation) = (cluster.run.create_key(), super::operators::invite_sibling(&mut cluster, 1));
+    let machine = cluster.add_node(key, Some(invitation));
+    cluster.wait_until(|cluster| cluster.is_serving(machine));
+    let voters = query_ledgers(&mut cluster, 0).histories.remove(0).voters;
+    assert_eq!(voters.len(), 3);
+    cluster.execute_action(0, FounderAction::create_recovery(1, voters, false));
+}
+
 /// The founders may need hours to sign, and the lost voters may return meanwhile.
 #[test]
 fn restart_keeps_the_entries_that_follow_the_signed_ledger() {
@@ -398,12 +409,16 @@ fn document_ends_a_generation_only_with_the_founders_signatures_and_its_first_vo
         let digest = cluster.ledger.history_digest;
         let seal = sealing_index.map(|index| RestartSeal::new(proposal, digest, None, &cluster.nodes[index].key));
         let documents = vec![RestartDocument { founder_changes: Vec::new(), proposal: proposal.clone(), seal }];
+        let mut ledger = cluster.ledger.compute_id();
+        ledger.index = 1 << 40;
         let handshake = Handshake {
             documents,
-            ledger_index: 1 << 40,
+            ledger,
             is_member: false,
             has_saved: true,
             exceeds_accepted_loss: false,
+            has_conflict: false,
+            revoking_changes: Vec::new(),
             is_reply: true,
         };
         let message = RecoveryMessage::Handshake(Box::new(handshake)).into();
@@ -438,7 +453,8 @@ fn identity_gets_no_second_stage_after_a_restart_has_lost_its_admission() {
     for index in joiners {
         cluster.wipe_disk(index);
         cluster.restart_node(index);
-        assert_eq!(cluster.wait_for_exit(index), ExitReason::Refused(InvitationError::Void { generation: 1 }));
+        let generation = cluster.ledger.get_generation_id();
+        assert_eq!(cluster.wait_for_exit(index), ExitReason::Refused(InvitationError::Void { generation }));
         assert_eq!(cluster.get_member_id(index), None);
     }
     let newcomer = cluster.invite_node(true);

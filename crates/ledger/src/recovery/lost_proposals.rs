@@ -1,0 +1,82 @@
+//! The order and the effects of the executed proposals, by which the founders repeat those that a restart has given up.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
+
+use crate::Ledger;
+use crate::admission::{FounderAction, Proposal};
+use crate::metering::{KeyHash, MeteringCommand, TreasuryCommand};
+
+/// What a proposal has done to an account: the account's ID, the deposit, whether it has revoked keys, and the ID of the
+/// key that a treasurer has added or revoked. The ledger has one for each proposal, so the fields have no names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AccountEffect(Option<String>, u64, bool, Option<ByteArray<8>>);
+
+/// A proposal's ID, and its effect if it has changed an account.
+pub(crate) type Execution = (ByteArray<16>, Option<AccountEffect>);
+
+/// A proposal's ID, its reference if it is a top-up, and its effect if that is recorded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostProposal(pub [u8; 16], pub Option<[u8; 16]>, #[serde(default)] pub Option<AccountEffect>);
+
+impl AccountEffect {
+    fn from_treasury_command(key_hash: &KeyHash, is_revocation: bool) -> Self {
+        Self(None, 0, is_revocation, key_hash.0.first_chunk().copied().map(ByteArray::new))
+    }
+
+    /// Returns `None` unless it has a deposit or a change of keys to describe.
+    pub fn describe_effect(&self) -> Option<String> {
+        Some(match self {
+            Self(_, _, true, Some(key_id)) => format!("revoked the API key {}", hex::encode(**key_id)),
+            Self(_, _, false, Some(key_id)) => format!("added the API key {}", hex::encode(**key_id)),
+            Self(None, ..) | Self(_, 0, false, _) => return None,
+            Self(Some(account_id), 0, true, _) => format!("revoked the API keys of account {account_id}"),
+            Self(Some(account_id), amount, true, _) => {
+                format!("revoked the API keys of account {account_id} and deposited {amount}")
+            }
+            Self(Some(account_id), amount, false, _) => format!("deposited {amount} to account {account_id}"),
+        })
+    }
+}
+
+impl Ledger {
+    pub(crate) fn append_execution(&mut self, proposal: &Proposal) {
+        let effect = match &proposal.terms.action {
+            FounderAction::TopUp { account_id, amount, .. } => {
+                Some(AccountEffect(Some(account_id.clone()), *amount, false, None))
+            }
+            FounderAction::Metering(
+                MeteringCommand::UpdateSealedAccount { update, .. } | MeteringCommand::CreateSealedAccount(update),
+            ) => {
+                let account_id = self.metering.find_account_id(&update.member);
+                Some(AccountEffect(account_id, update.deposit, update.revoke_keys, None))
+            }
+            FounderAction::Treasury { command, .. } => match &**command {
+                TreasuryCommand::AddKey { key_hash, .. } => Some(AccountEffect::from_treasury_command(key_hash, false)),
+                TreasuryCommand::RevokeKey(key_hash) => Some(AccountEffect::from_treasury_command(key_hash, true)),
+                TreasuryCommand::AddLabel { .. } => None,
+            },
+            _ => None,
+        };
+        self.history.executions.push((proposal.terms.id.into(), effect));
+    }
+
+    /// Returns the proposals that `successor` lacks, in commit order, except restarts, which are not to be repeated.
+    /// Those of releases up to 0.5.0 have no recorded order, and come first.
+    pub fn list_lost_proposals(&self, successor: &Self) -> Vec<LostProposal> {
+        let mut references = BTreeMap::from_iter(self.list_proposals_missing_from(successor));
+        self.admission.list_recoveries().for_each(|restart| _ = references.remove(&restart.terms.id));
+        let take_lost = |(id, effect): &Execution| Some(LostProposal(**id, references.remove(&**id)?, effect.clone()));
+        let ordered = Vec::from_iter(self.history.executions.iter().filter_map(take_lost));
+        references.into_iter().map(|(id, reference)| LostProposal(id, reference, None)).chain(ordered).collect()
+    }
+
+    /// A treasurer repeats a command under a new ID, so its effect identifies it.
+    pub fn has_repeated_proposal(&self, LostProposal(id, _, effect): &LostProposal) -> bool {
+        self.has_executed_id(*id)
+            || (matches!(effect, Some(AccountEffect(.., Some(_))))
+                && self.history.executions.iter().rev().any(|(_, other)| other == effect))
+    }
+}

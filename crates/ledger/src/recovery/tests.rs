@@ -1,0 +1,169 @@
+//! What a restart records and preserves, and how ledgers of any age compare.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Ancestry, LedgerSummary, format_generation_id, parse_generation_id};
+use crate::admission::{FounderAction, Proposal, ProposalTerms};
+use crate::identity::compute_digest;
+use crate::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer, TreasuryCommand};
+use crate::tests::create_key;
+use crate::{Genesis, GenesisContents, Ledger, LedgerConverter, MemberId};
+
+const FOUNDER: MemberId = MemberId(100);
+
+pub(crate) fn create_ledger() -> Ledger {
+    let mut ledger = crate::tests::create_ledger();
+    ledger.genesis = Arc::new(Genesis::new(GenesisContents {
+        config: ledger.get_config().clone(),
+        founders: vec![create_key(FOUNDER).get_public_key()],
+        voters: ledger.genesis.voters.clone(),
+        dataset_digest: [0; 32],
+        nonce: [0; 32],
+    }));
+    ledger
+}
+
+fn sign_action(ledger: &Ledger, id: u128, action: FounderAction) -> Proposal {
+    let mut proposal = Proposal::new(&ledger.genesis, ProposalTerms { id: id.to_be_bytes(), expires_at: 1, action });
+    proposal.sign(&ledger.genesis, &create_key(FOUNDER)).unwrap();
+    proposal
+}
+
+/// Returns the first ledger of the next generation. `id` distinguishes rival restarts.
+pub(crate) fn restart_ledger(ledger: &Ledger, id: u128, accepts_loss: bool) -> Ledger {
+    let voters = ledger.genesis.get_voter_keys();
+    let action = FounderAction::create_recovery(ledger.get_generation_number() + 1, voters, accepts_loss);
+    let (proposal, key) = (sign_action(ledger, id, action), create_key(MemberId(0)));
+    ledger.create_first_ledger(&proposal, Duration::ZERO, |_| true, Vec::new(), &key).unwrap()
+}
+
+/// Appends `entry_count` entries. With an `index_increment` of 2, each is of another coordinator.
+fn extend_ledger(ledger: &Ledger, entry_count: usize, index_increment: u64, content: u64) -> Ledger {
+    let mut ledger = ledger.clone();
+    for _ in 0..entry_count {
+        ledger.apply_commands(ledger.index + index_increment, &content.to_le_bytes(), Vec::new());
+    }
+    ledger
+}
+
+#[test]
+fn comparison_is_exact_for_random_trees_of_forks_and_restarts() {
+    for seed in 0..10 {
+        let (mut ledgers, mut parents) = (vec![create_ledger()], vec![None]);
+        for id in 1..20 {
+            let [parent, kind, flag, ..] = compute_digest("test", &(seed, id));
+            let parent = usize::from(parent) % ledgers.len();
+            ledgers.push(match kind % 3 {
+                0 => restart_ledger(&ledgers[parent], id.into(), flag % 2 == 0),
+                kind => extend_ledger(&ledgers[parent], if kind == 1 { 2 } else { 140 }, 2, id),
+            });
+            parents.push(Some(parent));
+        }
+        for (newer, older) in (0..20).flat_map(|newer| (0..20).map(move |older| (newer, older))) {
+            let is_ancestor = std::iter::successors(Some(newer), |index| parents[*index]).any(|index| index == older);
+            let (ledger, id) = (&ledgers[newer], ledgers[older].compute_id());
+            let expected = if is_ancestor { Ancestry::Ancestor } else { Ancestry::Conflict };
+            assert_eq!(ledger.compare_history(&id), expected, "seed={seed}");
+            assert_eq!(LedgerSummary::from_comparison(ledger, &id).contains_ledger(&id), is_ancestor, "seed={seed}");
+            assert!(is_ancestor || !LedgerSummary::from_ledger(ledger).contains_ledger(&id), "seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn restart_from_a_locked_entry_lacks_another_entry_of_that_coordinator() {
+    let [locked, committed] = [1, 2].map(|content| extend_ledger(&create_ledger(), 1, 1, content));
+    let first = restart_ledger(&locked, 1, true);
+    assert!(first.continues_history(&locked) && !first.continues_history(&committed));
+}
+
+#[test]
+fn only_an_unused_first_ledger_can_be_skipped() {
+    let base = create_ledger();
+    let (skipped, next) = (restart_ledger(&base, 1, false), restart_ledger(&restart_ledger(&base, 2, false), 3, false));
+    assert!(next.continues_history(&skipped) && !next.continues_history(&extend_ledger(&skipped, 1, 2, 0)));
+}
+
+/// Returns `ledger` as a release up to 0.4.0 has stored it.
+fn convert_ledger(mut ledger: Ledger) -> Ledger {
+    (ledger.history, ledger.is_migrated) = (Default::default(), true);
+    LedgerConverter(&mut ledger).require_upgrade();
+    ledger
+}
+
+#[test]
+fn upgrade_continues_stragglers_of_earlier_releases_unless_their_contents_differ() {
+    let mut straggler = create_ledger();
+    let base = extend_ledger(&straggler, 140, 2, 0);
+    let first = restart_ledger(&convert_ledger(base.clone()), 1, false);
+    assert_eq!(first.compare_history(&straggler.compute_id()), Ancestry::Unknown);
+    assert!(first.continues_history(&convert_ledger(straggler.clone())) && !first.continues_history(&straggler));
+    straggler.execute_proposal(&sign_action(&straggler, 2, FounderAction::Pause), 0).unwrap();
+    assert!(!first.continues_history(&convert_ledger(straggler)));
+
+    for (entry_count, index_increment, is_expected) in [(2, 1, true), (1, 2, false), (40, 1, false)] {
+        let later = convert_ledger(extend_ledger(&base, entry_count, index_increment, 0));
+        assert_eq!(
+            first.continues_history(&later),
+            is_expected,
+            "{entry_count} entries of increment {index_increment}"
+        );
+    }
+}
+
+#[test]
+fn generation_id_is_valid_only_in_its_history_and_until_an_accepted_loss() {
+    let base = create_ledger();
+    let [first, rival] = [1, 2].map(|id| restart_ledger(&base, id, false));
+    let generation_id = parse_generation_id(&format_generation_id(first.get_generation_id())).unwrap();
+    let ledgers = [&base, &first, &restart_ledger(&first, 3, false), &rival, &restart_ledger(&first, 3, true)];
+    assert_eq!(ledgers.map(|it| it.is_void_generation(generation_id)), [false, false, false, true, true]);
+    assert!(!first.is_void_generation(0) && first.is_void_generation(1));
+    // Release 0.5.0 has issued invitations for a bare number.
+    assert!(!restart_ledger(&convert_ledger(first), 3, false).is_void_generation(1));
+    assert!(["", "1-", "65536", "1-1000000000000"].iter().all(|text| parse_generation_id(text).is_err()));
+}
+
+#[test]
+fn lost_proposals_name_their_accounts_and_amounts() {
+    let (base, mut ledger) = (create_ledger(), create_ledger());
+    let member = NameSealer::new(&ledger.genesis, &create_key(FOUNDER)).seal_name("alice").unwrap();
+    let key_hash = KeyHash::from_api_key("alice");
+    for (id, new_key, deposit) in [(9, Some(key_hash), 500), (3, None, 0)] {
+        let update = AccountUpdate::<()> { new_key, deposit, revoke_keys: new_key.is_none(), ..Default::default() };
+        let update = Box::new(update.replace_member(member.clone()));
+        let action = FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: true });
+        ledger.execute_proposal(&sign_action(&ledger, id, action), 0).unwrap();
+    }
+    let account_id = ledger.metering.find_account_id(&member).unwrap();
+    let lost = ledger.list_lost_proposals(&base);
+    assert_eq!(
+        Vec::from_iter(lost.iter().filter_map(|it| it.2.as_ref()?.describe_effect())),
+        [format!("deposited 500 to account {account_id}"), format!("revoked the API keys of account {account_id}")]
+    );
+}
+
+#[test]
+fn treasurers_lost_revocation_counts_as_repeated_under_another_id() {
+    let [mut lost, mut present] = [create_ledger(), create_ledger()];
+    let revoke_key = |ledger: &mut Ledger, nonce| {
+        let command = TreasuryCommand::RevokeKey(KeyHash::from_api_key("alice"));
+        let proposal = Proposal::create_treasury_command(&ledger.genesis, &create_key(FOUNDER), command, nonce, 1);
+        ledger.record_execution(&proposal);
+    };
+    revoke_key(&mut lost, [1; 16]);
+    let [proposal] = lost.list_lost_proposals(&present).try_into().unwrap();
+    assert!(!present.has_repeated_proposal(&proposal));
+    revoke_key(&mut present, [2; 16]);
+    assert!(present.has_repeated_proposal(&proposal));
+}
+
+#[test]
+fn suspension_keeps_its_length_across_a_restart() {
+    let (mut ledger, suspended) = (create_ledger(), MemberId(7));
+    assert!(ledger.admission.containment.suspend_member(suspended, MemberId(0), 0));
+    let first = restart_ledger(&ledger, 1, false);
+    let remaining_count = ledger.get_suspension_end(suspended).unwrap() - ledger.next_epoch;
+    assert_eq!(first.get_suspension_end(suspended), Some(first.generation_epoch + remaining_count));
+}

@@ -1,0 +1,18 @@
+# `--accept-loss` gave up work from after its seal
+
+**Found by** an independent tester of forks, on release 0.5.0. The clock's case was known from the design.
+
+**Symptom.** A history that took a deposit and pinned a checkpoint after the seal followed, and deleted both, because it had fewer entries than
+the seal's base. A first voter whose clock was ahead had the same effect.
+
+**Cause.** Any ledger with the base's generation number and a lower index counted as its ancestor. The seal's time was one node's clock. By reading,
+the digest of a history's results also covered only the number of its proposals, so two different deposits looked alike.
+
+**Fix.** Ancestry is [exact](lineage-takes-rival-for-descendant.md). The seal has the lower median of the answering members' clocks, and the digest covers
+every proposal's ID and the saved version's digests. A ledger without an endorsement, such as a converted one, counts as committed when its node
+first had it, whereas it had no bound at all.
+
+**Cost.** A converted node with lost entries that was down during the recovery halts, and needs a second one. With two answers, one clock that is
+behind halts nodes needlessly.
+
+**Tests.** `rival_histories::shorter_rival_of_the_base_keeps_its_work_from_after_the_seal` and `first_voter_whose_clock_is_ahead_does_not_extend_the_accepted_loss`.
