@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use shapeshift_simulator::rival_histories::simulate_rival_histories;
 use shapeshift_simulator::{Options, PlantedBug, simulate_byzantine_member, simulate_invalid_input, simulate_seeds};
 
 #[derive(Parser)]
@@ -41,6 +42,9 @@ struct Arguments {
     /// Ends every seed with two vetted replicas in some stages.
     #[arg(long)]
     lost_stage_majorities: bool,
+    /// Runs another scenario, in which restores and recoveries give several histories. It takes no other scenario's option.
+    #[arg(long)]
+    rival_histories: bool,
     /// Plants a defect, such as `SkipSync`, to measure on how many seeds a checker detects it.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
@@ -60,6 +64,7 @@ fn main() -> ExitCode {
         recovery_crashes,
         lying_coordinator,
         lost_stage_majorities,
+        rival_histories,
         planted_bug,
     } = Arguments::parse();
     let (seeds, options) = (
@@ -76,6 +81,11 @@ fn main() -> ExitCode {
             adds_operator_machines: operator_machines,
         },
     );
+    if rival_histories {
+        let (totals, failed_seeds) = simulate_rival_histories(seeds);
+        println!("{} of {seed_count} seeds failed: {failed_seeds:?}; the others: {totals:?}", failed_seeds.len());
+        return ExitCode::from(u8::from(!failed_seeds.is_empty()));
+    }
     if invalid_input {
         let (message_count, failed_seeds) = simulate_invalid_input(seeds, options);
         println!("seeds {failed_seeds:?} panicked; the others received {message_count} invalid messages");

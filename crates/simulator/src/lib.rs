@@ -9,7 +9,7 @@
 //! or several majorities do and the founders recover the run. Training and rotation
 //! must then continue.
 //!
-//! In [`scripted`], a test controls the same machines instead of a seed.
+//! In [`scripted`], a test controls the same machines instead of a seed. In [`rival_histories`], several histories commit.
 
 mod byzantine_member;
 mod checkers;
@@ -35,6 +35,7 @@ mod partial_partitions;
 mod planted_bug;
 mod recoveries;
 mod recovery_crashes;
+pub mod rival_histories;
 mod rollback;
 mod samples;
 mod scenario;

@@ -42,6 +42,7 @@ mod relaying;
 mod replaced_versions;
 mod resources;
 mod restarts;
+mod rival_histories;
 mod scheduled_changes;
 mod served_versions;
 mod serving;
