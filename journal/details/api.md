@@ -6,7 +6,7 @@ The exact rules and measurements behind the [API reference](../../docs/reference
 
 ## Parameters
 
-- The `n` choices of a prompt have consecutive seeds. `seed` is a 64-bit integer.
+- The `n` choices of a prompt have consecutive seeds. With `seed`, every prompt starts at it; without, all choices differ. `seed` is a 64-bit integer.
 - The penalties are subtracted from the logits: `frequency_penalty` for each occurrence, and `presence_penalty` once.
 - With `echo`, a string is repeated verbatim, and token IDs are decoded with their special tokens. The last stage then sees the prompt.
 - An answer excludes its `stop` string, which may contain special tokens although an answer's text omits them.
@@ -45,6 +45,7 @@ free 400, and so does a reference to another document. With `strict: true`, so d
 | `const`, `enum`, bounds | A schema that requires a number of magnitude 2⁵³ or more gets a 400. An outer bound of that size is rounded inward, to at most 9 × 10¹⁸. |
 | `pattern`, `patternProperties` | `.`, `\d`, `\s` and `\w` mean what they do in ECMA-262. Lookarounds, `\b` and backreferences cannot be enforced. |
 | `minProperties` | It cannot be enforced above one more than the keys of `required`, because a grammar cannot require distinct keys. |
+| `format` | `date` and `date-time` exclude the year 0 and know leap years. Times have no leap second. |
 | `maxLength` | Above 32,768, only the validator checks it. |
 
 A tokenizer whose decoder changes the text of its tokens, such as WordPiece's, supports no grammar, and such requests get a 400.
@@ -63,7 +64,7 @@ Answers and chunks have OpenAI's fields, and these:
 
 | Field | Meaning |
 | --- | --- |
-| `step`, `epoch` | The saved version that produced every token of the answer. `system_fingerprint` repeats them. |
+| `step`, `epoch` | The saved version that produced every token of the answer. `system_fingerprint` repeats them. For a published model it adds `-checkpoint-EPOCH`, the epoch in which the checkpoint was saved, because a rollback can repeat a step. |
 | `usage.prompt_tokens_details.cached_tokens` | The prompt tokens that came from a [prefix cache](serving.md#prefix-caches). |
 | `logprobs.token_ids`; in a chat, `logprobs.content[].token_id` | The chosen tokens. |
 
@@ -112,7 +113,7 @@ So does a chat whose default `max_tokens` has grown with the context since that 
 
 A gateway stores 16,384 complete answers, up to 524,288 tokens, in memory, and forgets first the oldest of the account
 that has the most. Each choice is an answer, and each scored prompt token and each top log-probability counts as a token.
-Every retry counts toward the [request limits](serving.md#limits), and waits for one commit, which shows whether its key is still valid.
+A retry that computes nothing has a [limit](serving.md#limits) of its own, and never queues. Every retry waits for one commit, which shows whether its key is still valid.
 A gateway that is cut off from the ledger therefore gives a 503 instead of a stored answer. Only `/v1/models` trusts the gateway's own copy of the keys.
 A gateway that is cut off together with a quorum of the validators still commits. If the founders recover without them and accept the loss, it
 answers for keys and funds as they were, until the partition heals.

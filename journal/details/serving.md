@@ -139,15 +139,20 @@ Its memory, 8 bytes a parameter, is outside the node's limits.
 | Limit | Value | When it is exceeded |
 | --- | --- | --- |
 | Prompt plus answer | `model.sequence_length`, or a published model's context | 400 |
-| Choices at one gateway, including those of retries | `serving.max_request_count`, and `serving.cache_bytes` of key-value caches | the request queues; 503 after up to three times `serving.progress_timeout` |
-| One account's part of that | three times what remains free: 75% when the account is alone | the request queues, then 429; 400 if one request exceeds 75% |
+| Computed choices at one gateway | `serving.max_request_count`, and `serving.cache_bytes` of key-value caches | the request queues; 503 after up to three times `serving.progress_timeout` |
+| One account's part of that | three times what remains free: 75% when the account is alone | the request queues, then 429; 400 if the choices of one request exceed 75%. A single choice may take everything |
+| Choices of retries that compute nothing | `serving.max_request_count`, shared by the same rule | 503, or 429 for one account's part, at once |
 | Queued choices at one gateway; the account that holds the least goes first | `serving.max_queued_requests`, shared by the same rule | 503, or 429 for one account's part, at once |
 | One account's [unpaid work](#unpaid-work) | 8,192 tokens plus its charged ones | 429 |
 | Prompt activations in flight | 8 MiB a gateway; the account with the least in flight goes first, and among equals the oldest request | the prompt waits |
 | Caches on any node | `serving.cache_bytes` | another replica is tried; 503 if a verified answer finds memory at only one operator of a stage |
 | Queued activations on any node | 64 MiB | another replica is tried |
 
-An answer reserves cache memory for 256 tokens at a time. If all answers wait for more, the youngest gives up its caches and rebuilds them later.
+Smaller requests pass a queued one only as far as it still fits once the older requests have ended. A request without funds does not
+queue. The check of a version, and one validation or probe, start even at a full gateway.
+
+An answer reserves cache memory for 256 tokens at a time, within its account's part. If all answers wait for more, or all of an account
+that has used up its part, the youngest of them gives up its caches and rebuilds them later.
 The gateways that have answers divide the replicas' memory equally, and each runs at least one answer.
 A stalled client holds its request's slot until the HTTP timeout, but no cache and no version.
 

@@ -4,7 +4,7 @@ from random import Random
 from typing import Any
 
 KEYS = ["a", "b", "é", 'q"', "enum", "pattern"]
-LITERALS = [None, True, 0, -7, 1.5, "", "yes", 'a"\\\n', "日本", [1, "a"], {"a": None}]
+LITERALS = [None, True, 0, -7, 1.5, 94.95886283158103, "", "yes", 'a"\\\n', "日本", [1, "a"], {"a": None}]
 CLASSES = ["[a-c]", '[^"]', r"[^\\/]", r'[^"\\]', "[^a-z]", r"\d", r"\w", r"\s", r"\S", r"\W", r"[^\d]", ".", '"', "é"]
 BOUNDS = [-(2**63), -(2**53) - 3, -1000, -3, 0, 4, 7, 250, 2**53 + 3, 2**63 - 1]
 

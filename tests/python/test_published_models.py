@@ -200,9 +200,13 @@ def test_published_models_survive_a_restarted_stage_and_a_rollback(run: Publishi
 
 
 def test_a_name_moves_and_is_withdrawn(run: PublishingRun) -> None:
+    checkpoint_labels = set()
     for expected in run.expected_answers.values():
         run.propose("publish", "latest", "--step", expected.step)
-        assert run.score_prompt("latest").step == expected.step
+        answer = run.score_prompt("latest")
+        assert answer.step == expected.step
+        checkpoint_labels.add(answer.system_fingerprint.removeprefix(f"step-{answer.step}-epoch-{answer.epoch}"))
+    assert all(label.startswith("-checkpoint-") for label in checkpoint_labels), checkpoint_labels
     assert "latest" in [model["name"] for model in run.fetch_status()["published_models"]]
     run.propose("unpublish", "latest")
     with pytest.raises(openai.NotFoundError):

@@ -4,6 +4,7 @@
 //! [`GrammarWorkers`] (`journal/grammar-workers.md`).
 
 mod engine;
+mod exact_json;
 mod pattern;
 mod pool;
 mod schema;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::engine::{CompiledGrammar, IndexedVocabulary, Query};
+pub use self::exact_json::parse_exact_json;
 pub use self::pool::GrammarWorkers;
 use self::pool::PooledGrammar;
 pub use self::schema::find_inexact_number;

@@ -48,7 +48,7 @@ pub use error::DataError;
 pub use file_store::{DirectoryStore, FileStore};
 pub use grammar::{
     CancellationCheck, GRAMMAR_WORKER_COMMAND, Grammar, GrammarError, GrammarWorkers, TokenMask, find_inexact_number,
-    run_grammar_worker,
+    parse_exact_json, run_grammar_worker,
 };
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
 pub use messages::{MessageError, MessageFields, check_rendered_fields};

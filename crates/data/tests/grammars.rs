@@ -36,6 +36,14 @@ fn exclude_what_a_schema_excludes() {
     for (schema, valid_text, invalid_text) in [
         (json!({"type": "string", "pattern": r#"^[^"]$"#}), r#""\\""#, r#""\"""#),
         (json!({"type": "string", "pattern": r"^[^\\\n]$"}), r#""\"""#, r#""\\""#),
+        (json!({"type": "string", "format": "date"}), r#""2000-02-29""#, r#""2100-02-29""#),
+        (json!({"type": "string", "format": "time"}), r#""23:59:59.5Z""#, r#""12:00:60Z""#),
+        (
+            json!({"type": "string", "format": "date-time", "pattern": "Z$"}),
+            r#""2024-02-29T00:00:00Z""#,
+            r#""2023-02-29T00:00:00Z""#,
+        ),
+        (json!({"const": [94.95886283158103]}), "[94.95886283158103]", "[94.95886283158104]"),
         (json!({"type": "string", "pattern": "^.$"}), r#""\t""#, r#""\r""#),
         (
             bounded_array(json!({"type": "integer", "maximum": 9_007_199_254_740_995_u64})),

@@ -164,6 +164,8 @@ pub struct GeneratedToken {
     pub step: u64,
     /// The epoch of that version.
     pub epoch: u64,
+    /// The epoch in which the checkpoint of a published model was saved.
+    pub checkpoint_epoch: Option<u64>,
     /// Whether the answer ends here. That is before `max_token_count` if the account's funds have run out.
     pub is_last: bool,
     /// Whether it ends here because the grammar allows no further token.

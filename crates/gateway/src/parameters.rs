@@ -8,12 +8,15 @@ use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
+use shapeshift_data::parse_exact_json;
 
 use crate::error::ApiError;
 
 /// Parameters that describe the caller and never change an answer, and `model`, which `read_model_name` reads.
 const IGNORED_NAMES: [&str; 7] =
     ["model", "user", "metadata", "safety_identifier", "prompt_cache_key", "prompt_cache_retention", "service_tier"];
+/// The parameters whose numbers an answer may have to repeat.
+const SCHEMA_NAMES: [&str; 2] = ["response_format", "tools"];
 
 /// Returns the `model` of a body, without parsing the values of its other parameters.
 pub(crate) fn read_model_name(body: &[u8]) -> Option<String> {
@@ -40,6 +43,12 @@ impl Parameters {
         let allows_parallel_calls = parameters.remove("parallel_tool_calls") != Some(Value::Bool(false));
         parameters.sort_keys();
         let raw_values: BTreeMap<String, &RawValue> = serde_json::from_slice(body).unwrap_or_default();
+        // The first parse has limited their depth.
+        for (name, value) in parameters.iter_mut().filter(|(name, _)| SCHEMA_NAMES.contains(&name.as_str())) {
+            if let Some(exact_value) = raw_values.get(name).and_then(|json| parse_exact_json(json.get()).ok()) {
+                *value = exact_value;
+            }
+        }
         let messages_json = raw_values.get("messages").map_or("null", |json| json.get()).to_owned();
         Ok(Self { values: parameters, messages_json, allows_parallel_calls })
     }

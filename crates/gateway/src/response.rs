@@ -129,19 +129,22 @@ impl Responder {
     /// A complete stream ends with `[DONE]`. A failed one ends with an error event, and its unfinished choices are free.
     fn create_stream(self, deliveries: Vec<Delivery>, deltas: BoxStream<'static, Result<Delta, ApiError>>) -> Response {
         let (mut deliveries, mut usage) = (BTreeMap::from_iter(deliveries.into_iter().enumerate()), Usage::default());
-        let batches = deltas.map(move |result| {
+        let batches = deltas.flat_map(move |result| {
+            let mut opening_batch = None;
             let result = result.and_then(|delta| {
                 usage = usage.add_delta(&delta);
                 let is_last = delta.finish_reason.is_some() && deliveries.len() == 1;
                 let chunk = self.format_chunk(&delta).map_err(ApiError::from_internal)?;
                 let final_events = if is_last { self.format_final_events(&delta, usage) } else { Vec::new() };
                 let delivery = deliveries[&delta.choice_index].clone();
+                opening_batch = self.format_opening_chunk(&delta).map(|it| Ok((delivery.clone(), it, Vec::new())));
                 if delta.finish_reason.is_some() {
                     deliveries.remove(&delta.choice_index);
                 }
                 Ok((delivery, chunk, final_events))
             });
-            result.inspect_err(|_| deliveries.values().for_each(|delivery| delivery.record_failure(0)))
+            let result = result.inspect_err(|_| deliveries.values().for_each(|delivery| delivery.record_failure(0)));
+            stream::iter(opening_batch.into_iter().chain([result]))
         });
         let batches = stream::unfold(Some(batches), async |batches| {
             let mut batches = batches?;
@@ -158,12 +161,39 @@ impl Responder {
         ([("x-accel-buffering", "no")], Sse::new(events).keep_alive(KeepAlive::default())).into_response()
     }
 
-    /// A token counts as written with the end of its chunk, unless the chunk also holds the scores of a prompt.
-    fn format_chunk(&self, delta: &Delta) -> serde_json::Result<JsonFrame> {
-        let (mut frame, mut envelope) = (JsonFrame::default(), self.format_envelope(delta));
+    fn format_chunk_envelope(&self, delta: &Delta) -> Value {
+        let mut envelope = self.format_envelope(delta);
         if self.request.includes_stream_usage {
             envelope["usage"] = Value::Null;
         }
+        envelope
+    }
+
+    /// OpenAI's stream helpers count the log-probabilities of a choice's first chunk twice, so that chunk has none.
+    fn format_opening_chunk(&self, delta: &Delta) -> Option<JsonFrame> {
+        (delta.is_first && self.request.endpoint == Endpoint::Chat && self.request.includes_log_probabilities).then(
+            || {
+                let (mut chunk, message) =
+                    (self.format_chunk_envelope(delta), json!({"role": "assistant", "content": ""}));
+                let mut choice = self.format_choice(delta, None);
+                (choice["delta"], choice["logprobs"]) = (message, json!({"content": []}));
+                chunk["choices"] = json!([choice]);
+                JsonFrame { text: chunk.to_string(), outcomes: Vec::new() }
+            },
+        )
+    }
+
+    fn format_choice(&self, delta: &Delta, finish_reason: Option<&str>) -> Value {
+        let mut choice = json!({"index": delta.choice_index, "finish_reason": finish_reason});
+        if self.request.choices.len() > 1 {
+            (choice["step"], choice["epoch"]) = (delta.token.step.into(), delta.token.epoch.into());
+        }
+        choice
+    }
+
+    /// A token counts as written with the end of its chunk, unless the chunk also holds the scores of a prompt.
+    fn format_chunk(&self, delta: &Delta) -> serde_json::Result<JsonFrame> {
+        let (mut frame, envelope) = (JsonFrame::default(), self.format_chunk_envelope(delta));
         frame.open_member(&envelope, "choices");
         frame.text += "[";
         self.append_choice(&mut frame, slice::from_ref(delta))?;
@@ -189,12 +219,14 @@ impl Responder {
             Endpoint::Chat => ("chatcmpl", "chat.completion"),
         };
         let (step, epoch) = (delta.token.step, delta.token.epoch);
+        // After a rollback, two checkpoints can have one step.
+        let checkpoint_label = delta.token.checkpoint_epoch.map(|it| format!("-checkpoint-{it}")).unwrap_or_default();
         json!({
             "id": format!("{id_prefix}-{}", hex::encode(&self.request_id[..16])),
             "object": object,
             "created": self.created,
             "model": self.model.name,
-            "system_fingerprint": format!("step-{step}-epoch-{epoch}"),
+            "system_fingerprint": format!("step-{step}-epoch-{epoch}{checkpoint_label}"),
             "step": step,
             "epoch": epoch,
         })
@@ -204,14 +236,11 @@ impl Responder {
     /// token is revealed before its outcome takes effect.
     fn append_choice(&self, frame: &mut JsonFrame, deltas: &[Delta]) -> serde_json::Result<()> {
         let (request, first_delta) = (&self.request, &deltas[0]);
-        let finish_reason = deltas.last().and_then(|delta| delta.finish_reason);
-        let mut choice = json!({"index": first_delta.choice_index, "finish_reason": finish_reason});
-        if request.choices.len() > 1 {
-            (choice["step"], choice["epoch"]) = (first_delta.token.step.into(), first_delta.token.epoch.into());
-        }
+        let choice = self.format_choice(first_delta, deltas.last().and_then(|delta| delta.finish_reason));
+        let has_role = first_delta.is_first && !(request.is_streaming && request.includes_log_probabilities);
         let (name, prefix, suffix) = match request.endpoint {
             Endpoint::Completion => ("text", "", ""),
-            Endpoint::Chat if !first_delta.is_first => ("delta", r#"{"content":"#, "}"),
+            Endpoint::Chat if !has_role => ("delta", r#"{"content":"#, "}"),
             Endpoint::Chat if request.is_streaming => ("delta", r#"{"role":"assistant","content":"#, "}"),
             Endpoint::Chat => ("message", r#"{"role":"assistant","refusal":null,"content":"#, "}"),
         };

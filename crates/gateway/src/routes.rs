@@ -205,7 +205,7 @@ async fn create_completion(
         max_token_count: choice.max_token_count,
         temperature: request.temperature,
         top_p: request.top_p,
-        seed: seed.wrapping_add(choice.seed_offset),
+        seed: seed.wrapping_add(request.seed.map_or(choice_index as u64, |_| choice.seed_offset)),
         stop_tokens: model.tokenizer.get_stop_tokens(),
     };
     let generations: Vec<_> = request.choices.iter().enumerate().map(create_generation).collect();

@@ -66,8 +66,14 @@ async fn chat_uses_the_plain_template_and_ends_at_the_next_turn() {
     assert_eq!(sent.max_token_count, 64 - sent.prompt.len());
 
     request["stream"] = json!(true);
-    let (events, _) = server.post_json("/v1/chat/completions", request).await.parse_events();
+    let (events, _) = server.post_json("/v1/chat/completions", request.clone()).await.parse_events();
     assert_eq!(events[0]["object"], "chat.completion.chunk");
+    assert_eq!(events[0]["choices"][0]["delta"], json!({"role": "assistant", "content": ""}));
+    assert_eq!(events[1]["choices"][0]["delta"], json!({"content": "H"}));
+    assert_eq!(events[2]["choices"][0]["delta"], json!({"content": "e"}));
+
+    request["logprobs"] = json!(false);
+    let (events, _) = server.post_json("/v1/chat/completions", request).await.parse_events();
     assert_eq!(events[0]["choices"][0]["delta"], json!({"role": "assistant", "content": "H"}));
     assert_eq!(events[1]["choices"][0]["delta"], json!({"content": "e"}));
 }
@@ -228,6 +234,32 @@ async fn each_choice_has_its_own_index_seed_and_request_id() {
         texts[choice["index"].as_u64().unwrap() as usize] += choice["text"].as_str().unwrap();
     }
     assert_eq!(texts, expected_texts);
+}
+
+#[tokio::test]
+async fn prompts_of_one_request_share_a_seed_only_if_it_has_one() {
+    for (seed, expected_count) in [(Value::Null, 4), (json!(1), 2)] {
+        let server = start_server("a").await;
+        server.post_json("/v1/completions", json!({"prompt": ["a", "a"], "n": 2, "max_tokens": 1, "seed": seed})).await;
+        let requests = server.backend.requests.lock().unwrap();
+        assert_eq!(std::collections::BTreeSet::from_iter(requests.iter().map(|it| it.seed)).len(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn first_chunk_of_each_chat_choice_has_no_log_probability() {
+    let server = start_server("ab").await;
+    let messages = json!([{"role": "user", "content": "a"}]);
+    let request = json!({"messages": messages, "n": 2, "max_tokens": 2, "logprobs": true, "stream": true});
+    let (events, _) = server.post_json("/v1/chat/completions", request).await.parse_events();
+    for index in 0..2 {
+        let choices = events.iter().map(|event| &event["choices"][0]).filter(|choice| choice["index"] == index);
+        let describe_choice = |choice: &Value| {
+            (choice["delta"]["role"].is_string(), choice["logprobs"]["content"].as_array().map(Vec::len))
+        };
+        assert_eq!(Vec::from_iter(choices.map(describe_choice)), [(true, Some(0)), (false, Some(1)), (false, Some(1))]);
+    }
+    assert_eq!(server.wait_for_outcomes().await, [Outcome::Completed { token_count: 2 }; 2]);
 }
 
 #[tokio::test]

@@ -41,7 +41,7 @@ impl OverviewState {
 
     pub fn create_overview(&mut self, status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
         let link_error = (status.status.serving.unreachable_stage_index)
-            .map(|stage_index| format!("this node can connect to no replica of stage {stage_index}"));
+            .map(|stage_index| format!("this node can connect to too few replicas of stage {stage_index}"));
         let (mut overview, now) = (describe_run(status, ledger), Instant::now());
         overview.serving_error = match ledger.filter(|ledger| ledger.get_served_position().is_some()) {
             None => Some("the run has no version that has passed a check".to_owned()),

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use llguidance::api::TopLevelGrammar;
 use llguidance::toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie};
 use llguidance::{Matcher, ParserFactory};
 use serde::{Deserialize, Serialize};
@@ -80,7 +79,7 @@ pub(super) struct CompiledGrammar {
 
 impl CompiledGrammar {
     pub(super) fn compile(vocabulary: Arc<IndexedVocabulary>, source: &str) -> Result<Self, GrammarError> {
-        let grammar = TopLevelGrammar::from_lark(adapt_source(source)?);
+        let grammar = adapt_source(source)?;
         let create_parser = || vocabulary.factory.create_parser(grammar);
         let parser = llguidance::panic_utils::catch_unwind(std::panic::AssertUnwindSafe(create_parser));
         let initial_matcher = Matcher::new(Ok(parser.map_err(convert_error)?));

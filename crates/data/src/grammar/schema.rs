@@ -1,9 +1,10 @@
 //! Rewrites a JSON schema so that llguidance accepts it, and allows no text that violates it.
 
-use serde_json::{Map, Value};
+use llguidance::api::{GrammarWithLexer, TopLevelGrammar};
+use serde_json::{Map, Value, json};
 
-use super::GrammarError;
 use super::pattern::adapt_pattern;
+use super::{GrammarError, parse_exact_json};
 
 /// The grammar holds a schema's numbers in f64.
 const MAX_EXACT_INTEGER: f64 = ((1_u64 << 53) - 1) as f64;
@@ -14,6 +15,14 @@ const MAX_ENFORCED_LENGTH: f64 = 32_768.0;
 /// Each bound, and the sign of the values at which it excludes only numbers of a large magnitude.
 const BOUND_KEYWORDS: [(&str, f64); 4] =
     [("minimum", -1.0), ("exclusiveMinimum", -1.0), ("maximum", 1.0), ("exclusiveMaximum", 1.0)];
+/// The years 1 to 9999 with the days that every year has, or a leap year with February 29.
+const DATE_PATTERN: &str = concat!(
+    "(?:(?:[1-9][0-9]{3}|0[1-9][0-9]{2}|00[1-9][0-9]|000[1-9])-",
+    "(?:(?:0[1-9]|1[0-2])-(?:0[1-9]|1[0-9]|2[0-8])|(?:0[13-9]|1[0-2])-(?:29|30)|(?:0[13578]|1[02])-31)",
+    "|(?:[0-9]{2}(?:0[48]|[2468][048]|[13579][26])|(?:0[48]|[2468][048]|[13579][26])00)-02-29)",
+);
+const TIME_PATTERN: &str =
+    r"(?:[01][0-9]|2[0-3])(?::[0-5][0-9]){2}(?:\.[0-9]+)?(?:[Zz]|[+-](?:[01][0-9]|2[0-3]):[0-5][0-9])";
 pub(super) const OPTIONS_KEYWORD: &str = "x-guidance";
 
 pub(super) type Schema = Map<String, Value>;
@@ -27,7 +36,7 @@ pub(super) struct SchemaRule<'a> {
 impl<'a> SchemaRule<'a> {
     pub(super) fn parse_line(line: &'a str) -> Option<Self> {
         let (name, json) = line.split_once(": %json ")?;
-        Some(Self { name, schema: serde_json::from_str(json).ok()? })
+        Some(Self { name, schema: parse_exact_json(json).ok()? })
     }
 
     pub(super) fn is_strict(&self) -> bool {
@@ -77,15 +86,41 @@ pub fn find_inexact_number(mut value: Value) -> Option<Value> {
     visit_schemas(&mut value, &mut check_schema).err()
 }
 
-/// Returns `source` with each schema adapted. Fails if a strict one has a keyword that no grammar can enforce.
-pub(super) fn adapt_source(source: &str) -> Result<String, GrammarError> {
-    let adapt_line = |line: &str| {
-        let Some(mut rule) = SchemaRule::parse_line(line) else { return Ok(format!("{line}\n")) };
-        let is_strict = rule.is_strict();
-        visit_schemas(&mut rule.schema, &mut |schema| adapt_schema(schema, is_strict))?;
-        Ok(format!("{}: %json {}\n", rule.name, rule.schema))
+/// Returns the grammar of `source` with each schema adapted. Fails if a strict one has a keyword that no grammar can enforce.
+///
+/// The schemas become grammars of their own, because llguidance would parse the numbers in a text inexactly.
+pub(super) fn adapt_source(source: &str) -> Result<TopLevelGrammar, GrammarError> {
+    let (mut rules, mut schema_grammars) = (String::new(), Vec::new());
+    for line in source.lines() {
+        let Some(mut rule) = SchemaRule::parse_line(line) else {
+            rules.extend([line, "\n"]);
+            continue;
+        };
+        let (is_strict, name) = (rule.is_strict(), format!("schema_{}", schema_grammars.len()));
+        visit_schemas(&mut rule.schema, &mut |schema| adapt_schema(schema, is_strict))
+            .map_err(GrammarError::Rejected)?;
+        rules += &format!("{}: @{name}\n", rule.name);
+        schema_grammars.push(GrammarWithLexer { name: Some(name), json_schema: Some(rule.schema), lark_grammar: None });
+    }
+    let mut grammar = TopLevelGrammar::from_lark(rules);
+    grammar.grammars.extend(schema_grammars);
+    Ok(grammar)
+}
+
+/// Replaces llguidance's formats of dates and times, which allow February 29 in every year and second 60 in every minute.
+fn replace_time_format(schema: &mut Schema) {
+    let pattern = match schema.get("format").and_then(Value::as_str) {
+        Some("date") => format!("^{DATE_PATTERN}$"),
+        Some("time") => format!("^{TIME_PATTERN}$"),
+        Some("date-time") => format!("^{DATE_PATTERN}[Tt]{TIME_PATTERN}$"),
+        _ => return,
     };
-    source.lines().map(adapt_line).collect::<Result<_, _>>().map_err(GrammarError::Rejected)
+    schema.shift_remove("format");
+    if !schema.contains_key("pattern") {
+        schema.insert("pattern".into(), pattern.into());
+    } else if let Value::Array(schemas) = schema.entry("allOf").or_insert(json!([])) {
+        schemas.push(json!({"pattern": pattern}));
+    }
 }
 
 fn adapt_schema(schema: &mut Schema, is_strict: bool) -> Result<(), String> {
@@ -110,6 +145,7 @@ fn adapt_schema(schema: &mut Schema, is_strict: bool) -> Result<(), String> {
              {required_count} keys of required"
         ));
     }
+    replace_time_format(schema);
     let mut is_pattern_ignored = false;
     rewrite_patterns(schema, |pattern, is_key| match adapt_pattern(pattern) {
         Err(reason) if is_strict => Err(format!("the pattern {pattern:.100} cannot be enforced: {reason}")),

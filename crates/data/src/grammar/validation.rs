@@ -1,14 +1,11 @@
 //! Checks a complete answer against its schema, because llguidance's grammars allow some texts that violate theirs.
 
-use std::collections::BTreeMap;
-
 use boon::{Compiler, Draft, SchemaIndex, Schemas, SchemeUrlLoader, ValidationError};
 use serde_json::Value;
-use serde_json::value::RawValue;
 
-use super::GrammarError;
 use super::pattern::translate_pattern;
 use super::schema::{OPTIONS_KEYWORD, Schema, rewrite_patterns, visit_schemas};
+use super::{GrammarError, parse_exact_json};
 
 const SCHEMA_URL: &str = "json-schema:///answer";
 /// Annotations, whose values llguidance accepts with any type, and `$schema`, which can name an unknown draft.
@@ -44,8 +41,8 @@ impl SchemaValidator {
     }
 
     pub(super) fn validate_text(&self, text: &str) -> Result<(), GrammarError> {
-        let value = serde_json::from_str(text).and_then(parse_value);
-        let value = value.map_err(|error| GrammarError::Rejected(format!("the text is not JSON: {error}")))?;
+        let value =
+            parse_exact_json(text).map_err(|error| GrammarError::Rejected(format!("the text is not JSON: {error}")))?;
         self.schemas.validate(&value, self.index).map_err(|error| GrammarError::Rejected(describe_violation(&error)))
     }
 }
@@ -70,22 +67,4 @@ fn prepare_schema(schema: &mut Schema) -> Result<(), String> {
         // Long counted repetitions exceed the size limit of the validator's engine.
         Ok((is_key || regex::Regex::new(&pattern).is_ok()).then_some(pattern))
     })
-}
-
-/// Unlike `serde_json::from_str`, accepts any depth and any exponent. Of two equal keys, the last counts.
-fn parse_value(json: &RawValue) -> serde_json::Result<Value> {
-    let text = json.get();
-    if text.starts_with('[') {
-        serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter().map(parse_value).collect()
-    } else if text.starts_with('{') {
-        let fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(text)?;
-        fields.into_iter().map(|(key, value)| Ok((key, parse_value(value)?))).collect()
-    } else {
-        text.parse::<f64>().map_or_else(|_| serde_json::from_str(text), |number| Ok(convert_number(number, text)))
-    }
-}
-
-fn convert_number(number: f64, text: &str) -> Value {
-    // The schema's numbers have passed through serde_json, which does not always round to the nearest f64.
-    serde_json::from_str(text).unwrap_or_else(|_| number.clamp(f64::MIN, f64::MAX).into())
 }

@@ -231,6 +231,7 @@ pub(super) fn convert_tokens(
         log_probability: sample.log_probability,
         step: position.step,
         epoch: position.epoch,
+        checkpoint_epoch: details.checkpoint.map(|checkpoint| checkpoint.epoch),
         is_last: false,
         completes_grammar: false,
         cached_token_count: details.cached_token_count,

@@ -254,9 +254,8 @@ fn authorize_replay(inference: &Arc<Inference>, request: &GenerationRequest) -> 
 }
 
 fn acquire_slot(inference: &Arc<Inference>, request: &GenerationRequest, authorization: Authorization) -> ReplaySlot {
-    let (key_hash, token_count) =
-        (KeyHash::from_api_key(&request.api_key), request.prompt.len() + request.max_token_count);
-    let mut pending = inference.submit_request(ServingRequest::Replay { key_hash, token_count });
+    let mut pending =
+        inference.submit_request(ServingRequest::Replay { key_hash: KeyHash::from_api_key(&request.api_key) });
     let wait_for_slot = async move {
         pending.receive_response().await.map_err(convert_error)?;
         authorization.await.map(|()| Arc::new(pending))

@@ -45,12 +45,17 @@ impl BrokenLinks {
         self.unreachable_members.iter().copied().take(MAX_REPORTED_LINK_COUNT).collect()
     }
 
-    /// Returns a stage with which a gateway exchanges every request, if all of its live replicas are unreachable.
+    /// Returns a stage with which a gateway exchanges every request, if its unreachable replicas prevent all answers.
+    /// Both results of a verified answer come directly from the last stage.
     pub fn find_unreachable_stage(&self, ledger: &Ledger) -> Option<usize> {
-        [1, ledger.get_stage_count() - 1].into_iter().find(|stage_index| {
+        let last_index = ledger.get_stage_count() - 1;
+        [1, last_index].into_iter().find(|stage_index| {
             let replicas = ledger.replicas.get(*stage_index).into_iter().flatten();
-            let mut live_replicas = replicas.filter(|member_id| ledger.is_live(**member_id)).peekable();
-            live_replicas.peek().is_some() && live_replicas.all(|id| self.unreachable_members.contains(id))
+            let (unreachable_replicas, reachable_replicas): (Vec<MemberId>, Vec<_>) =
+                replicas.filter(|id| ledger.is_live(**id)).partition(|id| self.unreachable_members.contains(id));
+            let operators = BTreeSet::from_iter(reachable_replicas.into_iter().map(|id| ledger.get_operator(id)));
+            let needs_second_operator = *stage_index == last_index && ledger.get_config().serving.verify_answers;
+            !unreachable_replicas.is_empty() && operators.len() <= usize::from(needs_second_operator)
         })
     }
 }

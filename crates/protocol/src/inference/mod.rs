@@ -29,9 +29,9 @@ pub enum ServingRequest {
     /// One `Generate` for each element, numbered consecutively from this request's number. They have one payer, and
     /// get their slots and funds together or not at all.
     GenerateChoices(Vec<GenerationRequest>),
-    /// Holds the slot of an answer of `token_count` tokens, including its prompt, that the caller has from another
-    /// request. Answered by `Settled` or `Failed`. The caller must then send `Finish`.
-    Replay { key_hash: KeyHash, token_count: usize },
+    /// Holds a slot for an answer that the caller has from another request. Answered by `Settled` or `Failed`. The
+    /// caller must then send `Finish`.
+    Replay { key_hash: KeyHash },
     /// Ends the computation of the answer with the same number, whose `Finish` is still to come.
     Stop,
     /// Ends the request with the same number, at any time. `delivered_tokens` is the number of generated tokens that
@@ -77,6 +77,8 @@ pub struct TokenDetails {
     pub cached_token_count: usize,
     /// Whether the last token ends the answer because its grammar allows no other after it.
     pub completes_grammar: bool,
+    /// The published checkpoint that answers.
+    pub checkpoint: Option<Position>,
     /// `None` if the answer is not metered.
     pub charge_template: Option<ChargeTemplate>,
 }

@@ -101,15 +101,13 @@ impl Gateway {
             ServingRequest::Score(request) => self.admit_scoring(context, request_id, request),
             ServingRequest::Generate(request) => return self.start_generations(context, request_id, vec![request]),
             ServingRequest::GenerateChoices(requests) => return self.start_generations(context, request_id, requests),
-            ServingRequest::Replay { key_hash, token_count } => {
-                match self.admit_replay(context, &key_hash, token_count) {
-                    Ok(slot) => {
-                        self.replay_slots.insert(request_id, slot);
-                        return send_response(context, request_id, ServingResponse::Settled);
-                    }
-                    Err(error) => Err(error),
+            ServingRequest::Replay { key_hash } => match self.admit_replay(context, &key_hash) {
+                Ok(slot) => {
+                    self.replay_slots.insert(request_id, slot);
+                    return send_response(context, request_id, ServingResponse::Settled);
                 }
-            }
+                Err(error) => Err(error),
+            },
             ServingRequest::Stop => return self.stop_generation(context, request_id),
             ServingRequest::Finish { delivered_tokens } => {
                 return self.finish_request(context, request_id, delivered_tokens);
@@ -170,7 +168,7 @@ impl Gateway {
             requests.into_iter().map(|request| Self::create_generation(context, request)).collect();
         match tasks.and_then(|tasks| self.admit_tasks(context, first_id, tasks)) {
             Ok(requests) => {
-                let is_queued = requests.iter().any(|request| request.phase == Phase::Queued);
+                let is_queued = requests.iter().any(|request| request.phase == Phase::Queued || request.slot.is_vacant);
                 self.requests.extend(request_ids.clone().zip(requests));
                 self.has_queue_changed |= is_queued;
                 request_ids.filter(|_| !is_queued).for_each(|request_id| self.find_prefix_hit(context, request_id));
@@ -219,12 +217,19 @@ impl Gateway {
                 return Err(ServingError::UnpaidWork { delay_seconds: delay.as_secs() + 1 });
             }
         }
-        let slots =
+        let mut slots =
             Vec::from_iter(tasks.iter().map(|(task, _)| Slot::new(config, client_id, task.get_required_capacity())));
-        let phase = match tasks.first() {
+        let mut phase = match tasks.first() {
             Some((_, Some(_))) => self.choose_first_phase(config, &slots)?,
+            Some((task, None)) if !task.is_answer() && self.has_reserved_slot(group_id) => Phase::AwaitingPin,
             _ => self.check_capacity(config, &slots).map(|()| Phase::AwaitingPin)?,
         };
+        let reservations = Vec::from_iter(tasks.iter().filter_map(|(_, reservation)| reservation.as_ref()));
+        if phase == Phase::Queued && ledger.find_reservations_error(&reservations).is_some_and(|it| !it.is_transient())
+        {
+            phase = Phase::AwaitingPin;
+            slots.iter_mut().for_each(|slot| slot.is_vacant = true);
+        }
         let create_request = |((task, reservation), slot): ((_, Option<_>), _)| Request {
             task,
             phase,
@@ -265,7 +270,7 @@ impl Gateway {
 
     fn finish_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
         self.lease.barrier_requests.remove(&request_id);
-        self.has_queue_changed |= self.replay_slots.remove(&request_id).is_some();
+        self.replay_slots.remove(&request_id);
         self.stop_generation(context, request_id);
         let Some(request) = self.requests.get_mut(&request_id) else {
             return send_response(context, request_id, ServingResponse::Settled);
@@ -440,6 +445,7 @@ impl Gateway {
 
     /// Sends whatever has become possible. It follows every input.
     pub fn advance_requests(&mut self, context: &mut Context, worker: &mut Worker) {
+        self.queue_funded_requests(context);
         self.admit_queued_requests(context);
         self.grow_caches(context);
         self.closed_streams.append(&mut self.prefix_caches.closed_streams);

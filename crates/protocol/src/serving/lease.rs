@@ -71,7 +71,7 @@ struct PendingUpdate {
 pub(super) struct Refusal {
     pub error: MeteringError,
     /// Whether the group fails instead of waiting.
-    is_final: bool,
+    pub is_final: bool,
 }
 
 pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a Request>) -> Option<Refusal> {

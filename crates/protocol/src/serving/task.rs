@@ -395,6 +395,7 @@ impl Task {
                     alternatives,
                     cached_token_count: self.cached_token_count,
                     completes_grammar: false,
+                    checkpoint: self.checkpoint,
                     charge_template: None,
                 };
                 Ok(Some(ServingResponse::Tokens {

@@ -136,15 +136,18 @@ fn move_the_lead_to_the_only_replica_that_reaches_a_quorum() {
 }
 
 #[test]
-fn gateway_reports_a_stage_only_while_it_reaches_none_of_its_replicas() {
+fn gateway_reports_a_stage_only_while_it_reaches_too_few_of_its_replicas() {
     let mut cluster = TestCluster::form(create_rotating_config(2, 3));
     let gateway = cluster.list_replicas(0).into_iter().find(|it| !cluster.get_status(*it).is_coordinator).unwrap();
     let links = Vec::from_iter(cluster.list_replicas(1).into_iter().map(|peer| (gateway, peer)));
     cluster.execute_action(0, FounderAction::Pause);
     cut_links(&mut cluster, &links);
     cluster.wait_until(|cluster| cluster.get_status(gateway).serving.unreachable_stage_index == Some(1));
-    cut_links(&mut cluster, &links[1..]);
+    cut_links(&mut cluster, &links[2..]);
     cluster.wait_until(|cluster| cluster.get_status(gateway).serving.unreachable_stage_index.is_none());
+    // A verified answer needs results from two operators of the last stage.
+    cut_links(&mut cluster, &links[1..]);
+    cluster.wait_until(|cluster| cluster.get_status(gateway).serving.unreachable_stage_index == Some(1));
 }
 
 #[test]

@@ -50,7 +50,8 @@ impl WorkerProcess {
         let mut command = create_own_command()?;
         detach_from_terminal(&mut command);
         command.arg(GRAMMAR_WORKER_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-        let mut child = command.spawn()?;
+        // Huge pages would double the resident memory of an ordinary worker.
+        let mut child = command.env("MIMALLOC_ALLOW_THP", "0").spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both streams are piped");
         let (vocabulary, grammars, memory_bytes) = Default::default();
         Ok(Self { child: Some(child), input, output: BufReader::new(output), vocabulary, grammars, memory_bytes })

@@ -9,10 +9,12 @@ use crate::inference::{GenerationRequest, Payer, ServingError};
 use crate::ledger::Ledger;
 use crate::ledger::serving::get_cache_bytes;
 use crate::metering::KeyHash;
+use crate::serving::CHECK_REQUEST_ID;
+use crate::serving::lease::find_refusal;
 use crate::serving::request::{Phase, Request};
 
 /// A member may hold this multiple of the capacity that remains free: three quarters of the gateway when it is alone.
-const MEMBER_SHARE_FACTOR: usize = 3;
+pub(super) const MEMBER_SHARE_FACTOR: usize = 3;
 
 /// While the pipeline advances, a request waits in the queue for up to this multiple of `serving.progress_timeout`.
 pub(super) const QUEUE_TIMEOUT_FACTOR: u32 = 3;
@@ -24,12 +26,15 @@ pub(in crate::serving) struct Slot {
     pub client_id: u64,
     /// In bytes of cache.
     pub weight: usize,
+    /// Whether the answer has given up its caches, or only awaits the ledger that confirms its refusal. Its weight then
+    /// counts toward its client's share, but leaves the capacity to the others.
+    pub is_vacant: bool,
 }
 
 impl Slot {
     pub(super) fn new(config: &RunConfig, client_id: u64, token_count: usize) -> Self {
         let min_weight = config.serving.cache_bytes / config.serving.max_request_count;
-        Self { client_id, weight: get_cache_bytes(&config.model, token_count).max(min_weight) }
+        Self { client_id, weight: get_cache_bytes(&config.model, token_count).max(min_weight), is_vacant: false }
     }
 }
 
@@ -59,7 +64,7 @@ struct SlotSum {
     count: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct SlotUsage {
     total: SlotSum,
     by_client: BTreeMap<u64, SlotSum>,
@@ -68,7 +73,8 @@ struct SlotUsage {
 impl SlotUsage {
     fn add_slots(&mut self, slots: impl Iterator<Item = Slot>) {
         for slot in slots {
-            for sum in [&mut self.total, self.by_client.entry(slot.client_id).or_default()] {
+            let total = Some(&mut self.total).filter(|_| !slot.is_vacant);
+            for sum in total.into_iter().chain([self.by_client.entry(slot.client_id).or_default()]) {
                 (sum.weight, sum.count) = (sum.weight + slot.weight, sum.count + 1);
             }
         }
@@ -94,10 +100,33 @@ impl SlotUsage {
 
 impl Gateway {
     fn get_slot_usage(&self) -> SlotUsage {
-        let (mut usage, requests) = (SlotUsage::default(), self.requests.values());
-        let slots = requests.filter(|request| request.phase != Phase::Queued).map(|request| request.slot);
-        usage.add_slots(slots.chain(self.replay_slots.values().copied()));
+        self.get_slot_usage_from(0)
+    }
+
+    /// Returns the slots of the requests from `first_id` on, which are the younger ones.
+    fn get_slot_usage_from(&self, first_id: u64) -> SlotUsage {
+        let (mut usage, requests) = (SlotUsage::default(), self.requests.range(first_id..).map(|(_, request)| request));
+        usage.add_slots(requests.filter(|request| request.phase != Phase::Queued).map(|request| request.slot));
         usage
+    }
+
+    /// Whether the scoring request `request_id` starts even at a full gateway, where the queue would take every free
+    /// slot. That holds for the check of a version, and for one validation or probe.
+    pub(super) fn has_reserved_slot(&self, request_id: u64) -> bool {
+        let is_other_scoring = |(id, request): (&u64, &Request)| *id != CHECK_REQUEST_ID && !request.task.is_answer();
+        request_id == CHECK_REQUEST_ID || !self.requests.iter().any(is_other_scoring)
+    }
+
+    /// Moves the requests that awaited their refusal to the queue, once the ledger no longer refuses them.
+    pub(super) fn queue_funded_requests(&mut self, context: &Context) {
+        let is_unfunded = |request: &&mut Request| request.phase == Phase::AwaitingPin && request.slot.is_vacant;
+        let mut requests = Vec::from_iter(self.requests.values_mut().filter(is_unfunded));
+        for group in requests.chunk_by_mut(|first, second| first.group_id == second.group_id) {
+            if !find_refusal(context.ledger, group.iter().map(|request| &**request)).is_some_and(|it| it.is_final) {
+                group.iter_mut().for_each(|request| (request.phase, request.slot.is_vacant) = (Phase::Queued, false));
+                self.has_queue_changed = true;
+            }
+        }
     }
 
     fn list_queued_requests(&self) -> impl Iterator<Item = (&u64, &Request)> {
@@ -149,7 +178,8 @@ impl Gateway {
         result.err().unwrap_or(ServingError::Overloaded { request_count: usage.total.count })
     }
 
-    /// Gives free slots to queued requests: the account that holds the least goes first, and its oldest request.
+    /// Gives free slots to queued requests: the account that holds the least goes first, and its oldest request. If
+    /// that does not fit, others may pass it only as far as it will fit beside them once the older requests have ended.
     pub(super) fn admit_queued_requests(&mut self, context: &Context) {
         if !std::mem::take(&mut self.has_queue_changed) {
             return;
@@ -160,19 +190,31 @@ impl Gateway {
             groups.entry(group[0].1.slot.client_id).or_default().push_back(group.iter().map(|(id, _)| **id).collect());
         }
         let mut usage = if groups.is_empty() { SlotUsage::default() } else { self.get_slot_usage() };
+        let capacity = context.ledger.get_config().serving.cache_bytes;
+        let mut passed_group: Option<(Vec<Slot>, SlotUsage)> = None;
         while let Some((&client_id, own_groups)) = (groups.iter_mut().filter(|(_, groups)| !groups.is_empty()))
             .min_by_key(|(client_id, groups)| (usage.get_client_sum(**client_id).weight, groups[0][0]))
         {
             let slots = Vec::from_iter(own_groups[0].iter().map(|request_id| self.requests[request_id].slot));
-            match usage.check_slots(context.ledger.get_config().serving.cache_bytes, &slots) {
-                Ok(()) => usage.add_slots(slots.into_iter()),
-                Err(ServingError::MemberLimit { .. }) => {
-                    groups.remove(&client_id);
-                    continue;
+            let is_admitted = match (usage.check_slots(capacity, &slots), &mut passed_group) {
+                (Ok(()), None) => true,
+                (Ok(()), Some((passed_slots, younger_usage))) => {
+                    let mut new_usage = younger_usage.clone();
+                    new_usage.add_slots(slots.iter().copied());
+                    new_usage.check_slots(capacity, passed_slots).map(|()| *younger_usage = new_usage).is_ok()
                 }
-                // Smaller requests must not starve this one.
-                Err(_) => break,
+                // An account that is at its share waits for its own requests.
+                (Err(error), None) if !matches!(error, ServingError::MemberLimit { request_count: 1.. }) => {
+                    passed_group = Some((slots.clone(), self.get_slot_usage_from(own_groups[0][0])));
+                    false
+                }
+                (Err(_), _) => false,
+            };
+            if !is_admitted {
+                groups.remove(&client_id);
+                continue;
             }
+            usage.add_slots(slots.into_iter());
             for request_id in own_groups.pop_front().unwrap_or_default() {
                 self.requests.entry(request_id).and_modify(|request| {
                     request.phase = Phase::AwaitingPin;
@@ -183,14 +225,11 @@ impl Gateway {
         }
     }
 
-    pub(super) fn admit_replay(
-        &self,
-        context: &Context,
-        key_hash: &KeyHash,
-        token_count: usize,
-    ) -> Result<Slot, ServingError> {
-        let config = context.ledger.get_config();
-        let slot = Slot::new(config, find_client_id(context, key_hash)?, token_count);
-        self.check_capacity(config, &[slot]).map(|()| slot)
+    /// A replay uses no cache, and its answer is paid, so only other replays can keep it out.
+    pub(super) fn admit_replay(&self, context: &Context, key_hash: &KeyHash) -> Result<Slot, ServingError> {
+        let slot = Slot { client_id: find_client_id(context, key_hash)?, weight: 1, is_vacant: false };
+        let mut usage = SlotUsage::default();
+        usage.add_slots(self.replay_slots.values().copied());
+        usage.check_slots(context.ledger.get_config().serving.max_request_count, &[slot]).map(|()| slot)
     }
 }

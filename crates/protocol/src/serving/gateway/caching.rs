@@ -1,6 +1,9 @@
 //! The key-value caches of a gateway's answers: their growth, and their use as prefix caches.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use super::Gateway;
+use super::admission::MEMBER_SHARE_FACTOR;
 use crate::context::Context;
 use crate::ledger::serving::{ModelVersion, Purpose, get_cache_bytes};
 use crate::serving::lanes::{REQUIRED_OPERATOR_COUNT, verifies_answers};
@@ -20,6 +23,14 @@ fn get_cache_share(context: &Context) -> usize {
     let lane_count = if verifies_answers(ledger) { REQUIRED_OPERATOR_COUNT } else { 1 };
     let replica_count = ledger.replicas.iter().map(|replicas| replicas.len()).min().unwrap_or_default();
     ledger.get_config().serving.cache_bytes / gateway_count * (replica_count / lane_count).clamp(1, gateway_count)
+}
+
+/// The caches of some running answers.
+#[derive(Clone, Copy, Default)]
+struct CacheUsage {
+    token_count: usize,
+    /// The answers that have all the memory that they need, and will therefore free some.
+    holder_count: usize,
 }
 
 impl Gateway {
@@ -94,42 +105,61 @@ impl Gateway {
         }
     }
 
-    /// Gives running answers the cache memory that their next chunks need, oldest first. If all of them wait for more,
-    /// the youngest gives up its caches, and rebuilds them later. Prefix caches get what remains.
+    /// Gives running answers the cache memory that their next chunks need, oldest first, and an account no more than at
+    /// admission. If all answers wait for more, or all of an account that is at its share, the youngest of them gives up
+    /// its caches, and rebuilds them later. Prefix caches get what remains.
     pub(super) fn grow_caches(&mut self, context: &Context) {
         let config = context.ledger.get_config();
         let row_bytes = get_cache_bytes(&config.model, 1);
         let is_running = |request: &Request| matches!(request.phase, Phase::Running(_)) && request.task.is_answer();
-        let (mut used_count, mut holder_count, mut growing_ids) = (0, 0, Vec::new());
-        for (&request_id, Request { task, .. }) in self.requests.iter().filter(|(_, request)| is_running(request)) {
-            used_count += task.streams[0].capacity;
-            match task.streams[0].capacity < task.get_required_capacity() {
-                true => growing_ids.push(request_id),
-                false => holder_count += 1,
-            }
-        }
+        let answers = self.requests.iter().filter(|(_, request)| is_running(request));
+        let is_growing = |request: &Request| request.task.streams[0].capacity < request.task.get_required_capacity();
+        let mut growing_ids = VecDeque::from_iter(answers.clone().filter(|(_, it)| is_growing(it)).map(|(id, _)| *id));
         if growing_ids.is_empty() {
             return;
         }
-        let (mut growing_ids, cache_share) = (std::collections::VecDeque::from(growing_ids), get_cache_share(context));
+        let (mut total, mut clients) = (CacheUsage::default(), BTreeMap::<u64, CacheUsage>::new());
+        for (_, request) in answers {
+            for usage in [&mut total, clients.entry(request.slot.client_id).or_default()] {
+                usage.token_count += request.task.streams[0].capacity;
+                usage.holder_count += usize::from(!is_growing(request));
+            }
+        }
+        let max_count = get_cache_share(context) / row_bytes;
         while let Some(request) = growing_ids.front().and_then(|request_id| self.requests.get_mut(request_id)) {
             let (required_count, capacity) = (request.task.get_required_capacity(), request.task.streams[0].capacity);
-            let total_count = used_count + required_count - capacity;
-            if total_count * row_bytes <= cache_share || used_count == capacity {
+            let (client_id, total_count) = (request.slot.client_id, total.token_count + required_count - capacity);
+            let own = clients.entry(client_id).or_default();
+            let exceeds_share =
+                own.token_count - capacity > MEMBER_SHARE_FACTOR * max_count.saturating_sub(total_count);
+            if (total_count <= max_count && !exceeds_share) || total.token_count == capacity {
                 request.task.streams[0].capacity = required_count;
-                request.slot.weight = request.slot.weight.max(required_count * row_bytes);
-                (used_count, holder_count) = (total_count, holder_count + 1);
+                (request.slot.weight, request.slot.is_vacant) =
+                    (request.slot.weight.max(required_count * row_bytes), false);
+                for usage in [&mut total, own] {
+                    (usage.token_count, usage.holder_count) =
+                        (usage.token_count + required_count - capacity, usage.holder_count + 1);
+                }
                 growing_ids.pop_front();
-            } else if holder_count == 0 && growing_ids.len() > 1 {
-                let youngest = growing_ids.pop_back().and_then(|id| Some((id, self.requests.get_mut(&id)?)));
-                let Some((request_id, request)) = youngest else { break };
-                used_count -= std::mem::take(&mut request.task.streams[0].capacity);
+                continue;
+            }
+            let is_competitor = |id: &u64| !exceeds_share || self.requests[id].slot.client_id == client_id;
+            let holder_count = if exceeds_share { own.holder_count } else { total.holder_count };
+            let youngest_index = growing_ids.iter().rposition(is_competitor).filter(|it| holder_count == 0 && *it > 0);
+            if let Some(request_id) = youngest_index.and_then(|index| growing_ids.remove(index)) {
+                self.requests.entry(request_id).and_modify(|request| {
+                    let freed_count = std::mem::take(&mut request.task.streams[0].capacity);
+                    total.token_count -= freed_count;
+                    clients.entry(request.slot.client_id).and_modify(|usage| usage.token_count -= freed_count);
+                    // An answer without a token can return to `Phase::AwaitingPin`, where this means that it lacks funds.
+                    request.slot.is_vacant = request.task.count_generated_tokens() > 0;
+                });
                 self.close_stream(request_id, 0);
             } else {
-                break;
+                growing_ids.retain(|request_id| !is_competitor(request_id));
             }
         }
         self.prefix_caches
-            .trim_caches(context.ledger, config.serving.cache_bytes.saturating_sub(used_count * row_bytes));
+            .trim_caches(context.ledger, config.serving.cache_bytes.saturating_sub(total.token_count * row_bytes));
     }
 }

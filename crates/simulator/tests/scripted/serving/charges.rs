@@ -20,7 +20,7 @@ impl Cluster {
     }
 
     /// Computes `count` answers to prompts of 250 tokens, and delivers `delivered_tokens` of each.
-    fn run_long_prompts(&mut self, count: u8, has_keys: bool, delivered_tokens: usize) {
+    pub(super) fn run_long_prompts(&mut self, count: u8, has_keys: bool, delivered_tokens: usize) {
         let create_choice = |index| {
             let idempotency = has_keys.then(|| Idempotency::new(&[index; 32], b"body"));
             GenerationRequest { prompt: vec![1; 249], ..create_paid_choice("alice", 1, idempotency) }
@@ -81,30 +81,36 @@ fn admit_all_choices_or_none_and_count_replays() {
         Cluster::new(ServingConfig { max_request_count: 16, max_queued_requests: 0, ..ServingConfig::default() });
     cluster.add_account("alice", None);
     let create_choices = |count| ServingRequest::GenerateChoices(vec![create_paid_choice("alice", 10, None); count]);
-    let create_replay = || ServingRequest::Replay { key_hash: KeyHash::from_api_key("alice"), token_count: 14 };
+    let create_replay = || ServingRequest::Replay { key_hash: KeyHash::from_api_key("alice") };
     let error = cluster.find_refusal(create_choices(13));
     assert!(matches!(&error, Some(ServingError::InvalidRequest(text)) if text.contains("13 choices")), "{error:?}");
-    let replay_id = cluster.submit_request(0, create_replay());
+    let request_id = cluster.submit_paid_choices(0, 1)[0];
     assert_eq!(cluster.find_refusal(create_choices(12)), Some(ServingError::MemberLimit { request_count: 1 }));
     assert_eq!(cluster.get_status(0).serving.request_count, 1);
-    cluster.finish_request(0, replay_id, 0);
+    cluster.finish_request(0, request_id, 0);
     cluster.submit_paid_choices(0, 12);
+    // Every choice that the account can have computed at once can be replayed, also while its share is in use.
+    let replay_ids = [(); 12].map(|()| cluster.submit_request(0, create_replay()));
+    assert!(replay_ids.iter().all(|request_id| cluster.responses[request_id] == [ServingResponse::Settled]));
+    assert_eq!(cluster.get_status(0).serving.request_count, 24);
     assert_eq!(cluster.find_refusal(create_replay()), Some(ServingError::MemberLimit { request_count: 12 }));
+    cluster.finish_request(0, replay_ids[0], 0);
+    assert_eq!(cluster.find_refusal(create_replay()), None);
 }
 
 #[test]
 fn queue_all_choices_until_every_one_has_a_slot() {
     let mut cluster = Cluster::new(ServingConfig { max_request_count: 16, ..ServingConfig::default() });
     cluster.add_account("alice", None);
-    let replay = ServingRequest::Replay { key_hash: KeyHash::from_api_key("alice"), token_count: 14 };
-    let replay_id = cluster.submit_request(0, replay);
+    let first_id = cluster.submit_paid_choices(0, 1)[0];
+    cluster.wait_for_answer(first_id);
     let request_ids = cluster.submit_paid_choices(0, 12);
     cluster.run_for(Duration::from_secs(3));
     let mut responses = request_ids.iter().flat_map(|request_id| &cluster.responses[request_id]);
     assert!(responses.all(|response| *response == ServingResponse::Progress), "{:?}", cluster.responses);
     assert_eq!(cluster.find_busy_nodes(1), [0; 0]);
 
-    cluster.finish_request(0, replay_id, 0);
+    cluster.finish_request(0, first_id, 0);
     request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
     request_ids.iter().for_each(|request_id| drop(cluster.finish_request(0, *request_id, 10)));
     assert_eq!(cluster.ledger.metering.create_report().members[0].completion_tokens, 12 * 10);

@@ -1,5 +1,6 @@
 //! Inference and metering under scripted faults.
 
+mod capacity;
 mod charges;
 mod faulty_replicas;
 mod fixture;

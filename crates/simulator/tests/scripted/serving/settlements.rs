@@ -336,6 +336,26 @@ fn charge_late_for_the_part_that_the_quota_covers() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a late charge is limited to the remaining funds")]
+fn known_issue_late_charge_covers_its_whole_answer() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(100));
+    let request_id = cluster.generate_unsettled_answer(None);
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+    let other_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
+    let is_answered = matches!(cluster.wait_for_last_response(other_id), ServingResponse::Tokens { .. });
+    cluster.finish_request(0, other_id, 60);
+    cluster.resume_settlements();
+    let expected_count = if is_answered { 120 } else { 60 };
+    assert_eq!(
+        cluster.get_token_counts().0,
+        expected_count,
+        "known issue: a late charge is limited to the remaining funds"
+    );
+}
+
+#[test]
 fn retry_in_progress_pays_the_rest_of_a_partial_late_charge() {
     for (token_quota, late_token_count) in [(66, 2), (100, 36)] {
         let (mut cluster, idempotency) =
