@@ -47,6 +47,8 @@ pub(super) struct Schedule {
     abort_count: u32,
     /// After an abort, a due rotation folds the saved version, so that a failing step cannot starve it.
     is_recovering: bool,
+    /// Whether the last observed ledger had an unsaved rotation.
+    has_rotation: bool,
     /// Since when no replica of some stage has had the data or the memory for training.
     missing_input_time: Option<Instant>,
     /// The next rotation is due one interval after this.
@@ -68,6 +70,7 @@ impl Schedule {
             work_limits: WorkLimits::new(ledger.get_config()),
             abort_count: 0,
             is_recovering: false,
+            has_rotation: ledger.rotation.is_some(),
             missing_input_time: None,
             rotation_origin: last_rotation_time,
             has_seen_epoch_start: false,
@@ -80,14 +83,18 @@ impl Schedule {
         if std::mem::replace(&mut self.rotation_interval, ledger.rotation_interval) != ledger.rotation_interval {
             self.rotation_origin = self.rotation_origin.min(now);
         }
-        if std::mem::replace(&mut self.attempt, ledger.attempt) != ledger.attempt {
+        let had_rotation = std::mem::replace(&mut self.has_rotation, ledger.rotation.is_some());
+        let is_aborted = std::mem::replace(&mut self.attempt, ledger.attempt) != ledger.attempt;
+        if is_aborted {
             (self.progress_time, self.is_recovering) = (now, true);
             self.work_limits = WorkLimits::new(ledger.get_config());
             self.abort_count = self.abort_count.saturating_add(1);
         }
         let previous = std::mem::replace(&mut self.saved_position, ledger.get_saved_position());
         let Some(saved) = self.saved_position.filter(|saved| previous != Some(*saved)) else { return };
-        (self.progress_time, self.is_recovering) = (now, false);
+        // The save of the step before a scheduled change cancels the rotation that has waited for it.
+        let has_cancelled_rotation = is_aborted && had_rotation && previous.is_some_and(|it| it.epoch == saved.epoch);
+        (self.progress_time, self.is_recovering) = (now, has_cancelled_rotation);
         let Some(previous) = previous else {
             self.rotation_origin = now;
             return;

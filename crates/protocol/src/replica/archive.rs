@@ -20,6 +20,10 @@ use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
 use crate::version::{Digest, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many consecutive read errors, a file no longer counts as a copy. It stays until a download replaces it.
+const MAX_READ_ERROR_COUNT: u32 = 3;
+/// Such a file is read again this often, because its errors may be temporary.
+const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// A loaded state is freed once nobody has asked for it for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -70,6 +74,13 @@ impl From<ArchiveJobResult> for JobOutput {
     }
 }
 
+/// The consecutive failed reads of one file.
+struct ReadFailure {
+    count: u32,
+    time: Instant,
+    reason: String,
+}
+
 /// One write and one load run at a time.
 #[derive(Default)]
 pub(super) struct Archive {
@@ -84,6 +95,7 @@ pub(super) struct Archive {
     /// The digest that is being loaded, and its file unless the bytes came from elsewhere.
     load: Option<(Digest, Option<ArchiveKey>)>,
     load_failure_time: Option<Instant>,
+    read_failures: BTreeMap<ArchiveKey, ReadFailure>,
     /// Each with the time of its last use.
     loaded_states: BTreeMap<Digest, (ArchivedState, Instant)>,
 }
@@ -94,8 +106,9 @@ impl Archive {
         Self { files: keys.map(|key| (key, false)).collect(), ..Self::default() }
     }
 
+    /// An unreadable file does not count.
     pub fn has_file(&self, key: ArchiveKey) -> bool {
-        self.files.contains_key(&key)
+        self.files.contains_key(&key) && self.read_failures.get(&key).is_none_or(|it| it.count < MAX_READ_ERROR_COUNT)
     }
 
     /// Whether the file exists or is going to be written.
@@ -121,11 +134,17 @@ impl Archive {
     }
 
     pub fn find_file(&self, digest: Digest) -> Option<ArchiveKey> {
-        self.files.keys().copied().find(|key| key.version.digest == digest)
+        self.files.keys().copied().find(|key| key.version.digest == digest && self.has_file(*key))
     }
 
-    pub fn get_write_failure(&self) -> Option<&str> {
-        self.write_failures.values().max().map(|(_, reason)| reason.as_str())
+    pub fn has_write_failure(&self) -> bool {
+        !self.write_failures.is_empty()
+    }
+
+    /// Returns the error of the last failed write, or else that of a failed read.
+    pub fn get_failure(&self) -> Option<&str> {
+        let write_reason = self.write_failures.values().max().map(|(_, reason)| reason);
+        write_reason.or(self.read_failures.values().next().map(|failure| &failure.reason)).map(String::as_str)
     }
 
     pub fn store_state(&mut self, key: ArchiveKey, state: ArchivedState) {
@@ -144,11 +163,18 @@ impl Archive {
             self.loaded_states.insert(digest, (state.clone(), context.now));
             return Some(state.clone());
         }
-        if let Some(key) = self.find_file(digest).filter(|_| self.can_load(context.now)) {
-            self.load = Some((digest, Some(key)));
+        self.find_file(digest).into_iter().for_each(|key| self.start_read(context, key));
+        None
+    }
+
+    /// Does nothing during another load, or shortly after a failure.
+    fn start_read(&mut self, context: &mut Context, key: ArchiveKey) {
+        let interval = if self.has_file(key) { RETRY_INTERVAL } else { UNREADABLE_RETRY_INTERVAL };
+        if self.can_load(context.now) && self.read_failures.get(&key).is_none_or(|it| context.now - it.time >= interval)
+        {
+            self.load = Some((key.version.digest, Some(key)));
             context.environment.read_file(key.get_file_name());
         }
-        None
     }
 
     pub fn is_loading(&self) -> bool {
@@ -178,11 +204,16 @@ impl Archive {
     }
 
     pub fn handle_file_contents(&mut self, context: &mut Context, result: Result<Option<Bytes>, String>) {
-        let Some((digest, Some(_))) = self.load else { return };
+        let Some((digest, Some(key))) = self.load else { return };
+        let previous_count = self.read_failures.remove(&key).map_or(0, |failure| failure.count);
         match result {
             Ok(bytes) => self.load_snapshot(context, digest, Vec::from_iter(bytes)),
             Err(reason) => {
-                (self.load, self.load_failure_time) = (None, Some(context.now));
+                let (count, reason) =
+                    (previous_count.saturating_add(1), format!("{} is unreadable: {reason}", key.get_file_name()));
+                self.load = None;
+                self.files.entry(key).and_modify(|is_verified| *is_verified = false);
+                self.read_failures.insert(key, ReadFailure { count, time: context.now, reason: reason.clone() });
                 context.emit_event(Event::StorageFailed { reason });
             }
         }
@@ -219,7 +250,7 @@ impl Archive {
     /// Gives up a version without a confirmation. The caller polls.
     pub fn discard_version(&mut self, context: &mut Context, key: ArchiveKey) {
         self.unwritten_states.remove(&key);
-        if self.has_file(key) && self.load.is_none() && self.write.is_none() {
+        if self.files.contains_key(&key) && self.load.is_none() && self.write.is_none() {
             self.delete_file(context, key);
         }
     }
@@ -262,6 +293,7 @@ impl Archive {
             self.files.insert(key, true);
             self.unwritten_states.remove(&key);
             self.write_failures.remove(&key);
+            self.read_failures.remove(&key);
         }
     }
 
@@ -270,6 +302,7 @@ impl Archive {
         let now = context.now;
         self.loaded_states.retain(|_, (_, use_time)| now - *use_time < IDLE_TIMEOUT);
         self.unwritten_states.retain(|key, _| is_needed(*key));
+        self.drop_redundant_states(context);
         self.write_failures.retain(|key, _| self.unwritten_states.contains_key(key));
         self.unused_files.retain(|key, _| !is_needed(*key));
         let is_idle = self.load.is_none() && self.write.is_none();
@@ -284,6 +317,11 @@ impl Archive {
                 self.delete_file(context, key);
             }
         }
+        for key in Vec::from_iter(self.read_failures.keys().copied()) {
+            if self.write.is_none() && !self.unwritten_states.contains_key(&key) {
+                self.start_read(context, key);
+            }
+        }
         if self.write.is_none()
             && let Some((key, state)) = self.select_unwritten_state(context)
         {
@@ -295,7 +333,23 @@ impl Archive {
         }
     }
 
+    /// Frees the checkpoints that this node could not write and that are complete without it. The newest remains, so
+    /// that its retries show when the disk has space again.
+    fn drop_redundant_states(&mut self, context: &mut Context) {
+        let is_redundant = |key: &ArchiveKey| {
+            let checkpoint = context.ledger.checkpoints.find_checkpoint(key.version.position);
+            key.generation_number.is_none()
+                && checkpoint
+                    .is_some_and(|it| it.is_complete && !context.ledger.is_rollback_checkpoint(it.saved.position))
+                && !self.loaded_states.contains_key(&key.version.digest)
+                && self.write.is_none_or(|(written_key, _)| written_key != *key)
+        };
+        let keys = Vec::from_iter(self.write_failures.keys().rev().skip(1).copied().filter(is_redundant));
+        keys.into_iter().for_each(|key| context.free_buffers(self.unwritten_states.remove(&key)));
+    }
+
     fn delete_file(&mut self, context: &mut Context, key: ArchiveKey) {
+        self.read_failures.remove(&key);
         self.files.remove(&key);
         self.unused_files.remove(&key);
         context.environment.store(StorageRequest::Delete { name: key.get_file_name() });

@@ -79,6 +79,11 @@ impl Replica {
             && !ledger.is_rollback_checkpoint(checkpoint.saved.position)
     }
 
+    /// Whether a copy of `checkpoint` would only take memory, because this node's writes fail and others hold it.
+    fn awaits_disk_space(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.is_complete && self.archive.has_write_failure()
+    }
+
     /// Deletes the expendable checkpoints that can no longer count this member as a holder.
     fn discard_expendable_checkpoints(&mut self, context: &mut Context) {
         let Context { ledger, stage_index, member_id, now, .. } = *context;
@@ -100,6 +105,7 @@ impl Replica {
             if !self.archive.contains_version(key)
                 && ledger.is_quorum_member(context.member_id)
                 && !self.is_expendable(ledger, checkpoint)
+                && !self.awaits_disk_space(checkpoint)
             {
                 self.archive_version(context, key);
             }
@@ -146,7 +152,8 @@ impl Replica {
             if count_available_holders(context, checkpoint, |_| false) < TARGET_HOLDER_COUNT {
                 let shortage_time = previous_times.get(&checkpoint.saved.position).copied().unwrap_or(context.now);
                 self.checkpoint_shortage_times.insert(checkpoint.saved.position, shortage_time);
-                designated.extend(is_designated_holder(context, checkpoint, shortage_time).then_some(checkpoint));
+                let is_designated = is_designated_holder(context, checkpoint, shortage_time);
+                designated.extend((is_designated && !self.awaits_disk_space(checkpoint)).then_some(checkpoint));
             }
         }
         let missing = required.clone().find(is_missing).or_else(|| designated.into_iter().min_by_key(get_rank));

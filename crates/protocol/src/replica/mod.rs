@@ -387,7 +387,7 @@ impl Replica {
         if let Some(reason) = self.persistence.get_failure() {
             status.wait_reasons.push(format!("this node cannot write to its disk: {reason}"));
         }
-        let archive_failure = self.archive.get_write_failure();
+        let archive_failure = self.archive.get_failure();
         status.warnings.extend(archive_failure.map(|reason| format!("this node cannot retain a version: {reason}")));
         status.wait_reasons.splice(..0, self.trainer.describe_data_wait());
         if self.catch_up.is_too_slow() {

@@ -26,6 +26,9 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A download to which no source answers for this long yields to those of other checkpoints.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(9);
+/// A source that has prepared its offer for this long, plus the time to read the checkpoint, is replaced.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_READ_BYTES_PER_SECOND: u64 = 5_000_000;
 /// A source frees an encoded checkpoint this long after its last request.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -59,6 +62,8 @@ struct Download {
     blob_id: Option<BlobId>,
     /// The holder that is asked for an offer, and when it was chosen or last answered.
     source: Option<(MemberId, Instant)>,
+    /// Until when that holder may answer that it is preparing.
+    preparation_deadline: Instant,
     next_request_time: Instant,
     /// When the download began or last had a source that answered.
     contact_time: Instant,
@@ -100,8 +105,10 @@ impl CheckpointTransfer {
             }
             CheckpointMessage::Request { version } => self.answer_request(context, archive, sender, version),
             CheckpointMessage::Preparing => {
-                if let Some(Download { source: Some((source, time)), contact_time, .. }) = &mut self.download
+                if let Some(Download { source: Some((source, time)), contact_time, preparation_deadline, .. }) =
+                    &mut self.download
                     && *source == sender
+                    && context.now < *preparation_deadline
                 {
                     (*time, *contact_time) = (context.now, context.now);
                 }
@@ -220,7 +227,14 @@ impl CheckpointTransfer {
             context.free_buffers(std::mem::take(&mut self.downloader));
         }
         let Some((checkpoint, version)) = missing.zip(version) else { return };
-        let download = Download { version, blob_id: None, source: None, next_request_time: now, contact_time: now };
+        let download = Download {
+            version,
+            blob_id: None,
+            source: None,
+            preparation_deadline: now,
+            next_request_time: now,
+            contact_time: now,
+        };
         let download = self.download.get_or_insert(download);
         if !archive.can_load(now) || download.blob_id.is_some_and(|blob_id| self.downloader.count_sources(blob_id) > 0)
         {
@@ -243,6 +257,8 @@ impl CheckpointTransfer {
         {
             download.next_request_time = now + REQUEST_INTERVAL;
             download.source = download.source.filter(|(_, time)| now - *time < REPLY_TIMEOUT).or_else(|| {
+                let read_seconds = ledger.get_config().estimate_snapshot_bytes(stage_index) / MIN_READ_BYTES_PER_SECOND;
+                download.preparation_deadline = now + PREPARATION_TIMEOUT + Duration::from_secs(read_seconds);
                 let holders = ledger.get_checkpoint_holders(checkpoint, stage_index).filter(|id| **id != member_id);
                 let has_available_holder = holders.clone().any(|id| ledger.is_available(*id));
                 let candidates = holders.filter(|id| ledger.is_available(**id) == has_available_holder);
