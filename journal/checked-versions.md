@@ -62,3 +62,36 @@ A second copy computes the best checkpoint from the logged losses, and requires 
 original's condition held in 4. In 4 of them, the five checkpoints from step 180 to 300, taken as references, required two or three different
 checkpoints for one slot. On 0.4.0, which had retained only losses of 0.77 to 1.46, the copy failed, but the original's condition held (one run).
 The copy's threshold can still lie above the original's, by the noise between two batches of the plateau.
+
+## The size of a gateway's sample
+
+A check scored 2,048 tokens, which is one sequence of the 8B configuration. That paused healthy runs and passed diverged ones
+([bug](bugs/one-sequence-judges-a-version.md)). The table gives the probability that a sample, taken as the baseline, makes a constant loss a spike,
+in 4 million simulated draws. Each sequence has a loss of either 0 or `L`, which is the worst case for its mean.
+
+| Sample | 30% to 90% hard, `L` from 1 to 6 | 60% hard, `L` = 4.5 | Mean sequences, first case |
+| --- | --- | --- | --- |
+| 32 sequences | 2.7e-3 | 8.4e-3 | 32 |
+| Grows fourfold until a spike is five standard errors above its loss | 1e-5 | 0 | 108 |
+| **Grows until its loss is no spike above a baseline five standard errors lower** | 1e-5 | 0 | 154 |
+| The same with six | 3e-6 | 0 | 216 |
+
+I first took 32 sequences to be enough, because the reproduction's control passes with them. The second rule was my next guess, but a sample that is too high
+also widens its own margin: 8e-5 of them were a spike above the true loss, against 4e-6 with the third. Datasets are drawn in stratified order, so
+a rare hard dataset is never missed by chance. Other options were not built:
+
+| Option | Why not |
+| --- | --- |
+| The first 64 tokens of 32 sequences | Early tokens have a higher loss, most of all where a model copies from its context |
+| The ledger pools small reports | The saved step can change between them, and a command can commit twice |
+| Weight the trend by sequences | It repairs the false pause, but not the hidden divergence |
+
+The cost is a longer check: 131,072 tokens instead of 4,096 in the 8B configuration, which is 1.6% of one step's tokens. Its duration at that size was not measured.
+The previous version answers meanwhile. Several gateways that checked at once refused each other's sequences when one sequence filled the cache, so a
+gateway now waits while one with a lower ID scores.
+
+## A durable substitute
+
+The served version exists only in memory, and its successor needs the training data. A checked checkpoint therefore answers when a gateway reports the served
+version as lost or absent. It waits 10 s with that report, and requires refusals for a missing version, because the checkpoint can be 500 steps older than a version
+that a check passes within seconds. Writing each served version to disk was rejected: it would cost a snapshot for each step.

@@ -1,6 +1,6 @@
 # Details of checkpoints, rollbacks and divergence
 
-The exact rules behind [operations](../../docs/reference/operations.md#checkpoints), as of 0.5.0.
+The exact rules behind [operations](../../docs/reference/operations.md#checkpoints), as of protocol 39.
 
 ## Checkpoints
 
@@ -17,7 +17,7 @@ it, with its optimizer state, so nobody receives a second stage. `status` lists 
 A checkpoint is *complete*, and listed, once two members of every stage have it on disk. Every vetted replica that has
 the version writes it. Newcomers download it while their stage has fewer than six available holders, pinned ones before others,
 and a leaving node or a removal waits while the node has one of the last copies. A copy is verified
-whenever it is read, and a damaged one is replaced. The newest replicas download first. If the shortage lasts, as when their disks are
+whenever it is read, and a damaged one is replaced. After three read errors a copy no longer counts, and stays until a download replaces it or a read succeeds. The newest replicas download first. If the shortage lasts, as when their disks are
 full, 1, 3, 7, ... older ones join them, at intervals of 30 s plus 1 s for each MB of the checkpoint.
 
 `propose checkpoint` prints `Committed` once its checkpoint is complete. Until then every node's `status` warns, and a replica
@@ -56,7 +56,7 @@ requests wait, and fail after `serving.progress_timeout`.
 
 After a rollback, several timelines can have a checkpoint of one step. `--step` alone selects the present timeline's.
 Add `--epoch N`, as `status` lists it, for another; `release-checkpoint` takes it too. If several checkpoints of the step
-are all abandoned, the proposal is refused without it.
+are all abandoned, or the present timeline's is incomplete, the proposal is refused without it. `publish` always needs it for an abandoned checkpoint.
 
 ## Divergence
 
@@ -98,11 +98,18 @@ has `served_step`, and `served_step_reason` if that is not the saved step.
 | Situation | Check |
 | --- | --- |
 | Training with up to `n` steps in flight | The loss of step `t + n` checks version `t`. The served version is fewer than `2n` steps old |
-| A pause, the end of training, or restarts that have lost the served version | A gateway scores up to 2,048 tokens of training data with the saved version. New answers wait up to 3 s for that. In a stopped run, `divergence_step_count` failures are a divergence |
+| A pause, the end of training, or restarts that have lost the served version | A gateway scores training sequences with the saved version. New answers wait up to 3 s for that. It also passes the checkpoints since the last spike. In a stopped run, `divergence_step_count` failures are a divergence |
 | A change of datasets or of the sequence length | A gateway scores the served version on the new data, or a checked checkpoint after a rollback to an unchecked one. No later version passes before that baseline exists |
 
-A rise that stays below the limit of a spike passes these checks. If restarts lose the served version before its baseline is
-measured, a checked checkpoint gives it. Only without one are the first training losses on the new data the baseline.
+A gateway scores 32 sequences, drawn from the datasets in their proportions. If five standard errors of their loss would make a spike,
+it repeats the check with 128 and then 512, within 4,194,304 tokens. A rise that stays below the limit of a spike passes these checks.
+
+If restarts lose the served version before its baseline is measured, a checked checkpoint gives it. Without one, training continues,
+but a version passes only if its loss would be no spike on the previous datasets, or after `propose resume`.
+
+If the served version is lost or absent and no check has replaced it within 10 s, as without the training data, the newest checked
+checkpoint that every stage holds answers until a later version passes. Once training has ended, `propose resume` then accepts the last
+step without a check. If a stage loses the checkpoint that answers, another takes its role.
 
 ## Backups
 
@@ -125,6 +132,7 @@ stage, so protect a copy like the node's directory. If a stage loses every copy 
   more snapshot.
 - A node writes no checkpoint that would leave less than the space for its stage's segments, about five snapshots, and for a
   superseded checkpoint. The exceptions are those that a pending rollback needs, and a periodic one that makes another expire.
+  It keeps one refused checkpoint in memory, and the incomplete ones, and downloads no further ones until a write succeeds.
   Its `status` warns of a refused checkpoint, and that of every node once periodic checkpoints are dropped as incomplete.
 - A node with less space than that writes its snapshots more often, which keeps its logs short. One that cannot write its
   segments deletes its incomplete periodic checkpoints.

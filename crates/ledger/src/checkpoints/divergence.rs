@@ -66,7 +66,7 @@ impl Ledger {
             let trend = self.checkpoints.loss_trend.get_or_insert(LossTrend::new(loss));
             trend.add_sample(loss, sequence_count, (step + 1).saturating_sub(sample.first_step), &config);
             let is_spike = trend.consecutive_spike_count > 0 || loss >= MAX_LOSS;
-            self.check_versions_by_loss(sample.first_step, is_spike);
+            self.check_versions_by_loss(sample.first_step, loss, is_spike);
         } else if step != self.total_steps {
             return self.checkpoints.loss_trend.is_some_and(|trend| trend.consecutive_spike_count > 0);
         }
@@ -142,12 +142,12 @@ impl Ledger {
 
     /// Losses on different datasets are not comparable.
     pub(crate) fn forget_losses(&mut self) {
-        (self.checkpoints.loss_trend, self.serving.validation) = (None, None);
-        self.checkpoints.pending_sample = None;
+        let discarded_trend = self.checkpoints.loss_trend.take();
+        (self.checkpoints.pending_sample, self.serving.validation) = (None, None);
         for checkpoint in &mut self.checkpoints.retained {
             (checkpoint.loss_trend, checkpoint.checked_loss) = (None, None);
         }
-        self.request_baseline();
+        self.request_baseline(discarded_trend);
     }
 
     /// Executes the founders' `resume`. One that cancels a rollback accepts nothing, so a diverged run stays paused.
@@ -162,7 +162,10 @@ impl Ledger {
 
     /// The founders accept the saved version, and its loss as the new baseline.
     fn dismiss_divergence(&mut self) {
-        if self.checkpoints.fallback_position.is_some() || self.checkpoints.divergence.is_some() {
+        if self.checkpoints.fallback_position.is_some()
+            || self.checkpoints.divergence.is_some()
+            || self.awaits_acceptance()
+        {
             self.accept_saved_version();
         }
         let state = &mut self.checkpoints;

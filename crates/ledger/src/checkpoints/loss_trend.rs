@@ -13,11 +13,18 @@ pub(super) const MAX_LOSS: f32 = 1e30;
 /// Batches with ignored targets are pooled until they have this many targets, or those of a whole batch.
 pub(super) const MIN_SAMPLE_TARGET_COUNT: u64 = 1024;
 /// The first smoothed loss is the mean of this many sequences, or of `MAX_BASELINE_SAMPLE_COUNT` samples.
-const BASELINE_SEQUENCE_COUNT: u64 = 32;
+pub const BASELINE_SEQUENCE_COUNT: u64 = 32;
 const MAX_BASELINE_SAMPLE_COUNT: u64 = 10;
 
 pub(super) fn bound_loss(loss: f32) -> f32 {
     if loss.abs() < MAX_LOSS { loss } else { MAX_LOSS }
+}
+
+impl CheckpointConfig {
+    /// Returns the highest loss that is no spike above a complete `baseline`.
+    pub fn compute_loss_limit(&self, baseline: f32) -> f32 {
+        (baseline * self.divergence_loss_ratio).max(baseline + MIN_SPIKE_HEIGHT)
+    }
 }
 
 /// The losses of consecutive steps, which are compared with the trend as one.
@@ -64,10 +71,14 @@ impl LossTrend {
         }
     }
 
+    pub fn has_complete_baseline(&self) -> bool {
+        self.partial_baseline.is_none()
+    }
+
     /// A loss above the result is a spike. The margin grows with the standard error of a partial baseline.
     pub fn compute_limit(&self, config: &CheckpointConfig) -> f32 {
         let baseline = self.min_smoothed_loss;
-        let limit = (baseline * config.divergence_loss_ratio).max(baseline + MIN_SPIKE_HEIGHT);
+        let limit = config.compute_loss_limit(baseline);
         self.partial_baseline.map_or(limit, |PartialBaseline { sequence_count, .. }| {
             baseline + (limit - baseline) * (BASELINE_SEQUENCE_COUNT as f32 / sequence_count.max(1) as f32).sqrt()
         })

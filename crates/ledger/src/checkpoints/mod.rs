@@ -11,6 +11,7 @@ mod refusals;
 mod replaced_version;
 mod rollback;
 mod served_version;
+mod substitutes;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::ancestry::Ancestors;
 pub use self::divergence::Divergence;
+pub use self::loss_trend::BASELINE_SEQUENCE_COUNT;
 use self::loss_trend::{LossSample, LossTrend};
 use self::pins::PendingPin;
 use self::publications::PublishingTerms;
@@ -172,7 +174,7 @@ impl CheckpointState {
         self.retained.iter().find(|checkpoint| checkpoint.saved.position == position)
     }
 
-    /// The checkpoint that answers requests instead of a saved version that has diverged, or may have.
+    /// The checkpoint that answers requests instead of a version that has diverged, or may have, or that is lost.
     pub fn get_served_checkpoint(&self) -> Option<&Checkpoint> {
         let position = self.fallback_position.or(self.checks.baseline_position);
         self.find_checkpoint(self.divergence.as_ref().map_or(position, |cause| cause.served_position)?)
@@ -211,11 +213,15 @@ pub enum CheckpointCommand {
         member_id: MemberId,
         position: Position,
     },
-    /// A gateway has scored random training sequences with the version at `position`. `loss` is `f32::MAX` if it is not
-    /// finite, or if a stage has lost the version that should give a baseline.
+    /// A gateway has scored at least `BASELINE_SEQUENCE_COUNT` random training sequences with the version at `position`.
+    /// `loss` is `f32::MAX` if it is not finite, or if a stage has lost the version that should give a baseline.
     ReportCheck {
         position: Position,
         loss: f32,
+    },
+    /// A stage has lost the served version at `position`, or there is none, and no check has replaced it in time.
+    ReportLostVersion {
+        position: Option<Position>,
     },
 }
 
@@ -225,7 +231,9 @@ impl CheckpointCommand {
             && match *self {
                 Self::ReportFiles { member_id, .. } => member_id == proposer,
                 Self::CompleteRollback { .. } => true,
-                Self::ReportCheck { .. } => ledger.get_member_stage(proposer) == Some(0),
+                Self::ReportCheck { .. } | Self::ReportLostVersion { .. } => {
+                    ledger.get_member_stage(proposer) == Some(0)
+                }
                 Self::ReportLostPin { member_id, position } => {
                     member_id == proposer && ledger.awaits_loss_report(position, member_id)
                 }
@@ -250,6 +258,10 @@ pub enum CheckpointRefusal {
         "step {step} has only checkpoints of abandoned timelines, with the epochs {epochs:?}; select one with --epoch"
     )]
     AmbiguousStep { step: u64, epochs: Vec<u64> },
+    #[error(
+        "the present timeline's checkpoint of step {step} is incomplete; wait for it, or select another with --epoch"
+    )]
+    IncompleteCheckpoint { step: u64 },
     #[error("no available member of stage {stage_index} holds the checkpoint of step {step}")]
     NoHolder { step: u64, stage_index: usize },
     #[error("the run would skip {0} steps of data, but the limit is {limit}", limit = rollback::MAX_SKIPPED_STEP_COUNT)]
@@ -304,6 +316,7 @@ impl Ledger {
         match *command {
             CheckpointCommand::CompleteRollback { attempt } => self.complete_rollback(attempt)?,
             CheckpointCommand::ReportCheck { position, loss } => self.record_version_check(position, loss),
+            CheckpointCommand::ReportLostVersion { position } => self.record_lost_version(position),
             CheckpointCommand::ReportLostPin { member_id, position } => {
                 self.record_lost_pin(position, member_id);
                 self.record_lost_replaced_checkpoint(position, member_id);
@@ -337,6 +350,7 @@ impl Ledger {
     pub(crate) fn cancel_impossible_rollback(&mut self) {
         self.cancel_sourceless_rollback();
         self.renew_replaced_checkpoint();
+        self.replace_lost_served_checkpoint();
         self.expire_checkpoints();
     }
 
@@ -439,6 +453,27 @@ impl Ledger {
         self.checkpoints.retained[index].kind = CheckpointKind::Periodic;
         self.expire_checkpoints();
         Ok(())
+    }
+
+    /// Like [`Self::find_checkpoint_index`], for complete checkpoints. Without `epoch`, an abandoned one does not stand in for
+    /// the present timeline's incomplete one, and is selected at all only if `allows_abandoned`.
+    fn find_complete_checkpoint(
+        &self,
+        step: u64,
+        epoch: Option<u64>,
+        allows_abandoned: bool,
+    ) -> Result<usize, CheckpointRefusal> {
+        let index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.is_complete)?;
+        let found = &self.checkpoints.retained[index];
+        let is_pending = |it: &Checkpoint| it.saved.position.step == step && it.kind != CheckpointKind::Superseded;
+        if epoch.is_some() || !found.is_abandoned || self.awaits_upgrade() {
+            Ok(index)
+        } else if self.checkpoints.list_ancestors().any(is_pending) {
+            Err(CheckpointRefusal::IncompleteCheckpoint { step })
+        } else {
+            let epochs = vec![found.saved.position.epoch];
+            allows_abandoned.then_some(index).ok_or(CheckpointRefusal::AmbiguousStep { step, epochs })
+        }
     }
 
     /// `epoch` selects among the checkpoints of `step`, of which each timeline can have one. The default is the present one's.

@@ -207,7 +207,7 @@ impl Ledger {
     ) -> Result<(), CheckpointRefusal> {
         self.check_new_name(name)?;
         let state = &self.checkpoints;
-        let found_index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.is_complete);
+        let found_index = self.find_complete_checkpoint(step, epoch, false);
         let find_terms =
             |index: &usize| state.retained[*index].publishing.filter(|it| Some(it.basis_epoch) == state.basis_epoch);
         // The saved step needs no checkpoint, or has one from before the first rotation.

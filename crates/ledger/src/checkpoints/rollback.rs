@@ -147,7 +147,7 @@ impl Ledger {
         epoch: Option<u64>,
         skipped_step_count: u64,
     ) -> Result<(), CheckpointRefusal> {
-        let index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.is_complete)?;
+        let index = self.find_complete_checkpoint(step, epoch, true)?;
         let (checkpoint, newly_skipped_count) = (&self.checkpoints.retained[index], skipped_step_count);
         if let Some(stage_index) = self.find_stage_without_source(checkpoint) {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
@@ -265,6 +265,7 @@ impl Ledger {
             stage.holders = self.list_prepared_members(&rollback, stage_index);
         }
         let (step, skipped_step_count) = (saved.position.step, rollback.skipped_step_count);
+        let discarded_trend = self.checkpoints.checks.previous_trend.or(self.checkpoints.loss_trend);
         let CheckpointState {
             retained, cancelled_proposals, pending_pins, is_paused_after_rollback, publications, ..
         } = std::mem::take(&mut self.checkpoints);
@@ -290,7 +291,7 @@ impl Ledger {
         if !is_unchecked {
             self.accept_saved_version();
         } else if loss_trend.is_none() {
-            self.request_baseline();
+            self.request_baseline(discarded_trend);
         }
         self.apply_due_changes(&previous_mixture);
         self.skip_scheduled_batches(newly_skipped_count);

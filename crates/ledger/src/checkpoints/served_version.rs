@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::CheckpointState;
 use super::divergence::Symptom;
-use super::loss_trend::{LossTrend, MAX_LOSS, bound_loss};
+use super::loss_trend::{BASELINE_SEQUENCE_COUNT, LossTrend, MAX_LOSS, bound_loss};
 use crate::serving::Purpose;
 use crate::version::{Position, Version};
 use crate::{Ledger, SavedStage, SavedVersion};
+
+/// A check of release 0.5.0 scored at most this many tokens.
+const RELEASED_CHECK_TOKEN_COUNT: usize = 2048;
 
 /// Replicas keep these versions only in memory, so the ledger records no holders.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,14 +30,23 @@ pub(super) struct VersionChecks {
     /// Set from a change of datasets until a gateway has scored `passed` on the new ones. The training losses cannot
     /// give that baseline, because their versions may have diverged.
     awaits_baseline: bool,
-    /// The checkpoint that answers and gives that baseline, if no version has passed since a rollback, or it is lost.
+    /// The checkpoint that answers, and gives an awaited baseline, while there is no `passed` version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub baseline_position: Option<Position>,
+    /// The trend on the previous datasets, until a checked version has given a baseline on the present ones. If none can,
+    /// a version passes only within its limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_trend: Option<LossTrend>,
 }
 
 impl VersionChecks {
     pub fn list_versions(&self) -> impl Iterator<Item = &SavedVersion> {
         self.passed.iter().chain(&self.candidate)
+    }
+
+    pub fn serve_substitute(&mut self, position: Option<Position>) {
+        (self.passed, self.baseline_position) = (None, position);
+        self.awaits_baseline |= self.previous_trend.is_some();
     }
 }
 
@@ -45,9 +57,14 @@ impl CheckpointState {
         purpose: Purpose,
         saved: Option<&'a SavedVersion>,
     ) -> Option<&'a SavedVersion> {
-        let checkpoint = self.get_served_checkpoint().map(|checkpoint| &checkpoint.saved);
         let gets_saved_version = purpose == Purpose::Scoring && !self.awaits_baseline();
-        checkpoint.or(if gets_saved_version { saved } else { self.checks.passed.as_ref() })
+        let checkpoint = self.get_served_checkpoint().filter(|_| !(gets_saved_version && self.serves_substitute()));
+        checkpoint.map(|it| &it.saved).or(if gets_saved_version { saved } else { self.checks.passed.as_ref() })
+    }
+
+    /// Whether a checkpoint answers only because no later checked version is left.
+    pub fn serves_substitute(&self) -> bool {
+        self.divergence.is_none() && self.fallback_position.is_none() && self.checks.baseline_position.is_some()
     }
 
     /// Whether a gateway must score the served version before any later one can pass.
@@ -95,6 +112,17 @@ impl Ledger {
             && divergence.is_none()
             && fallback_position.is_none()
             && rollback.is_none()
+            && !(self.is_training() && self.exceeds_previous_limit())
+    }
+
+    /// Whether no checked version can give a baseline on the present datasets, and the loss would be a spike on the
+    /// previous ones. Harder data and a divergence then look the same, so training continues but no version passes.
+    pub fn exceeds_previous_limit(&self) -> bool {
+        let CheckpointState { checks, loss_trend, .. } = &self.checkpoints;
+        let exceeds_limit = |(previous, present): (LossTrend, LossTrend)| {
+            previous.is_spike(present.smoothed_loss, &self.get_config().checkpoints)
+        };
+        !self.checkpoints.awaits_baseline() && checks.previous_trend.zip(*loss_trend).is_some_and(exceeds_limit)
     }
 
     /// Serves the saved version without a further check.
@@ -115,6 +143,7 @@ impl Ledger {
         let checks = &mut self.checkpoints.checks;
         checks.candidate.take_if(|candidate| candidate.position.step <= step);
         (checks.passed, checks.awaits_baseline, checks.baseline_position) = (Some(version), false, None);
+        checks.previous_trend = None;
     }
 
     /// Runs after each save. A fold keeps the model's function, so its result replaces the previous epoch's version.
@@ -129,13 +158,16 @@ impl Ledger {
         }
     }
 
-    /// Judges the earlier versions by the loss of the steps from `first_step` to the saved one.
-    pub(super) fn check_versions_by_loss(&mut self, first_step: u64, is_spike: bool) {
+    /// Judges the earlier versions by the `loss` of the steps from `first_step` to the saved one.
+    pub(super) fn check_versions_by_loss(&mut self, first_step: u64, loss: f32, is_spike: bool) {
         if is_spike {
             return self.reject_unchecked_versions();
         }
         if self.checkpoints.awaits_baseline() {
             return;
+        }
+        if self.checkpoints.checks.previous_trend.is_some_and(|it| it.is_spike(loss, &self.get_config().checkpoints)) {
+            return self.reject_unchecked_versions();
         }
         // The stage with the largest lag has run `first_step` on this step's version or on a later one.
         let Some(last_checked_step) = first_step.checked_sub(self.get_config().get_max_depth()) else { return };
@@ -167,31 +199,46 @@ impl Ledger {
         checkpoint.is_some_and(|checkpoint| self.find_min_holder_count(checkpoint).0 > 0)
     }
 
-    /// Runs when the run is left without a loss on the present datasets.
-    pub(super) fn request_baseline(&mut self) {
+    /// Runs when the run is left without a loss on the present datasets. `discarded_trend` is the one that it had.
+    pub(super) fn request_baseline(&mut self, discarded_trend: Option<LossTrend>) {
         let (saved_step, position) = (self.get_saved_step(), self.find_baseline_checkpoint());
+        // The charges of a stored entry need the versions that its release has passed.
+        let discarded_trend = discarded_trend.filter(|_| !self.awaits_upgrade());
         let checks = &mut self.checkpoints.checks;
         checks.baseline_position = position.filter(|_| checks.passed.is_none());
         checks.awaits_baseline = checks.baseline_position.is_some()
             || checks.passed.as_ref().is_some_and(|passed| passed.position.step < saved_step);
+        let is_saved_checked = checks.passed.is_some() && !checks.awaits_baseline;
+        checks.previous_trend = checks.previous_trend.or(discarded_trend).filter(|_| !is_saved_checked);
     }
 
-    /// The served version's `loss` on the new datasets becomes the baseline, unless the training losses agree with it.
+    /// The served version's `loss` on the new datasets becomes the baseline, unless enough training losses agree with it.
     /// `MAX_LOSS` reports that version as lost. A checked checkpoint then takes its role.
     fn record_baseline(&mut self, loss: f32) {
         if loss >= MAX_LOSS && self.find_baseline_checkpoint().is_some_and(|it| self.is_checkpoint_held(it)) {
             self.checkpoints.checks.passed = None;
-            return self.request_baseline();
+            return self.request_baseline(None);
         }
-        let (config, state) = (&self.genesis.config, &mut self.checkpoints);
-        (state.checks.awaits_baseline, state.checks.baseline_position) = (false, None);
-        if loss < MAX_LOSS {
-            let sequence_count = config.serving.get_check_token_count().div_ceil(config.model.sequence_length);
-            let mut baseline = LossTrend::new(loss);
-            baseline.add_sample(loss, sequence_count as u64, 1, &config.checkpoints);
-            let agrees = |trend: &LossTrend| !baseline.is_spike(trend.min_smoothed_loss, &config.checkpoints);
-            state.loss_trend = state.loss_trend.filter(agrees).or(Some(baseline));
+        let (is_replay, config, state) = (self.awaits_upgrade(), &self.genesis.config, &mut self.checkpoints);
+        state.checks.awaits_baseline = false;
+        if loss >= MAX_LOSS {
+            state.checks.baseline_position = None;
+            state.checks.passed.take_if(|_| state.checks.previous_trend.is_some());
+            return;
         }
+        // A stored entry must not pause the run where its release did not.
+        let released_token_count = config.serving.validation_tokens.min(RELEASED_CHECK_TOKEN_COUNT);
+        let sequence_count = match is_replay {
+            true => released_token_count.div_ceil(config.model.sequence_length) as u64,
+            false => BASELINE_SEQUENCE_COUNT,
+        };
+        let mut baseline = LossTrend::new(loss);
+        baseline.add_sample(loss, sequence_count, 1, &config.checkpoints);
+        let agrees = |trend: &LossTrend| {
+            (is_replay || trend.has_complete_baseline())
+                && !baseline.is_spike(trend.min_smoothed_loss, &config.checkpoints)
+        };
+        (state.loss_trend, state.checks.previous_trend) = (state.loss_trend.filter(agrees).or(Some(baseline)), None);
     }
 
     /// Records the `loss` that a gateway has measured at `position`, which it has pinned.
@@ -208,7 +255,8 @@ impl Ledger {
         }
         let (config, loss) = (self.get_config().checkpoints.clone(), bound_loss(loss));
         let is_saved_step = position.step == self.get_saved_step();
-        match self.checkpoints.loss_trend.filter(|trend| trend.is_spike(loss, &config)) {
+        let trends = [self.checkpoints.loss_trend, self.checkpoints.checks.previous_trend];
+        match trends.into_iter().flatten().find(|trend| trend.is_spike(loss, &config)) {
             // While the run trains, its own losses decide on a pause.
             Some(trend) if is_saved_step && !self.is_training() => {
                 self.checkpoints.checks.failure_count = self.checkpoints.checks.failure_count.saturating_add(1);
@@ -219,7 +267,10 @@ impl Ledger {
             }
             None if loss < MAX_LOSS => {
                 let smoothed_loss = self.checkpoints.loss_trend.map(|trend| trend.smooth_loss(loss));
-                self.checkpoints.pass_checkpoints(position.step..=position.step, smoothed_loss);
+                // As a later training loss would, the score also passes the steps that were in flight at the stop.
+                let last_spike_step = self.checkpoints.checks.last_spike_step;
+                let first_step = if self.awaits_upgrade() { position.step } else { last_spike_step.min(position.step) };
+                self.checkpoints.pass_checkpoints(first_step..=position.step, smoothed_loss);
                 let version =
                     if is_saved_step { self.copy_saved_version() } else { self.find_pinned_version(position) };
                 version.into_iter().for_each(|version| self.pass_version(version));

@@ -45,7 +45,9 @@ fn get_required_author(command: &Command) -> Option<Author> {
             CheckpointCommand::ReportFiles { member_id, .. } | CheckpointCommand::ReportLostPin { member_id, .. },
         ) => Some(Author::QuorumMember(member_id)),
         Command::Lease(LeaseCommand { update: None, .. }) | Command::Contradiction(_) => Some(Author::Gateway),
-        Command::Checkpoint(CheckpointCommand::ReportCheck { .. }) => Some(Author::QuorumGateway),
+        Command::Checkpoint(CheckpointCommand::ReportCheck { .. } | CheckpointCommand::ReportLostVersion { .. }) => {
+            Some(Author::QuorumGateway)
+        }
         // `Ledger::check_evidence` requires other evidence for these.
         Command::Save(_)
         | Command::SetReplicas { .. }

@@ -20,8 +20,6 @@ const MIN_DRAFT_TOKEN_COUNT: usize = 3;
 /// Bounds the memory and the duration of one scoring request.
 pub const MAX_SCORED_TOKEN_COUNT: usize = 1 << 22;
 pub const MAX_SCORED_SEQUENCE_COUNT: usize = 1 << 14;
-/// A check of a version only has to detect a spike, and new answers wait for it.
-const MAX_CHECK_TOKEN_COUNT: usize = 2048;
 
 /// A prefix cache keeps the bases of its epoch in memory, although rotations have replaced them.
 pub const MAX_PREFIX_CACHE_DURATION: Duration = Duration::from_secs(600);
@@ -76,11 +74,6 @@ impl Default for ServingConfig {
 impl ServingConfig {
     /// Every node holds up to 64 scheduled templates.
     pub const MAX_CHAT_TEMPLATE_BYTES: usize = 32 << 10;
-
-    /// Returns the number of tokens with which a gateway checks a version.
-    pub fn get_check_token_count(&self) -> usize {
-        self.validation_tokens.min(MAX_CHECK_TOKEN_COUNT)
-    }
 
     /// Returns the number of sequences in a periodic validation, within the limits of one scoring request.
     pub fn get_validation_sequence_count(&self, model: &ModelConfig) -> usize {

@@ -213,7 +213,7 @@ pub(super) fn is_selectable(run: RunView, purpose: Purpose, position: Position) 
     if let Some(checkpoint) = purpose.get_checkpoint() {
         return run.checkpoints.is_served_publication(checkpoint);
     }
-    run.select_version(Purpose::Scoring).is_some_and(|saved| saved.position == position)
+    [purpose, Purpose::Scoring].iter().any(|purpose| run.select_position(*purpose) == Some(position))
         || run.checkpoints.is_shareable(position)
 }
 

@@ -73,6 +73,8 @@ pub(super) struct Gateway {
     pub failover_count: u64,
     /// The last version that a request has given up. The replicas of a stage may have lost it in restarts.
     pub failed_position: Option<Position>,
+    /// The last response to `CHECK_REQUEST_ID`, until the version checker takes it.
+    pub check_response: Option<ServingResponse>,
 }
 
 impl Gateway {
@@ -124,7 +126,14 @@ impl Gateway {
         };
         match admitted {
             Ok(request) => drop(self.requests.insert(request_id, request)),
-            Err(error) => send_response(context, request_id, ServingResponse::Failed(error)),
+            Err(error) => self.send_last_response(context, request_id, ServingResponse::Failed(error)),
+        }
+    }
+
+    fn send_last_response(&mut self, context: &mut Context, request_id: u64, response: ServingResponse) {
+        match request_id {
+            super::CHECK_REQUEST_ID => self.check_response = Some(response),
+            _ => send_response(context, request_id, response),
         }
     }
 
@@ -297,7 +306,7 @@ impl Gateway {
         self.has_queue_changed = true;
         (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
         let Some((recipient, request_id)) = self.requests.remove(&request_id).and_then(|request| request.origin) else {
-            return send_response(context, request_id, response);
+            return self.send_last_response(context, request_id, response);
         };
         let result = match response {
             ServingResponse::Scores(scores) => Ok(scores),

@@ -7,6 +7,7 @@
 
 mod attestation;
 mod charge_replication;
+mod check_sample;
 mod compute;
 mod draft_jobs;
 mod draft_model;
@@ -49,7 +50,7 @@ pub use self::lanes::check_stages;
 use self::probe::RemoteProbes;
 pub(crate) use self::stored_charges::read_stored_charges;
 pub use self::suspects::SUSPICION_DURATION;
-use self::version_check::{CHECK_REQUEST_ID, VersionChecker, report_check};
+use self::version_check::{CHECK_REQUEST_ID, VersionChecker};
 use self::versions::HeldWeights;
 use self::worker::Worker;
 use crate::context::{Context, Environment};
@@ -143,6 +144,7 @@ impl Serving {
             }
             ServingMessage::Rerouted { stream_number } => self.gateway.handle_reroute(context, stream_number),
             ServingMessage::Failed { stream_number, failure } => {
+                self.checker.record_failure(failure, context.now);
                 self.gateway.handle_reported_failure(context, sender, stream_number, failure);
                 self.advance_gateway(context);
             }
@@ -195,6 +197,7 @@ impl Serving {
         if context.stage_index == 0 {
             self.gateway.handle_tick(context);
             self.checker.start_check(context, self.gateway.has_request(CHECK_REQUEST_ID));
+            self.checker.report_lost_version(context, self.gateway.failed_position);
         }
         self.advance_gateway(context);
     }
@@ -241,11 +244,14 @@ impl Serving {
         let threshold = ledger.get_config().serving.progress_timeout / 3;
         let reasons =
             [self.worker.describe_slow_job(now, threshold), self.gateway.describe_stalled_request(now, threshold)];
-        reasons.into_iter().flatten()
+        reasons.into_iter().flatten().chain(self.checker.describe_failure(now, threshold))
     }
 
     fn advance_gateway(&mut self, context: &mut Context) {
         if context.stage_index == 0 {
+            if let Some(response) = self.gateway.check_response.take() {
+                self.checker.finish_check(context, response);
+            }
             let needs_check = self.checker.update_due_time(context, self.gateway.failed_position);
             if !needs_check && self.gateway.has_request(CHECK_REQUEST_ID) {
                 self.gateway.handle_request(context, CHECK_REQUEST_ID, ServingRequest::Abort);
@@ -261,8 +267,5 @@ fn send_message(context: &mut Context, recipient: MemberId, message: ServingMess
 }
 
 fn send_response(context: &mut Context, request_id: u64, response: ServingResponse) {
-    if request_id == CHECK_REQUEST_ID {
-        return report_check(context, response);
-    }
     context.environment.outbox.answer_request(request_id, response);
 }

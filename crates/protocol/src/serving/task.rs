@@ -409,11 +409,12 @@ impl Task {
     }
 }
 
-/// Returns one stream for each sequence. As in training, each document starts a context. So does each further
-/// `get_max_cache_length` tokens of a longer document. The open streams need at most half of the cache, unless one does.
+/// Returns one stream for each sequence. As in training, each document starts a context. If a sequence exceeds the cache,
+/// no context has more than half of it. The open streams need at most half of the cache, unless one does.
 fn create_scoring_streams(inputs: &[u32], sequence_length: usize, config: &RunConfig) -> Vec<Stream> {
-    let capacity = config.get_max_cache_length().clamp(1, sequence_length);
-    let max_open_count = (config.get_max_cache_length() / 2 / capacity).max(1);
+    let max_length = config.get_max_cache_length();
+    let capacity = if sequence_length <= max_length { sequence_length } else { (max_length / 2).max(1) };
+    let max_open_count = (max_length / 2 / capacity).max(1);
     let create_stream = |(index, tokens): (usize, &[u32])| {
         let mut stream = Stream::new(tokens.to_vec(), capacity);
         let documents = config.model.list_documents(tokens, tokens.len());

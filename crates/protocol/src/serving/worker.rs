@@ -141,7 +141,7 @@ impl Worker {
         // Only a sequence that exceeds the whole cache has more targets than its stream has rows.
         let is_bounded = |capacity: usize| {
             targets.len() <= capacity
-                || (capacity >= config.get_max_cache_length() && targets.len() <= config.model.sequence_length)
+                || (capacity >= config.get_max_cache_length() / 2 && targets.len() <= config.model.sequence_length)
         };
         if let Some(stream) = self.streams.get_mut(&stream_id).filter(|stream| is_bounded(stream.capacity as usize)) {
             stream.known_tokens.set_awaited_tokens(targets);

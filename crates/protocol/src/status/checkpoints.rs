@@ -143,6 +143,13 @@ pub(super) fn describe_served_step(ledger: &Ledger) -> Option<String> {
         "the loss has spiked".to_owned()
     } else if state.awaits_baseline() {
         "the datasets have changed, and a gateway has yet to score it on the new ones".to_owned()
+    } else if ledger.exceeds_previous_limit() {
+        "no checked version is left to tell whether the new datasets or a divergence have raised the loss; `propose resume` \
+         accepts it"
+            .to_owned()
+    } else if state.serves_substitute() {
+        let remedy = if saved_step < ledger.total_steps { "" } else { ", or `propose resume`" };
+        format!("no later checked version is left; step {saved_step} needs a check with the training data{remedy}")
     } else if ledger.is_training() {
         "newer versions await the losses of later steps".to_owned()
     } else {

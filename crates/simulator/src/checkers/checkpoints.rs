@@ -10,7 +10,9 @@ impl World {
         match command {
             CheckpointCommand::ReportFiles { .. } => self.check_complete_checkpoints(),
             CheckpointCommand::CompleteRollback { .. } => self.check_rollback(),
-            CheckpointCommand::ReportLostPin { .. } | CheckpointCommand::ReportCheck { .. } => {}
+            CheckpointCommand::ReportLostPin { .. }
+            | CheckpointCommand::ReportCheck { .. }
+            | CheckpointCommand::ReportLostVersion { .. } => {}
         }
     }
 

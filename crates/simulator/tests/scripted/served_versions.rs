@@ -1,8 +1,11 @@
 //! Gateways check the versions that no later training loss does.
 
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+
 use shapeshift_protocol::Input;
 use shapeshift_protocol::inference::{GenerationRequest, ServingRequest, ServingResponse};
-use shapeshift_protocol::message::Message;
+use shapeshift_protocol::message::{Message, ServingMessage};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use crate::scheduled_changes::create_change;
@@ -61,6 +64,45 @@ fn saved_version_answers_once_restarts_have_lost_the_served_one() {
     });
     assert!(cluster.ledger.get_served_position() < cluster.ledger.get_saved_position());
     assert_eq!(request_answering_step(&mut cluster), cluster.ledger.get_saved_step());
+}
+
+#[test]
+fn checked_checkpoint_answers_after_restarts_without_the_training_data() {
+    for stage_index in 0..3 {
+        let mut cluster = form_cluster();
+        cluster.wait_for_steps(9);
+        cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Step(_)));
+        let replicas = cluster.list_replicas(stage_index);
+        replicas.iter().for_each(|index| cluster.restart_node(*index));
+        cluster.wait_until(|cluster| {
+            replicas.iter().all(|index| cluster.get_status(*index).is_registered && cluster.is_serving(*index))
+        });
+        let gateways = cluster.list_replicas(0);
+        gateways.iter().for_each(|index| cluster.handle_input(*index, Input::Datasets(Vec::new())));
+        assert_eq!(request_answering_step(&mut cluster), 8);
+        assert!(cluster.get_status(0).served_step_reason.unwrap().contains("no later checked version is left"));
+        // A restarted node opens its dataset again.
+        gateways.iter().for_each(|index| cluster.restart_node(*index));
+        cluster.interceptor = Box::new(|_, _, _| true);
+        cluster.wait_until(|cluster| cluster.get_status(0).served_step > Some(8));
+    }
+}
+
+#[test]
+fn check_scores_32_sequences_whatever_the_validation_size() {
+    let mut config = create_config(3, 3);
+    (config.training.steps, config.serving.validation_tokens) = (3, config.model.sequence_length);
+    let mut cluster = TestCluster::form(config);
+    let (sender, stream_numbers) = mpsc::channel();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Serving(ServingMessage::Targets { stream_number, .. }) = message {
+            sender.send(*stream_number).unwrap();
+        }
+        true
+    });
+    cluster.wait_until(|cluster| cluster.get_status(0).served_step == Some(3));
+    // Each sequence takes two lanes.
+    assert_eq!(BTreeSet::from_iter(stream_numbers.try_iter()).len(), 2 * 32);
 }
 
 /// A change of the sequence length resets the loss trend, as one of the datasets does.

@@ -9,6 +9,8 @@ mod publications;
 mod replaced_version;
 mod rollbacks;
 mod served_version;
+mod substitutes;
+mod timelines;
 
 use std::sync::Arc;
 

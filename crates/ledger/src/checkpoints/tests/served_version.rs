@@ -118,6 +118,22 @@ fn random_divergences_never_answer_and_leave_a_healthy_checkpoint() {
 }
 
 #[test]
+fn check_of_the_last_step_passes_the_checkpoints_after_the_last_spike() {
+    for (last_loss, expected_steps) in [(HEALTHY_LOSS, &[][..]), (3.5, &[8])] {
+        let mut run = TestRun::with_config(|config| {
+            (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 6);
+            config.training.max_steps_in_flight = 3;
+        });
+        run.train_until(8);
+        run.save_step(last_loss);
+        run.execute_action(FounderAction::EndTraining).unwrap();
+        assert_eq!(run.list_steps(|checkpoint| checkpoint.is_unchecked), [8]);
+        run.report_check(HEALTHY_LOSS);
+        assert_eq!(run.list_steps(|checkpoint| checkpoint.is_unchecked), expected_steps);
+    }
+}
+
+#[test]
 fn single_failed_checks_do_not_report_a_divergence() {
     let mut run = TestRun::new(3);
     run.train_until(10);
@@ -184,12 +200,42 @@ fn harder_dataset_or_lost_baseline_version_is_no_divergence() {
 }
 
 #[test]
-fn lost_baseline_version_without_a_held_checkpoint_is_no_divergence() {
-    let mut run = change_dataset(9.0);
-    run.ledger.checkpoints.retained.iter_mut().for_each(|checkpoint| checkpoint.saved.stages[1].holders.clear());
-    run.report_served_check(f32::MAX);
-    (0..5).for_each(|_| run.save_step(9.0));
-    assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (21, false));
+fn without_a_baseline_version_a_higher_loss_neither_pauses_nor_answers_until_it_is_accepted() {
+    for (loss, expected_step) in [(LOSS_LIMIT, Some(21)), (9.0, None)] {
+        let mut run = change_dataset(loss);
+        run.ledger.checkpoints.retained.iter_mut().for_each(|checkpoint| checkpoint.saved.stages[1].holders.clear());
+        run.report_served_check(f32::MAX);
+        (0..5).for_each(|_| run.save_step(loss));
+        assert_eq!((run.start_answer(MemberId(0)).map(|it| it.step), run.ledger.is_paused), (expected_step, false));
+        run.report_check(loss);
+        assert_eq!(run.start_answer(MemberId(0)).is_some(), expected_step.is_some());
+        run.execute_action(FounderAction::Resume).unwrap();
+        (0..5).for_each(|_| run.save_step(loss));
+        assert_eq!((run.start_answer(MemberId(0)).unwrap().step, run.ledger.is_paused), (26, false));
+    }
+}
+
+#[test]
+fn divergence_at_a_change_of_datasets_pauses_for_every_sequence_length_and_batch_size() {
+    for (sequence_length, sequence_count) in [128, 2048, 4096].into_iter().flat_map(|it| [(it, 1), (it, 4), (it, 64)]) {
+        // The first step after the change can still have the loss of a healthy version.
+        for (healthy_step_count, loss) in [(0, 3.2), (1, 3.2), (1, HEALTHY_LOSS)] {
+            let mut run = TestRun::with_config(|config| {
+                (config.model.sequence_length, config.training.batch_tokens) =
+                    (sequence_length, sequence_count * sequence_length);
+            });
+            run.train_until(10);
+            run.execute_action(FounderAction::SetDataset(create_digest(1))).unwrap();
+            (0..healthy_step_count).for_each(|_| run.save_step(HEALTHY_LOSS));
+            run.report_served_check(HEALTHY_LOSS);
+            let is_diverged = loss > LOSS_LIMIT;
+            for _ in 0..5 {
+                run.save_step(loss);
+                assert!(!is_diverged || run.start_answer(MemberId(0)).unwrap().step < 10, "{sequence_length}");
+            }
+            assert_eq!(run.ledger.is_paused, is_diverged, "{sequence_count} sequences of {sequence_length}");
+        }
+    }
 }
 
 #[test]
