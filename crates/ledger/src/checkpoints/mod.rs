@@ -351,6 +351,7 @@ impl Ledger {
         self.cancel_sourceless_rollback();
         self.renew_replaced_checkpoint();
         self.replace_lost_served_checkpoint();
+        self.reject_versions_before_rollback();
         self.expire_checkpoints();
     }
 

@@ -23,7 +23,7 @@ pub(super) struct VersionChecks {
     passed: Option<SavedVersion>,
     /// The version that replaces `passed` once every stage's weights of it have given a loss without a spike.
     candidate: Option<SavedVersion>,
-    /// The last step whose loss was a spike. Later losses do not pass the versions before it.
+    /// The last step whose loss was a spike, or the target of a later rollback. Later losses do not pass the versions before it.
     last_spike_step: u64,
     /// The failed checks of the saved step by gateways.
     failure_count: u64,
@@ -181,6 +181,16 @@ impl Ledger {
 
     pub(super) fn reject_unchecked_versions(&mut self) {
         (self.checkpoints.checks.candidate, self.checkpoints.checks.last_spike_step) = (None, self.get_saved_step());
+    }
+
+    /// The losses after a rollback say nothing about the checkpoints before its target, which may have failed their checks.
+    /// This runs after every entry, so that it also covers the rollback of a stored ledger.
+    pub(super) fn reject_versions_before_rollback(&mut self) {
+        let state = &self.checkpoints;
+        let target = state.list_ancestors().rfind(|checkpoint| checkpoint.saved.position.epoch < state.timeline_epoch);
+        if let Some(step) = target.map(|target| target.saved.position.step).filter(|_| !self.awaits_upgrade()) {
+            self.checkpoints.checks.last_spike_step = self.checkpoints.checks.last_spike_step.max(step);
+        }
     }
 
     pub(super) fn reset_failed_checks(&mut self) {

@@ -1,4 +1,4 @@
-//! A step without an epoch never means an abandoned checkpoint where the present timeline could be meant.
+//! Which checkpoints a step selects, and which can pass a check, after a rollback.
 
 use super::*;
 
@@ -48,4 +48,25 @@ fn rollback_does_not_take_an_abandoned_checkpoint_for_an_incomplete_one() {
     (0..2).for_each(|_| run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap());
     let result = run.execute_action(FounderAction::RollBack { step: 8, skipped_step_count: 0 });
     assert_eq!(result.err(), Some(CheckpointRefusal::IncompleteCheckpoint { step: 8 }.into()));
+}
+
+#[test]
+fn checkpoint_that_has_failed_its_check_never_passes_after_a_rollback() {
+    for passes_by_check in [false, true] {
+        let mut run = TestRun::new(8);
+        run.rotate_epoch();
+        run.train_until(4);
+        run.save_step(9.0);
+        run.train_until(13);
+        run.roll_back(8, 0);
+        run.save_step(1.9);
+        if passes_by_check {
+            run.report_check(1.9);
+        }
+        run.train_until(11);
+        assert_eq!(run.list_steps(|checkpoint| checkpoint.is_unchecked && !checkpoint.is_abandoned), [4]);
+        assert!(publish_step(&mut run, 4, None).is_err());
+        (0..5).for_each(|_| run.save_step(9.0));
+        assert_ne!(run.start_answer(MemberId(0)).unwrap().step, 4);
+    }
 }
