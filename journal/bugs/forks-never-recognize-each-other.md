@@ -16,3 +16,6 @@ so first voters without files still stop only themselves. A ledger goes only to 
 mere quorum of former validators could then stop the run. Such a fork can verify the run's ledger, so it stops by itself, and the run warns.
 
 **Tests.** `rival_histories::handshakes_alone_reveal_a_fork` and `fork_whose_validators_the_run_has_replaced_is_recognized`.
+
+**Removed members** were never polled, so a lost quorum that the founders had removed could return and commit for good once the survivors had moved. After an
+accepted loss, the coordinator also polls two of them every 5 s (`recovered_run_contacts_the_lost_members_that_it_has_removed`).

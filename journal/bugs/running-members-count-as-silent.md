@@ -13,3 +13,7 @@ accepted loss, so they halt with their data.
 **Cost.** An excluded member needs a further recovery, which names its ledger or which it does not answer.
 
 **Tests.** `rival_histories::accepted_loss_does_not_cover_running_members_whose_ledger_the_first_voter_lacks` and `sole_running_holder_of_a_newer_ledger_halts`.
+
+**Full disks.** A tester of the operator's tools found that running nodes with full disks counted as silent too, and that the recovery then advised
+`--accept-loss`. A node now reports its ledger even while its votes are not synced, and the recovery names the members whose writes it awaits
+(`recovery_does_not_advise_a_loss_because_of_full_disks`).

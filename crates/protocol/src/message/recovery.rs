@@ -45,6 +45,8 @@ pub struct LedgerReport {
     pub restarts: Vec<Proposal>,
     /// The entry after `ledger` that may be committed with this node's precommit.
     pub locked_entry: Option<LockedEntry>,
+    /// False while the node has decided an entry whose votes are not synced, which is in neither of the two.
+    pub is_settled: bool,
     /// The requested version, once the node has verified it and written a separate copy.
     pub retained_version: Option<Version>,
     /// The ID of the restart for which the node's promise is durable. It signs no further vote.

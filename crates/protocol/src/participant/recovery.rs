@@ -49,20 +49,18 @@ impl Participant {
                 if self.recovery.exceeds_accepted_loss() => {}
             Some(RecoveryOutcome::SendReport { peer, version, named_ledger }) => {
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
-                // An entry that this validator has decided is in neither the ledger nor the lock until its votes are synced.
-                if self.validator.is_settled() {
-                    let locked_entry = self.validator.find_locked_entry(context.ledger);
-                    let mut report = LedgerReport {
-                        locked_entry,
-                        retained_version,
-                        ..self.recovery.create_report(context, &named_ledger)
-                    };
-                    report.is_halted |= self.fork.is_some();
-                    // A first voter at the genesis has no votes either, but knows only beside its key that it has had any.
-                    report.has_lost_votes =
-                        context.ledger.index == 0 && matches!(self.validator.formation, Formation::Never);
-                    context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));
-                }
+                let locked_entry = self.validator.find_locked_entry(context.ledger);
+                let mut report = LedgerReport {
+                    locked_entry,
+                    retained_version,
+                    is_settled: self.validator.is_settled(),
+                    ..self.recovery.create_report(context, &named_ledger)
+                };
+                report.is_halted |= self.fork.is_some();
+                // A first voter at the genesis has no votes either, but knows only beside its key that it has had any.
+                report.has_lost_votes =
+                    context.ledger.index == 0 && matches!(self.validator.formation, Formation::Never);
+                context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));
             }
             Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),
             Some(RecoveryOutcome::RequestLedger { peer, index }) => match context.ledger.find_member_id(&peer) {

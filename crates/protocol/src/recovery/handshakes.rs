@@ -90,6 +90,7 @@ impl HandshakeSchedule {
                 };
                 if is_due {
                     peers.extend(select_members(context, COORDINATOR_PEER_COUNT, is_candidate));
+                    peers.extend(select_removed_members(context));
                 }
                 peers
             }
@@ -105,6 +106,17 @@ pub(super) fn select_ledger_sources(context: &mut Context) -> Vec<PublicKey> {
         peers.extend(select_members(context, 1, |id, _| ledger.replicas[stage_index].contains(&id)));
     }
     peers
+}
+
+/// Draws vetted members that are removed, if a restart has accepted a loss. They may be a quorum of the lost history.
+fn select_removed_members(context: &mut Context) -> Vec<PublicKey> {
+    let ledger = context.ledger;
+    if ledger.restart_seal.as_ref().is_none_or(|seal| seal.accepted_loss.is_none()) {
+        return Vec::new();
+    }
+    let members = ledger.admission.removals.keys().filter(|id| ledger.is_quorum_member(**id));
+    let identities = members.filter_map(|id| Some(ledger.members.get(id)?.public_key));
+    identities.choose_multiple(&mut context.environment.rng, MEMBER_PEER_COUNT)
 }
 
 /// Draws up to `count` other members that satisfy `is_candidate` and are not removed.

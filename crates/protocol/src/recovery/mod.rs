@@ -286,6 +286,7 @@ impl RecoveryRole {
             archived_ledger: archived.map(|it| LedgerSummary::from_comparison(&it.ledger, named_ledger)),
             restarts: suspension.list_restarts(ledger),
             locked_entry: None,
+            is_settled: true,
             retained_version: None,
             promised_id: promised.map(|proposal| proposal.terms.id),
             is_halted: self.is_halted(ledger),

@@ -210,7 +210,8 @@ impl Restart {
     /// Whether the base has everything that `peer` claims, and in the second round, `peer` has promised.
     fn has_answered(&self, peer: &PublicKey) -> bool {
         self.reports.get_report(peer).is_some_and(|report| {
-            self.base.find_missing_ledger(report).is_none()
+            report.is_settled
+                && self.base.find_missing_ledger(report).is_none()
                 && (self.promise_round.is_none() || report.promised_id == Some(self.get_proposal().terms.id))
         })
     }
@@ -263,6 +264,7 @@ impl Restart {
         }));
         if let Some(cause) = possible_loss.filter(|_| !self.terms.accepts_loss) {
             check_wait((elapsed < MAJORITY_TIMEOUT).then(|| cause.clone()))?;
+            check_wait(self.describe_pending_writes(base, now))?;
             return Err(Obstacle::Refusal(format!(
                 "the recovery cannot rule out a loss, because {cause}; start the missing nodes, or to give those \
                  entries up, sign `propose recover --accept-loss`"
@@ -286,6 +288,21 @@ impl Restart {
                 && is_vetted_member(base, peer)
         };
         self.reports.list_reports().filter(is_holder).map(|(peer, _)| *peer).collect()
+    }
+
+    /// Names the running members that would make a loss impossible, if they could write their votes and promises.
+    fn describe_pending_writes(&self, base: &Ledger, now: Instant) -> Option<String> {
+        let is_writing = |peer: &PublicKey| {
+            self.is_running(peer, now)
+                && !self.has_answered(peer)
+                && self.reports.get_report(peer).is_some_and(|it| self.base.find_missing_ledger(it).is_none())
+        };
+        let own_id = Some(self.get_proposal().terms.id);
+        let remaining_loss =
+            self.reports.describe_possible_loss(base, own_id, |it| self.has_answered(it) || is_writing(it));
+        let peers = Vec::from_iter(self.reports.list_reports().map(|(peer, _)| peer).filter(|peer| is_writing(peer)));
+        let (count, peer) = (peers.len(), peers.first().filter(|_| remaining_loss.is_none())?);
+        Some(format!("{count} running members, such as {peer}, have not stored their answer; check their disks"))
     }
 
     fn describe_missing_ledger(&self, base: &Ledger, now: Instant, may_lose_entries: bool) -> Option<String> {

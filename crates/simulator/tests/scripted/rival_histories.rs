@@ -112,7 +112,7 @@ fn nodes_that_know_of_a_fork_refuse_a_plain_recovery() {
 
 #[test]
 fn history_that_has_removed_the_first_voter_of_a_recovery_halts() {
-    let (mut run, minority, majority) = form_run(5, NO_EVICTION);
+    let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
     run.run_only(&majority);
     let removal = FounderAction::RemoveIdentity(run.cluster.nodes[minority[0]].identity);
     let id = run.execute_action(majority[0], removal).unwrap();
@@ -386,6 +386,37 @@ fn node_keeps_its_ledger_until_it_can_archive_it() {
     run.cluster.get_file_system(index).set_unwritable_prefix(None);
     assert!(run.run_until(TIMEOUT, |run| run.find_ledger(index).unwrap().get_generation_number() == 1));
     assert_eq!(list_reported_losses(&run.cluster, index), [id]);
+}
+
+#[test]
+fn recovery_does_not_advise_a_loss_because_of_full_disks() {
+    let (mut run, minority, majority) = form_run(3, NO_EVICTION);
+    majority.iter().for_each(|index| run.cluster.get_file_system(*index).set_unwritable_prefix(Some("promise")));
+    let action = FounderAction::create_recovery(1, vec![run.cluster.nodes[minority[0]].identity], false);
+    let proposal = run.cluster.run.create_proposal(action, 2);
+    run.cluster.handle_input(minority[0], Input::SubmitProposal(Box::new(proposal)));
+    run.run_for(Duration::from_secs(15));
+    let reason = run.cluster.get_status(minority[0]).wait_reasons.remove(0);
+    assert!(reason.contains("4 running members") && !reason.contains("--accept-loss"), "{reason}");
+    majority.iter().for_each(|index| run.cluster.get_file_system(*index).set_unwritable_prefix(None));
+    assert!(run.run_until(TIMEOUT, |run| run.find_ledger(minority[0]).unwrap().get_generation_number() == 1));
+}
+
+/// The returning nodes know only addresses that the survivors no longer have.
+#[test]
+fn recovered_run_contacts_the_lost_members_that_it_has_removed() {
+    let (mut run, minority, majority) = recover_minority(3);
+    for index in &majority {
+        run.execute_action(minority[0], FounderAction::RemoveIdentity(run.cluster.nodes[*index].identity)).unwrap();
+    }
+    run.run_for(Duration::from_secs(20));
+    let (survivors, mut connections) = (minority.clone(), BTreeSet::new());
+    run.cluster.interceptor = Box::new(move |sender, recipient, _| {
+        connections.insert((sender, recipient));
+        survivors.contains(&sender) || !survivors.contains(&recipient) || connections.contains(&(recipient, sender))
+    });
+    run.check_meeting();
+    assert!(majority.iter().all(|index| run.cluster.nodes[*index].exit_reason == Some(ExitReason::Removed)));
 }
 
 #[test]
