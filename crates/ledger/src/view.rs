@@ -18,6 +18,8 @@ pub(crate) struct RunView<'a> {
     pub checkpoints: &'a CheckpointState,
 
     pub ledger_index: u64,
+    /// See [`crate::Ledger::awaits_upgrade`].
+    pub awaits_upgrade: bool,
 }
 
 impl RunView<'_> {
@@ -49,6 +51,7 @@ macro_rules! borrow_run_view {
             saved: $ledger.saved.as_ref(),
             checkpoints: &$ledger.checkpoints,
             ledger_index: $ledger.index,
+            awaits_upgrade: $ledger.awaits_upgrade(),
         }
     };
 }

@@ -236,6 +236,9 @@ impl ServingLedger {
         let saved_position = run.select_position(purpose)?;
         let mut pinned = self.get_positions(purpose, other_pins);
         let newest = select_position(run, purpose, &pinned).unwrap_or(saved_position);
+        if !run.awaits_upgrade {
+            pinned.extend(self.get_positions(Purpose::PrefixCache(purpose.get_checkpoint()), other_pins));
+        }
         pinned.retain(|position| is_selectable(run, purpose, *position));
         Some(AvailableVersions { newest, pinned })
     }
@@ -361,7 +364,12 @@ impl ServingLedger {
                 // A retry shares the version of an attempt in progress, which another gateway may have pinned.
                 let is_held =
                     |position: &Position| request.checkpoint.is_some() || self.versions.contains_key(position);
-                lease.pins.extend(reservation.position.filter(is_held).map(|position| (purpose, position)));
+                if let Some(position) = reservation.position.filter(is_held) {
+                    let is_cached = versions.as_ref().is_some_and(|versions| versions.newest != position)
+                        && !self.get_positions(purpose, &lease.pins).contains(&position);
+                    let pin_purpose = if is_cached { Purpose::PrefixCache(request.checkpoint) } else { purpose };
+                    lease.pins.insert((pin_purpose, position));
+                }
                 lease.reservations.insert(*request_id, reservation);
             }
         }

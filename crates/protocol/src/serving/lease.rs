@@ -186,7 +186,11 @@ impl LeaseHolder {
                         let is_pinned = |it: &&PrefixCache| {
                             it.version.position == position && lease.pins.contains(&it.version.get_cache_pin())
                         };
-                        request.cache_pin_time = cache.filter(is_pinned).map(|cache| cache.pin_time);
+                        // A retry shares the pin of an attempt that continues another gateway's prefix cache.
+                        let shares_cache_pin = !lease.pins.contains(&(request.task.get_purpose(), position))
+                            && lease.pins.contains(&(Purpose::PrefixCache(request.task.checkpoint), position));
+                        request.cache_pin_time = (cache.filter(is_pinned).map(|cache| cache.pin_time))
+                            .or(shares_cache_pin.then_some(request.admission_time));
                     }
                     None => self.acquisition_retry_time = Some(context.now + ACQUISITION_RETRY_INTERVAL),
                 }

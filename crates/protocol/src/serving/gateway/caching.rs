@@ -49,13 +49,13 @@ impl Gateway {
     /// Continues the stream of each hit whose version the ledger has granted, and closes those of the others.
     pub(super) fn resume_prefix_hits(&mut self) {
         for (&request_id, request) in self.requests.iter_mut().filter(|(_, it)| matches!(it.phase, Phase::Running(_))) {
-            let Some(PrefixHit { cache: PrefixCache { mut attempt, capacity, .. }, length }) =
+            let Some(PrefixHit { cache: PrefixCache { mut attempt, capacity, version, .. }, length }) =
                 request.prefix_hit.take()
             else {
                 continue;
             };
             request.billing.iter_mut().for_each(|billing| billing.request.cached_position = None);
-            if request.cache_pin_time.is_none() {
+            if request.get_pin() != Some(version.get_cache_pin()) {
                 self.closed_streams.extend(attempt.list_lane_streams());
                 continue;
             }

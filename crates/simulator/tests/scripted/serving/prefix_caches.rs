@@ -171,6 +171,29 @@ fn keep_new_answers_on_the_served_version_and_drop_caches_of_other_steps() {
 }
 
 #[test]
+fn answer_a_retry_at_another_gateway_from_the_version_of_a_hit_in_progress() {
+    let (mut cluster, prompt) = (create_cluster(ServingConfig::default()), create_prompt(0, 160));
+    let cached_position = cluster.run_turn("alice", &prompt).position;
+    let create_attempt = || {
+        let payer = create_paid_choice("alice", 1, Some(Idempotency::new(&[7; 32], b"body"))).payer;
+        let request = create_turn("alice", &prompt);
+        ServingRequest::Generate(GenerationRequest { payer, max_token_count: 60, max_draft_tokens: Some(0), ..request })
+    };
+    let attempt_id = cluster.submit_request(0, create_attempt());
+    cluster.run_until(|cluster| !cluster.responses[&attempt_id].is_empty());
+    cluster.save_version();
+    let retry_id = cluster.submit_request(1, create_attempt());
+    let answer = cluster.wait_for_answer(attempt_id);
+    assert_eq!(answer.0, cached_position);
+    assert_eq!(cluster.wait_for_answer(retry_id), answer);
+    let previous_amount = cluster.get_charged_amount("alice");
+    assert_eq!(cluster.finish_request(0, attempt_id, 60), ServingResponse::Settled);
+    let charged_amount = cluster.get_charged_amount("alice");
+    assert_eq!(cluster.finish_request(1, retry_id, 60), ServingResponse::Settled);
+    assert!(previous_amount < charged_amount && charged_amount == cluster.get_charged_amount("alice"));
+}
+
+#[test]
 fn evict_idle_caches_for_new_answers() {
     let mut cluster = create_cluster(ServingConfig::default());
     cluster.run_turn("alice", &create_prompt(0, 160));
