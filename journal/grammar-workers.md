@@ -30,3 +30,25 @@ the tokens until the next mask has arrived, which the next chunk needs anyway.
 
 **The validator is `boon`.** The `jsonschema` crate turns on `float_roundtrip` of `serde_json` for the whole workspace, which
 would change parsed tokenizer scores and request digests.
+
+## Cost
+
+Chats with a strict schema of four properties went through the HTTP API of nine nodes on three cores, with a random model of
+width 32. The machine was overloaded and each figure is one run of the dev profile, so times vary by a factor of two. The
+answers had the same lengths in all versions.
+
+| Vocabulary | Request | Before | Workers, a new thread for each job | Workers, reused threads |
+| --- | --- | --- | --- | --- |
+| GPT-2's | One answer of 78 tokens | 1.95 s | 2.02 s | |
+| GPT-2's | 8 at a time | 52 tokens/s | 61 tokens/s | |
+| About 300 tokens | One answer of 234 tokens | 0.51 s, 0.41 s | 0.78 s | 0.75 s |
+| About 300 tokens | Its CPU time at the gateway, with the workers | 266 ms, 240 ms | 473 ms | 373 ms |
+| About 300 tokens | 8 at a time | 785, 995 tokens/s | 553 tokens/s | 781 tokens/s |
+| About 300 tokens | `n=32` | 1,720, 1,419 tokens/s | 573 tokens/s | 807 tokens/s |
+
+The workers therefore add about 0.5 ms of CPU time to a token. That halves the speed of a toy model with many choices, and
+was not visible beside the passes of a real vocabulary. A token takes up to 12 round trips to a worker, one for each draft;
+batching them was not tried. Each worker had about 35 MB resident with the small vocabulary.
+
+**A wrong guess:** the watchdog alone seemed to bound memory. It can miss every operation that is shorter than its interval,
+so the worker also checks after each 5 ms of CPU time.

@@ -10,6 +10,7 @@ use shapeshift_backend_gpu::take_busy_duration;
 use shapeshift_model::compute::Garbage;
 use shapeshift_platform::process::{get_thread_cpu_time, lower_thread_priority};
 use shapeshift_protocol::io::{Input, JobLane, JobPriority, ScheduledJob};
+use tokio::runtime::Runtime;
 
 use crate::backend::NodeBackend;
 use crate::handle::NodeHandle;
@@ -27,6 +28,8 @@ const AUXILIARY_WORKER_COUNT: usize = 3;
 /// Runs jobs off the event loop and feeds their results back to it. The protocol bounds the queued jobs.
 pub(crate) struct ComputePool {
     lanes: BTreeMap<JobLane, Arc<JobQueue<ScheduledJob>>>,
+    /// Only its blocking threads are used.
+    grammar_runtime: Option<Runtime>,
     has_auxiliary_workers: bool,
     pub backend: Arc<dyn NodeBackend>,
     garbage: Garbage,
@@ -52,8 +55,18 @@ impl ComputePool {
                 drop(thread_backend.take_garbage());
             }
         })?;
-        let (lanes, has_auxiliary_workers, garbage) = Default::default();
-        Ok(Self { lanes, has_auxiliary_workers, backend, garbage, garbage_sender, thread_count, slowdown, handle })
+        let (lanes, grammar_runtime, has_auxiliary_workers, garbage) = Default::default();
+        Ok(Self {
+            lanes,
+            grammar_runtime,
+            has_auxiliary_workers,
+            backend,
+            garbage,
+            garbage_sender,
+            thread_count,
+            slowdown,
+            handle,
+        })
     }
 
     /// Keeps `buffers` for the next [`Self::free_garbage`].
@@ -75,7 +88,9 @@ impl ComputePool {
         if job.lane == JobLane::Grammar {
             let (handle, backend) = (self.handle.clone(), self.backend.clone());
             let run_job = move || handle.send_input(Input::JobFinished(job.run(&*backend)));
-            return std::thread::Builder::new().name("grammar".into()).spawn(run_job).map(drop);
+            let runtime = self.grammar_runtime.take().map_or_else(create_grammar_runtime, Ok)?;
+            self.grammar_runtime.insert(runtime).spawn_blocking(run_job);
+            return Ok(());
         }
         if !self.lanes.contains_key(&job.lane) {
             let nice_increment =
@@ -133,7 +148,13 @@ impl ComputePool {
 impl Drop for ComputePool {
     fn drop(&mut self) {
         self.lanes.values().for_each(|queue| queue.close());
+        self.grammar_runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
+}
+
+/// Every answer under a grammar can wait on a thread of its own, so the protocol bounds their number.
+fn create_grammar_runtime() -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread().thread_name("grammar").max_blocking_threads(u16::MAX.into()).build()
 }
 
 fn is_gpu_pass(job: &ScheduledJob, backend: &dyn NodeBackend) -> bool {

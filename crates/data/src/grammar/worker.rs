@@ -138,6 +138,7 @@ fn serve_requests(watchdog: &Watchdog) -> io::Result<()> {
     lower_thread_priority(NICE_INCREMENT);
     let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
     let (mut state, mut base_bytes) = (WorkerState::default(), None);
+    let (mut memory_bytes, mut unmeasured_time) = (0, Duration::ZERO);
     loop {
         let WorkerRequest { released_grammar_ids, max_cpu_time, operation } = read_message(&mut input)?;
         released_grammar_ids.iter().for_each(|grammar_id| drop(state.grammars.remove(grammar_id)));
@@ -148,9 +149,18 @@ fn serve_requests(watchdog: &Watchdog) -> io::Result<()> {
         }
         let result = state.run_operation(operation);
         watchdog.set_limits(None);
-        let resident_bytes = read_resident_bytes().unwrap_or(0);
-        let memory_bytes = resident_bytes.saturating_sub(*base_bytes.get_or_insert(resident_bytes));
         let cpu_time = get_process_cpu_time().saturating_sub(start_time);
+        // A measurement takes longer than most masks.
+        unmeasured_time += cpu_time;
+        if base_bytes.is_none() || unmeasured_time >= LIMIT_CHECK_INTERVAL {
+            let resident_bytes = read_resident_bytes().unwrap_or(0);
+            memory_bytes = resident_bytes.saturating_sub(*base_bytes.get_or_insert(resident_bytes));
+            unmeasured_time = Duration::ZERO;
+        }
+        // The watchdog can miss every one of many short operations.
+        if memory_bytes > MAX_MEMORY_BYTES {
+            std::process::exit(MEMORY_LIMIT_EXIT_CODE);
+        }
         write_message(&mut output, &WorkerResponse { result, cpu_time, memory_bytes })?;
     }
 }
