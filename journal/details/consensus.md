@@ -1,6 +1,6 @@
 # Details of consensus
 
-The exact rules and measurements behind the [safety argument](../../docs/design/consensus.md), as of 0.5.0. Measurements are of earlier builds.
+The exact rules and measurements behind the [safety argument](../../docs/design/consensus.md), as of protocol 39.
 
 ## Blocks
 
@@ -9,9 +9,13 @@ sends an empty block every idle second. After a failed round, the next proposer 
 the median of the validators' clocks.
 
 Above 24 validators, votes for a block of round 0 go to the proposer, which relays each quorum. A validator broadcasts them if no
-quorum returns within 500 ms, plus the overload margin and a round trip. It also broadcasts its first vote in a new committee, and one
+quorum returns within 500 ms, plus the overload margin, a round trip and the [extensions](#timeouts). It also broadcasts its first vote in a new committee, and one
 every 4 s, or more often under an eviction timeout below 14 s. In a committee of any size, a validator that reaches a new
 height without a broadcast for 5 s broadcasts an empty vote.
+
+The proposer sends a block or a quorum to `⌊√n⌋` validators whose votes it has just received, each with a list of recipients. It does
+so above 24 validators, and from 6 on if direct copies would take over 50 ms of its uplink, or 256 KiB of an unknown one. A validator
+that lacks a block asks one of its voters. Heartbeats, reports and ledger entries precede all consensus messages on the uplink.
 
 Each validator checks the evidence and applies the entry to a copy of the ledger before it votes. The header names the resulting
 state: the hash chain of all entries, the digest of the ledger, and the next committee. A header with `q` precommits is an
@@ -24,11 +28,23 @@ state: the hash chain of all entries, the digest of the ledger, and the next com
 | A snapshot of a later generation | Also the founders' signatures of the restart, and its seal. Ratifications begin at the voters that it names |
 | A later empty block, if it validates | An endorsement by the committee of its own ledger |
 
+## Timeouts
+
+| Quantity | Rule |
+| --- | --- |
+| Extension of all timeouts | From `e` to `2e + 0.5 s` after a timer has expired in a failed round 0, or in a later round whose votes were slow too. The inverse after every 8 heights, but not below what the last 60 to 120 s and 32 to 64 entries have required, or the last 10 to 20 minutes of an idle run |
+| Extension of the wait for a relayed quorum | The same after each broadcast of votes for lack of one, up to 4 s |
+| The coordinator's wait for its entry | 3 s, plus three times the larger of the extension and a block's duration beyond 0.5 s |
+| An entry's saves, registrations and other commands | Each part has its first item, and then what the uplink sends to the relays in 250 ms, divided by `1 + 2e / s`, from 8 KiB to 512 KiB |
+| A transfer for late heartbeats | Not within 60 s of a transfer to this coordinator, or of the last lateness in such a period |
+
 ## Faulty disks
 
 | Disk | Result |
 | --- | --- |
-| Empty, old or corrupt `votes.log` | The validator catches up and votes. It counts toward `f` for that height |
+| Empty, old or corrupt `votes.log` | The validator catches up and votes. At that height it votes only for the last block that a quorum has prevoted, if there is one, and counts toward `f` |
+| Neither log | It also writes `lost-votes.log`, and catches up again in each new committee. A catch-up counts at most `f` such validators. The file is deleted once its registration commits, all first voters meet, or it has witnessed a restart |
+| Older than a ledger that has its precommit, or that shows it as a live validator after a later registration or 100 later indices | The same |
 | `ledger.log` is older than `votes.log` | It votes again once a peer has restored that ledger |
 | Full or failing | It signs nothing, retries twice a second, and follows the ledger through its peers |
 
@@ -53,8 +69,8 @@ loss of a third at once, training continues, but newcomers wait until enough val
 ## Forks
 
 Beyond the bound, for example when every disk is restored from a backup, two histories can commit. The ledger records its
-*lineage*: the last 128 ranges of entries that one process has proposed, each with the history digest at its start. A node compares
-the lineage, the saved version and the last statements of every snapshot with its own, and requests one when a peer's entries or last block do not fit.
+*lineage*: the ranges of entries that one process has proposed, each with the history digest at its start, up to 262,144 of them. Messages carry the last 128. A node compares
+the lineage, the saved version and the last statements of every snapshot with its own, and requests one when a peer's entries, last block or handshake do not fit.
 
 A node that verifies a conflicting ledger stores it in `state/halt.log`, keeps its own ledger and stage, and stops, also across
 restarts. It shows both ledgers to its peers, which stop too. `status` says "the ledger has forked" and gives both saved steps. The
@@ -71,7 +87,7 @@ loss. The first voter only checks those conditions.
 | Prepare | Each member stops voting for 4 s after every request, reports its ledger and its locked entry, and archives the saved version. The first voter fetches the newest descendant of the signed ledger, and adds the latest entry that a quorum has prevoted, unless a loss is accepted and no survivor holds its version. It waits 5 s for everyone, 12 s for a majority of each stage, and then for one vetted member of each. A refusal ends here |
 | Promise | Each member syncs `state/promise.log` and reports again. It never votes in an earlier generation again, and helps no other restart of this one |
 | Seal | The first voter checks the conditions against those reports, builds the first ledger, and signs its digest. With the founders' signatures, that is the restart's *document* |
-| Follow | A node that verifies the document syncs it, stops, fetches the ledger and archives its own. Of two generations, the higher one wins |
+| Follow | A node that verifies the document syncs it, stops, and fetches the ledger. It follows if that descends from its own, or after archiving its own within an accepted loss ([rule](../history-proofs.md)) |
 | First update | A fold into the generation's epochs precedes it, so no position names two models |
 
 Any node relays the document: to each newly connected peer, to peers of an earlier generation, and periodically to absent members.

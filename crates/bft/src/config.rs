@@ -30,6 +30,11 @@ pub struct Config {
     /// After this long without a broadcast, a validator broadcasts its next vote in a committee of any size. The
     /// proposer therefore cannot conceal that it votes.
     pub vote_broadcast_interval: Duration,
+    /// A committee of any size relays a proposal whose copies for all validators exceed this size.
+    pub max_broadcast_byte_count: usize,
+    /// How long a started validator waits for more than two thirds of the committee, if a quorum has answered but
+    /// does not vote yet. Each further validator that starts in this time outweighs one more old disk.
+    pub restart_delay: Duration,
 }
 
 impl Default for Config {
@@ -42,6 +47,8 @@ impl Default for Config {
             retry_interval: Duration::from_millis(500),
             max_broadcast_validator_count: 24,
             vote_broadcast_interval: Duration::from_secs(4),
+            max_broadcast_byte_count: 256 << 10,
+            restart_delay: Duration::from_secs(30),
         }
     }
 }

@@ -164,19 +164,20 @@ impl HeightState {
         self.proposals.iter().find(|(key, _)| key.1 == digest).map(|(_, proposal)| &**proposal)
     }
 
-    /// Returns the last round in which this validator saw a quorum prevote a block, and a proposal of that block.
+    /// Returns the last known round in which a quorum has prevoted a known block, and a proposal of that block.
     pub fn get_valid_proposal(&self) -> Option<(u32, &Proposal)> {
-        let valid = self.driver.valid_value()?;
-        valid.round.as_u32().zip(self.find_proposal(valid.value))
+        let mut subjects = self.votes.list_subjects().rev().filter(|it| it.kind == VoteKind::Prevote);
+        subjects.find_map(|subject| {
+            Some((subject.round, self.find_proposal(subject.block_digest.filter(|_| self.has_quorum(subject))?)?))
+        })
     }
 
-    /// Returns whether this validator has precommitted a block in any round.
-    pub fn has_precommit(&self) -> bool {
-        self.votes.list_vote_sets().any(|VoteSet { subject, votes }| {
-            subject.kind == VoteKind::Precommit
-                && subject.block_digest.is_some()
-                && votes.iter().any(|vote| vote.validator_index == self.own_index)
-        })
+    /// Returns the last round in which this validator has precommitted a block.
+    pub fn find_precommit_round(&self) -> Option<u32> {
+        let mut subjects = self.votes.list_subjects().rev().filter(|it| it.kind == VoteKind::Precommit);
+        let subject =
+            subjects.find(|it| it.block_digest.is_some() && self.votes.get_vote(*it, self.own_index).is_some());
+        subject.map(|subject| subject.round)
     }
 
     /// Returns the next vote to sign. Skips each round and kind for which a vote of this validator is known.

@@ -10,7 +10,7 @@ use crate::{
     Block, Command, Committee, Digest, Message, Misbehavior, NodeId, Proposal, Ratification, Segment, VoteSet,
 };
 
-/// The replicated state machine. Except for the two methods that describe this node, every result must depend only on
+/// The replicated state machine. Except for the methods that describe this node, every result must depend only on
 /// the arguments and the applied blocks.
 pub trait Application {
     /// Returns whether `command` has valid `evidence` and may follow `preceding` in the next block. Commands are
@@ -27,6 +27,18 @@ pub trait Application {
     /// Returns whether this node has the state that private commands change. If so, it refuses redacted blocks, and
     /// otherwise it does not vote.
     fn has_private_state(&self) -> bool;
+
+    /// Returns whether this node knows that its log may lack votes that it has signed. A catch-up counts at most `f`
+    /// such validators.
+    fn has_lost_votes(&self) -> bool {
+        false
+    }
+
+    /// Returns whether this node waits briefly for more precommits than the quorum of `signers`, because the certificate
+    /// of a block with commands would otherwise not convince its receivers.
+    fn requires_more_signers(&self, _signers: &[NodeId]) -> bool {
+        false
+    }
 
     /// Returns what a next block with the valid `commands` would lead to.
     fn preview_block(&self, commands: &[Command]) -> BlockResult;

@@ -7,6 +7,7 @@
 //! committee equivocate or lose their logs. Blocks are committed while `q` correct validators are connected, directly
 //! or through each other. A node that sees two certified histories halts.
 
+mod backoff;
 mod chain;
 mod command;
 mod command_pool;
@@ -29,10 +30,10 @@ pub use chain::{Block, ChainTip, Header, ProposerOrder, Segment};
 pub use command::{Command, Submission, hash_commands, hash_evidence};
 pub use committee::{Committee, Stage};
 pub use config::{Config, MAX_BLOCK_BYTE_COUNT, MAX_BLOCK_COMMAND_COUNT, MAX_EVIDENCE_BYTE_COUNT, MAX_VALIDATOR_COUNT};
-pub use engine::Engine;
+pub use engine::{CatchUpWait, Engine};
 pub use error::Error;
 pub use host::{Application, BlockResult, Input, Outputs, Record, Step, Time};
-pub use message::{HeightQuery, HeightReport, Inventory, Message, Proposal};
+pub use message::{HeightQuery, HeightReport, Inventory, Message, Proposal, RelayContent};
 pub use misbehavior::{DoubleVote, Misbehavior};
 pub use ratification::{ChainPoint, Ratification};
 pub use signing::{Digest, NodeId, Signature, SignedDigest, Signer};

@@ -13,6 +13,11 @@ pub enum Message {
     Submission(Submission),
     Proposal(Arc<Proposal>),
     Votes(VoteSet),
+    /// From a proposer. The receiver verifies `content`, and forwards it to `recipients`.
+    Relay {
+        content: RelayContent,
+        recipients: Vec<NodeId>,
+    },
     Segment(Segment),
     /// Requests the blocks, proposals and votes that the sender lacks.
     Inventory(Inventory),
@@ -36,6 +41,29 @@ pub enum Message {
     },
 }
 
+impl Message {
+    pub fn get_proposal(&self) -> Option<&Arc<Proposal>> {
+        match self {
+            Self::Proposal(proposal) | Self::Relay { content: RelayContent::Proposal(proposal), .. } => Some(proposal),
+            _ => None,
+        }
+    }
+
+    pub fn get_votes(&self) -> Option<&VoteSet> {
+        match self {
+            Self::Votes(set) | Self::Relay { content: RelayContent::Quorum(set), .. } => Some(set),
+            _ => None,
+        }
+    }
+}
+
+/// What a proposer sends to every validator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelayContent {
+    Proposal(Arc<Proposal>),
+    Quorum(VoteSet),
+}
+
 /// Identifies one start or one read barrier of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeightQuery {
@@ -47,8 +75,12 @@ pub struct HeightQuery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeightReport {
     pub height: u64,
-    /// Whether it had precommitted a block of the next height, which another node may have committed since.
-    pub has_precommit: bool,
+    /// The last round in which it had precommitted a block of the next height, which another node may have committed since.
+    pub precommit_round: Option<u32>,
+    /// Whether it had completed its own catch-up.
+    pub is_voting: bool,
+    /// See [`crate::Application::has_lost_votes`].
+    pub has_lost_votes: bool,
     pub signature: Signature,
 }
 
@@ -81,6 +113,8 @@ pub struct Inventory {
     pub round: u32,
     /// The round and the block digest of each proposal.
     pub proposals: BTreeSet<(u32, Digest)>,
+    /// Whether the sender has asked another validator for the missing proposals, or awaits them from a relay.
+    pub omits_proposals: bool,
     /// Sorted validator indices.
     pub voters: BTreeMap<VoteSubject, Vec<u16>>,
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Digest, Error, Signature, SignedDigest, Signer};
+use crate::{Committee, Digest, Error, NodeId, Signature, SignedDigest, Signer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum VoteKind {
@@ -59,6 +59,11 @@ pub struct VoteSet {
 }
 
 impl VoteSet {
+    /// `committee` is that of the subject's height.
+    pub fn list_voters(&self, committee: &Committee) -> impl Iterator<Item = NodeId> {
+        self.votes.iter().filter_map(|vote| committee.get_validators().get(usize::from(vote.validator_index)).copied())
+    }
+
     /// Checks that the voters are distinct members of `committee`, and verifies in one batch the signatures for which
     /// `is_verified` is false.
     pub(crate) fn verify_signatures(

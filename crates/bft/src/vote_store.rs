@@ -24,6 +24,11 @@ impl VoteStore {
         VoteSet { subject, votes: self.0.get(&subject).into_iter().flat_map(BTreeMap::values).copied().collect() }
     }
 
+    /// The order is by round, and then by kind.
+    pub fn list_subjects(&self) -> impl DoubleEndedIterator<Item = VoteSubject> {
+        self.0.keys().copied()
+    }
+
     pub fn list_vote_sets(&self) -> impl Iterator<Item = VoteSet> {
         self.0.keys().map(|subject| self.get_vote_set(*subject))
     }

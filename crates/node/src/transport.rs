@@ -69,8 +69,10 @@ impl Transport {
             message::Priority::Tensor => Priority::Tensor,
             message::Priority::Bulk => Priority::Bulk,
         };
-        // The next stage can start its pass only with a whole tensor (`journal/step-skew.md`).
-        let is_sequential = matches!(message, Message::Step(StepMessage { body: StepBody::Tensor { .. }, .. }));
+        // The next stage can start its pass only with a whole tensor (`journal/step-skew.md`), and a relay forwards only a
+        // whole block.
+        let is_sequential =
+            matches!(message, Message::Step(StepMessage { body: StepBody::Tensor { .. }, .. }) | Message::Consensus(_));
         let order = SendOrder { rank: message.get_rank(), is_sequential };
         self.network.send_parts(peer.0, priority, order, encode_protocol_message(message).into());
     }

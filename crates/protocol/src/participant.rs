@@ -42,7 +42,7 @@ use crate::message::{AdmissionMessage, Message};
 use crate::recovery::RecoveryRole;
 use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::{Serving, handle_final_charges};
-use crate::validator::Validator;
+use crate::validator::{Validator, detect_empty_disk};
 use crate::version::Version;
 
 /// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
@@ -124,10 +124,11 @@ impl Participant {
         let stage_index = ledger.members[&member_id].stage_index;
         environment.outbox.report_admission(ledger.genesis.clone(), stage_index);
         let incarnation = environment.rng.random_range(1..=u64::MAX);
+        detect_empty_disk(environment, &contents);
         let process = Process { feed: LedgerFeed::new(environment, endorsed), member_id, stage_index, incarnation };
         let group = StageGroup::new(environment.now);
         let mut participant = Self {
-            validator: Validator::new(environment.now, &contents),
+            validator: Validator::new(environment.now, &contents, process.feed.get_ledger()),
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
             recovery: RecoveryRole::new(&mut process.get_context(environment), &contents),
@@ -317,7 +318,7 @@ impl Participant {
         let Some(sender) = context.ledger.find_member_id(&peer) else {
             return self.recovery.record_unknown_sender(peer);
         };
-        if matches!(message, Message::Consensus(shapeshift_bft::Message::Votes(_))) {
+        if matches!(&message, Message::Consensus(message) if message.get_votes().is_some()) {
             context.environment.vote_monitor.record_vote(peer, context.now);
         }
         match message {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Engine;
-use crate::{Application, Committee, Message, NodeId, VoteKind, VoteSet, VoteSubject};
+use crate::{Application, Committee, Message, NodeId, RelayContent, VoteKind, VoteSet, VoteSubject};
 
 /// The aggregation of one height.
 #[derive(Default)]
@@ -15,7 +15,7 @@ pub(super) struct Aggregation {
     votes: Vec<VoteSet>,
     /// When the last of `votes` was cast.
     sent_at: Duration,
-    has_timed_out: bool,
+    pub has_timed_out: bool,
 }
 
 /// This validator's last broadcast of a vote.
@@ -49,6 +49,13 @@ impl<A: Application> Engine<A> {
         }
     }
 
+    /// Sends the quorum of `subject` to all validators, if this node has collected it.
+    pub(super) fn relay_quorum(&mut self, subject: VoteSubject) {
+        if let Some(state) = self.state.as_ref().filter(|_| self.get_aggregator(subject) == Some(self.node_id)) {
+            self.distribute_content(RelayContent::Quorum(state.votes.get_vote_set(subject)));
+        }
+    }
+
     /// Broadcasts an empty vote if this validator follows the chain without having voted. A proposer could otherwise
     /// withhold its proposals from a validator, and evict it for its silence.
     pub(super) fn broadcast_overdue_vote(&mut self) {
@@ -65,7 +72,7 @@ impl<A: Application> Engine<A> {
     /// Returns when this validator stops waiting for the proposer to relay a quorum.
     pub(super) fn get_aggregation_deadline(&self) -> Option<Duration> {
         (self.is_voting() && !self.aggregation.votes.is_empty())
-            .then(|| self.aggregation.sent_at + self.config.vote_timeout)
+            .then(|| self.aggregation.sent_at + self.get_aggregation_timeout())
     }
 
     /// Broadcasts this validator's earlier and later votes of the height.

@@ -30,7 +30,7 @@ impl<A: Application> Engine<A> {
     pub fn skip_to_tip(&mut self, tip: ChainTip, now: Time) {
         if tip.height > self.tip.height && self.halted_height.is_none() {
             (self.now, self.history, self.tip) = (now, create_history(&tip), tip);
-            self.handle_new_tip();
+            self.handle_new_tip(false);
             self.advance_state();
         }
     }
@@ -48,8 +48,7 @@ impl<A: Application> Engine<A> {
             let contested = self.history.get(&height.max(first_height));
             let committee = contested.map_or(&self.tip.committee, |block| &block.committee);
             segment.verify_blocks(self.tip.chain_id, committee, &*self.signer)?;
-            let signers =
-                segment.certificate.votes.iter().map(|it| committee.get_validators()[usize::from(it.validator_index)]);
+            let signers = segment.certificate.list_voters(committee);
             let present_count = signers.filter(|signer| self.tip.committee.find_index(*signer).is_some()).count();
             if contested.is_some_and(|block| {
                 self.tip.unix_time_ms.saturating_sub(block.unix_time_ms) > DEPARTED_VALIDATOR_TRUST_MS
@@ -112,11 +111,14 @@ impl<A: Application> Engine<A> {
             }
         }
         self.tip.apply_segment(&segment);
+        let has_commands = segment.blocks.iter().any(|block| !block.commands.is_empty());
         self.outputs.segments.push(segment);
-        self.handle_new_tip();
+        self.handle_new_tip(has_commands);
     }
 
-    fn handle_new_tip(&mut self) {
+    fn handle_new_tip(&mut self, has_commands: bool) {
+        self.adapt_timeouts(has_commands);
+        self.repeat_outdated_catch_up();
         // A node that has just received the role does not pass it on to the successor that it had prepared.
         let keeps_role = self.tip.proposers.first == self.node_id && self.tip.proposers.since_height < self.tip.height;
         self.successor.take_if(|it| !keeps_role || self.tip.committee.find_index(*it).is_none());

@@ -5,24 +5,29 @@ mod catch_up;
 mod commit;
 mod proposals;
 mod ratifications;
+mod relays;
 mod synchronization;
+mod timeouts;
 mod votes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::command_pool::CommandPool;
-use crate::config::scale_timeout;
 use crate::height_state::HeightState;
 use crate::rate_limit::{INVALID_MESSAGE_COST, RateLimiter, estimate_request_cost};
 use crate::{
-    Application, ChainTip, Config, Digest, Error, Input, Message, NodeId, Outputs, Record, Signer, Step, Submission,
-    Time, VoteKind,
+    Application, ChainTip, Config, Digest, Error, Input, Message, NodeId, Outputs, Record, Signer, Submission, Time,
+    VoteKind,
 };
 use aggregation::{Aggregation, VoteBroadcast};
-use catch_up::{HeightReports, ReadBarriers};
+pub use catch_up::CatchUpWait;
+use catch_up::{CatchUp, HeightReports, ReadBarriers};
 use commit::{CommittedBlock, create_history};
 use ratifications::Collection;
+use relays::RelayKey;
+use synchronization::AnswerKey;
+use timeouts::Timeouts;
 
 /// One node's view of the chain. After each call that takes a [`Time`], execute [`Self::take_outputs`], and call
 /// [`Self::handle_timeout`] at [`Self::get_deadline`].
@@ -37,6 +42,12 @@ pub struct Engine<A> {
     state: Option<HeightState>,
     aggregation: Aggregation,
     last_vote_broadcast: Option<VoteBroadcast>,
+    relayed_keys: BTreeSet<RelayKey>,
+    /// Until when each answer may be in transit.
+    answer_deadlines: BTreeMap<AnswerKey, Duration>,
+    timeouts: Timeouts,
+    /// Until when the decided block waits for more precommits. See [`Application::requires_more_signers`].
+    decision_deadline: Option<Duration>,
     pool: CommandPool,
     /// See [`Self::propose_commands`].
     own_submissions: Option<Vec<Submission>>,
@@ -44,7 +55,7 @@ pub struct Engine<A> {
     successor: Option<NodeId>,
     /// By requester. This node has an entry until it has caught up, and during a read barrier.
     height_reports: BTreeMap<NodeId, HeightReports>,
-    has_caught_up: bool,
+    catch_up: CatchUp,
     barriers: ReadBarriers,
     collection: Option<Collection>,
     request_limiter: RateLimiter,
@@ -57,6 +68,7 @@ pub struct Engine<A> {
     committed_at: Duration,
     proposer_changed_at: Duration,
     retry_at: Duration,
+    polled_at: Duration,
     random_state: Digest,
     outputs: Outputs,
 }
@@ -84,11 +96,15 @@ impl<A: Application> Engine<A> {
             state: None,
             aggregation: Aggregation::default(),
             last_vote_broadcast: None,
+            relayed_keys: BTreeSet::new(),
+            answer_deadlines: BTreeMap::new(),
+            timeouts: Timeouts::default(),
+            decision_deadline: None,
             pool: CommandPool::default(),
             height_reports: BTreeMap::from([(node_id, HeightReports::new(nonce))]),
             own_submissions: None,
             successor: None,
-            has_caught_up: false,
+            catch_up: CatchUp::default(),
             barriers: ReadBarriers::default(),
             collection: None,
             request_limiter: RateLimiter::default(),
@@ -100,6 +116,7 @@ impl<A: Application> Engine<A> {
             committed_at: now.monotonic,
             proposer_changed_at: now.monotonic,
             retry_at: now.monotonic,
+            polled_at: now.monotonic,
             random_state: Digest::compute("nonce", &nonce),
             outputs: Outputs::default(),
         };
@@ -160,6 +177,7 @@ impl<A: Application> Engine<A> {
             self.get_next_timer().map(|(deadline, _)| deadline),
             self.get_proposal_time(),
             self.get_aggregation_deadline(),
+            self.decision_deadline,
         ];
         deadlines.into_iter().flatten().fold(self.retry_at, Duration::min)
     }
@@ -196,7 +214,7 @@ impl<A: Application> Engine<A> {
 
     /// Returns whether this node is a validator that has caught up and has not halted.
     pub fn is_voting(&self) -> bool {
-        self.state.is_some() && self.has_caught_up
+        self.state.is_some() && self.catch_up.is_complete()
     }
 
     fn has_large_committee(&self) -> bool {
@@ -214,16 +232,22 @@ impl<A: Application> Engine<A> {
                 self.check_not_halted()?;
                 self.pool.insert_command(submission, false, self.now.monotonic, &self.application)?;
             }
-            Message::Proposal(ref proposal)
-                if is_early(proposal.block.header.height) && sender == self.get_proposer() =>
-            {
-                self.early_proposal = Some((sender, message));
+            _ if let Some(proposal) = message.get_proposal().filter(|it| is_early(it.block.header.height)) => {
+                // It may have overtaken the precommits of its parent, which it contains.
+                if let Some(certificate) = proposal.parent_certificate.clone() {
+                    self.handle_votes(sender, certificate)?;
+                }
+                let proposer = self.get_proposer();
+                if sender == proposer || self.early_proposal.as_ref().is_none_or(|(known, _)| *known != proposer) {
+                    self.early_proposal = Some((sender, message));
+                }
             }
             Message::Votes(ref set) if is_early(set.subject.height) => {
                 self.early_votes.insert((sender, set.subject.kind), message);
             }
             Message::Proposal(proposal) => self.handle_proposal(proposal)?,
             Message::Votes(set) => self.handle_votes(sender, set)?,
+            Message::Relay { content, recipients } => self.handle_relay_request(sender, content, recipients)?,
             Message::Segment(segment) => self.handle_segment(segment)?,
             Message::Inventory(inventory) => self.handle_inventory(sender, &inventory),
             Message::HeightRequest { query, hop_count, reporters_digest } => {
@@ -242,9 +266,13 @@ impl<A: Application> Engine<A> {
     fn advance_state(&mut self) {
         loop {
             self.update_catch_up();
+            self.record_failed_rounds(self.get_round());
+            self.decision_deadline.take_if(|deadline| *deadline <= self.now.monotonic);
+            let state = self.state.as_ref().filter(|_| self.decision_deadline.is_none());
             // A quorum on another history may decide this height. Catch-up then reveals the fork.
-            let segment = self.state.as_ref().and_then(HeightState::get_decided_segment);
+            let segment = state.and_then(HeightState::get_decided_segment);
             if let Some(segment) = segment.filter(|it| it.blocks[0].header.parent_digest == self.tip.digest) {
+                self.relay_quorum(segment.certificate.subject);
                 self.commit_segment(segment);
             } else if !self.is_voting() {
                 return;
@@ -257,7 +285,7 @@ impl<A: Application> Engine<A> {
             } else if let Some((_, step)) =
                 self.get_next_timer().filter(|(deadline, _)| *deadline <= self.now.monotonic)
             {
-                self.record_input(Input::Timeout { round: self.get_round(), step });
+                self.expire_timer(step);
             } else {
                 return;
             }
@@ -269,7 +297,7 @@ impl<A: Application> Engine<A> {
             .retain(|node_id, _| *node_id == self.node_id || self.tip.committee.find_index(*node_id).is_some());
         let own_index = self.tip.committee.find_index(self.node_id).filter(|_| self.application.has_private_state());
         self.state = own_index.map(|index| HeightState::new(&self.tip, index, self.now.monotonic));
-        self.aggregation = Aggregation::default();
+        (self.aggregation, self.decision_deadline) = (Aggregation::default(), None);
         let early_votes = std::mem::take(&mut self.early_votes).into_iter().map(|((sender, _), votes)| (sender, votes));
         for (sender, message) in self.early_proposal.take().into_iter().chain(early_votes) {
             // An invalid message is dropped, and the call that delivered it has already returned.
@@ -279,33 +307,12 @@ impl<A: Application> Engine<A> {
 
     /// Every change of the height's state passes through here, so the log reproduces it.
     fn record_input(&mut self, input: Input) {
+        if let Input::Proposal { proposal, .. } = &input {
+            self.record_proposal_arrival(proposal.round);
+        }
         let Some(state) = &mut self.state else { return };
         state.apply_input(&input, self.now.monotonic);
         self.outputs.records.push(Record { height: self.tip.height + 1, input });
-    }
-
-    /// Returns the time from which the next block is due.
-    fn get_block_due_time(&self) -> Duration {
-        if self.get_round() > 0 {
-            return self.committed_at;
-        }
-        let idle_deadline = self.committed_at + self.config.idle_interval;
-        let oldest = self.pool.list_commands().first();
-        oldest.map_or(idle_deadline, |pending| pending.received_at.clamp(self.committed_at, idle_deadline))
-    }
-
-    fn get_next_timer(&self) -> Option<(Duration, Step)> {
-        let state = self.state.as_ref().filter(|_| self.is_voting())?;
-        let compute_deadline = |step, started_at: Duration| match step {
-            Step::Propose => {
-                started_at.max(self.get_block_due_time()) + scale_timeout(self.config.propose_timeout, state.round)
-            }
-            Step::Precommit if state.has_quorum(state.create_subject(state.round, VoteKind::Precommit, None)) => {
-                started_at
-            }
-            Step::Prevote | Step::Precommit => started_at + scale_timeout(self.config.vote_timeout, state.round),
-        };
-        state.timers.iter().map(|(step, started_at)| (compute_deadline(*step, *started_at), *step)).min()
     }
 
     /// Sends delayed commands to the proposer again. Only the oldest is relayed, and only the oldest local one goes to

@@ -9,8 +9,8 @@ use super::Engine;
 use crate::config::ROUND_WINDOW;
 use crate::error::check_limit;
 use crate::{
-    Application, Block, BlockResult, Command, Digest, Error, Header, Input, MAX_EVIDENCE_BYTE_COUNT, Message, NodeId,
-    Proposal, ProposerOrder, Signature, SignedDigest, Step, Submission, Time, VoteKind, VoteSet, hash_commands,
+    Application, Block, BlockResult, Command, Digest, Error, Header, Input, MAX_EVIDENCE_BYTE_COUNT, NodeId, Proposal,
+    ProposerOrder, RelayContent, Signature, SignedDigest, Step, Submission, Time, VoteKind, VoteSet, hash_commands,
     hash_evidence,
 };
 
@@ -41,7 +41,7 @@ impl<A: Application> Engine<A> {
 
     pub(super) fn propose_block(&mut self) {
         let Some(state) = &self.state else { return };
-        let mut proposal = match state.get_valid_proposal() {
+        let mut proposal = match state.get_valid_proposal().filter(|(round, _)| *round < state.round) {
             Some((valid_round, valid)) => Proposal {
                 round: state.round,
                 valid_round: Some(valid_round),
@@ -54,7 +54,7 @@ impl<A: Application> Engine<A> {
         let proposal = Arc::new(proposal);
         self.record_input(Input::Proposal { proposal: proposal.clone(), is_valid: true });
         self.outputs.requires_sync = true;
-        self.broadcast_message(Message::Proposal(proposal));
+        self.distribute_content(RelayContent::Proposal(proposal));
     }
 
     fn create_proposal(&self, round: u32) -> Proposal {

@@ -7,10 +7,28 @@ use crate::{Application, Digest, Inventory, Message, NodeId};
 /// The number of validators that a stalled validator polls in each retry interval.
 const STALLED_FANOUT: usize = 4;
 
+/// An answer that may be large: the blocks after a height, or with a round and a digest, a proposal that follows it.
+pub(super) type AnswerKey = (NodeId, u64, Option<(u32, Digest)>);
+
 impl<A: Application> Engine<A> {
+    /// Returns whether the last copy of an answer must have arrived. On a slow link, copies for each poll would
+    /// otherwise delay that one, and every vote after it.
+    pub(super) fn reserve_answer(&mut self, key: AnswerKey) -> bool {
+        let (now, duration) = (self.now.monotonic, self.config.retry_interval / 2 + 2 * self.get_timeout_extension());
+        let is_due = self.answer_deadlines.get(&key).is_none_or(|deadline| *deadline <= now);
+        if is_due {
+            self.answer_deadlines.insert(key, now + duration);
+        }
+        is_due
+    }
+
     /// Requests from `peers` what this node lacks. The engine polls only its committee by itself, so a node whose
     /// known validators have all left needs this call.
     pub fn send_inventory(&mut self, peers: impl IntoIterator<Item = NodeId>) {
+        self.send_message(peers, Message::Inventory(self.create_inventory()));
+    }
+
+    fn create_inventory(&self) -> Inventory {
         let mut inventory =
             Inventory { tip_height: self.tip.height, tip_digest: self.tip.digest, ..Inventory::default() };
         if let Some(state) = &self.state {
@@ -20,15 +38,38 @@ impl<A: Application> Engine<A> {
                 inventory.voters.insert(set.subject, set.votes.iter().map(|vote| vote.validator_index).collect());
             }
         }
-        self.send_message(peers, Message::Inventory(inventory));
+        inventory
     }
 
     pub(super) fn poll_peers(&mut self) {
-        let is_stalled = self.now.monotonic >= self.get_block_due_time() + self.config.retry_interval;
+        self.answer_deadlines.retain(|_, deadline| *deadline > self.now.monotonic);
+        // Where blocks are slow, most of what a validator lacks is on its way.
+        let delay = self.config.retry_interval + self.get_block_duration();
+        let is_stalled = self.now.monotonic >= self.get_block_due_time() + delay;
         let is_idle = self.now.monotonic >= self.committed_at + self.config.retry_interval;
         let peers = self.select_peers(if is_stalled && self.state.is_some() { STALLED_FANOUT } else { is_idle.into() });
         self.request_heights(&peers);
-        self.send_inventory(peers);
+        if self.now.monotonic < self.polled_at + self.get_block_duration() / 2 {
+            return;
+        }
+        self.polled_at = self.now.monotonic;
+        let source = self.select_block_source();
+        // Each peer of a large committee would send its own copy of a proposal that may be on its way.
+        let omits_proposals = |index| self.has_large_committee() && (index > 0 || source.is_some() || !is_stalled);
+        let (inventory, peers) = (self.create_inventory(), peers.into_iter().filter(|peer| Some(*peer) != source));
+        let polls = Vec::from_iter(peers.enumerate().map(|(index, peer)| (peer, omits_proposals(index))));
+        for (peer, omits_proposals) in polls.into_iter().chain(source.map(|source| (source, false))) {
+            self.send_message([peer], Message::Inventory(Inventory { omits_proposals, ..inventory.clone() }));
+        }
+    }
+
+    /// Returns a validator that has voted for a block that this node lacks.
+    fn select_block_source(&mut self) -> Option<NodeId> {
+        let state = self.state.as_ref()?;
+        let subject = state.votes.list_subjects().rev().find(|subject| !state.has_block(*subject))?;
+        let voters = Vec::from_iter(state.votes.get_vote_set(subject).list_voters(&self.tip.committee));
+        let index = usize::from(self.draw_random_number() as u16).checked_rem(voters.len())?;
+        Some(voters[index])
     }
 
     pub(super) fn draw_random_number(&mut self) -> u64 {
@@ -49,12 +90,17 @@ impl<A: Application> Engine<A> {
         if self.find_conflicting_digest(inventory.tip_height, inventory.tip_digest).is_some() {
             self.outputs.block_requests.push((sender, inventory.tip_height));
         } else if inventory.tip_height < self.tip.height {
-            self.outputs.block_requests.push((sender, inventory.tip_height + 1));
+            if self.reserve_answer((sender, inventory.tip_height, None)) {
+                self.outputs.block_requests.push((sender, inventory.tip_height + 1));
+            }
         } else if inventory.tip_height > self.tip.height {
             self.send_inventory([sender]);
         } else if self.tip.committee.find_index(sender).is_some() {
             for message in self.list_missing_messages(inventory) {
-                self.send_message([sender], message);
+                let proposal_key = message.get_proposal().map(|it| (it.round, it.block.header.compute_digest()));
+                if proposal_key.is_none() || self.reserve_answer((sender, self.tip.height, proposal_key)) {
+                    self.send_message([sender], message);
+                }
             }
         }
     }
@@ -75,8 +121,8 @@ impl<A: Application> Engine<A> {
                 messages.push(Message::Votes(set));
             }
         }
-        let proposals =
-            state.proposals.iter().filter(|(key, _)| key.0 <= last_round && !inventory.proposals.contains(key));
+        let is_requested = |key| !inventory.omits_proposals && !inventory.proposals.contains(key);
+        let proposals = state.proposals.iter().filter(|(key, _)| key.0 <= last_round && is_requested(key));
         messages.extend(proposals.map(|(_, proposal)| Message::Proposal(proposal.clone())));
         messages
     }

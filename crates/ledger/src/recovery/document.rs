@@ -7,11 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::AcceptedLoss;
 use crate::admission::Proposal;
+use crate::committee::Committee;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::version::Digest;
 use crate::{Genesis, Ledger};
 
+/// Release 0.5.0 has sealed no committee.
 const SEAL_DOMAIN: &str = "shapeshift restart seal v1";
+const COMMITTEE_SEAL_DOMAIN: &str = "shapeshift restart seal v2";
 
 /// The first voter's signature over the restart and its result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,9 @@ pub struct RestartSeal {
     /// Of this restart, or of the last one in its history that has accepted a loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_loss: Option<AcceptedLoss>,
+    /// The committee of the first ledger. Until the first ratification, it authenticates snapshots as the named voters do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_committee: Option<Committee>,
     signature: Signature,
 }
 
@@ -29,17 +35,22 @@ impl RestartSeal {
         proposal: &Proposal,
         first_digest: Digest,
         accepted_loss: Option<AcceptedLoss>,
+        first_committee: Committee,
         signer: &Signer,
     ) -> Self {
-        let signature = signer.sign(SEAL_DOMAIN, &(proposal.run_id, &proposal.terms, first_digest, &accepted_loss));
-        Self { first_digest, accepted_loss, signature }
+        let content = (proposal.run_id, &proposal.terms, first_digest, &accepted_loss);
+        let signature = signer.sign(COMMITTEE_SEAL_DOMAIN, &(content, &first_committee));
+        Self { first_digest, accepted_loss, first_committee: Some(first_committee), signature }
     }
 
     /// Whether the first voter of `proposal` has signed this seal.
     fn verify_signature(&self, proposal: &Proposal) -> bool {
         let content = (proposal.run_id, &proposal.terms, self.first_digest, &self.accepted_loss);
         let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
-        first_voter.is_some_and(|voter| voter.verify(SEAL_DOMAIN, &content, &self.signature))
+        first_voter.is_some_and(|voter| match &self.first_committee {
+            Some(committee) => voter.verify(COMMITTEE_SEAL_DOMAIN, &(content, committee), &self.signature),
+            None => voter.verify(SEAL_DOMAIN, &content, &self.signature),
+        })
     }
 }
 

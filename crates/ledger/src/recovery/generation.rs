@@ -116,7 +116,13 @@ impl Ledger {
         } else {
             self.restart_seal.as_ref().and_then(|seal| seal.accepted_loss.clone())
         };
-        first.restart_seal = Some(RestartSeal::new(proposal, first.compute_state_digest(), accepted_loss, signer));
+        first.restart_seal = Some(RestartSeal::new(
+            proposal,
+            first.compute_state_digest(),
+            accepted_loss,
+            first.get_committee(),
+            signer,
+        ));
         Ok(first)
     }
 

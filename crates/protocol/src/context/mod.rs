@@ -4,6 +4,7 @@
 //! [`Environment::send_public_message`] accepts only a [`PublicMessage`]. The queue behind both is private to this
 //! module.
 
+mod commit_pace;
 mod gate;
 mod outbox;
 mod presence;
@@ -23,6 +24,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shapeshift_model::compute::{Job, JobError};
 
+pub(crate) use self::commit_pace::CommitPace;
 use self::gate::Gate;
 use self::outbox::Outbox;
 pub(crate) use self::presence::SurveyStart;
@@ -99,6 +101,9 @@ pub(crate) struct Environment {
     presence_survey: presence::PresenceSurvey,
     pub storage_monitor: storage_monitor::StorageMonitor,
     pub unavailability_log: crate::control::UnavailabilityLog,
+    pub commit_pace: CommitPace,
+    /// Whether this node knows that its disk may lack votes that it has signed (`validator/lost_votes.rs`).
+    pub has_lost_votes: bool,
     pub ledger_log: LedgerLogState,
     /// The last generation that this node has promised a recovery to stop.
     pub promised_generation: Option<u64>,
@@ -142,6 +147,8 @@ impl Environment {
             presence_survey: Default::default(),
             storage_monitor: Default::default(),
             unavailability_log: Default::default(),
+            commit_pace: CommitPace::default(),
+            has_lost_votes: false,
             ledger_log: LedgerLogState::default(),
             promised_generation: None,
             job_submission_times: BTreeMap::new(),

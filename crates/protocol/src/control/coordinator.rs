@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::bottleneck::find_run_bottleneck;
 use super::certificates::CertificatePool;
-use super::command_queue::CommandQueue;
+use super::command_queue::{ByteBudget, CommandQueue};
 use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
@@ -17,14 +17,12 @@ use super::removals::PendingRemovals;
 use super::schedule::{Schedule, find_running_step};
 use super::succession::Succession;
 use crate::context::Context;
-use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::ConsensusRequest;
 use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
 use crate::message::{Bottleneck, MemberSummary, StageMetrics, StageReport};
 use crate::planning::Planner;
-use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 use crate::version::Position;
 
 /// An entry that has not committed by then is considered lost.
@@ -61,7 +59,7 @@ impl Coordinator {
             schedule: Schedule::new(ledger, now, last_rotation_time),
             planner: Planner::default(),
             review_time: None,
-            succession: Succession::default(),
+            succession: Succession::new(now),
             lead_penalties: LeadPenalties::default(),
             last_save: (ledger.get_saved_position(), now),
             registrations: BTreeMap::new(),
@@ -145,29 +143,26 @@ impl Coordinator {
     /// Proposes the next entry. `held_step` is the newest step that this node's own replica has finished.
     pub fn propose_next_entry(&mut self, context: &mut Context, held_step: u64, is_rotation_requested: bool) {
         let (ledger, now) = (context.ledger, context.now);
-        let margin = context.environment.timeout_margin;
+        let (margin, pace) = (context.environment.timeout_margin, context.environment.commit_pace);
         self.membership.timeout_margin = margin;
         if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD + margin / 4 || self.is_commit_overdue {
             self.membership.restart_timeouts(now);
         }
         if let Some(proposal_time) = self.proposal_time {
-            if now - proposal_time < COMMIT_TIMEOUT + margin {
+            if now - proposal_time < COMMIT_TIMEOUT + margin + pace.get_commit_delay() {
                 return;
             }
             (self.proposal_time, self.is_commit_overdue) = (None, true);
         }
         let mut commands = Vec::new();
-        // Consensus drops an oversized entry. Its first save always fits, and proposers repeat whatever else does not.
-        let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
-        let mut reserve_bytes = |submission: &Submission| {
-            let byte_count = encode_versioned(submission).len();
-            byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
-        };
+        let mut budget = ByteBudget::new(pace.get_byte_budget(context.environment.uplink_bytes_per_second));
         let mut saved_step = ledger.get_saved_step();
         for (save, certificates) in self.certificates.build_saves(ledger) {
             let position = save.position;
             let submission = Submission { command: Command::Save(save), evidence: Evidence::Holders(certificates) };
-            if !commands.is_empty() && !reserve_bytes(&submission) {
+            if commands.is_empty() {
+                budget.count_required_bytes(&submission);
+            } else if !budget.reserve_bytes(&submission) {
                 break;
             }
             let is_rotation = ledger
@@ -221,11 +216,15 @@ impl Coordinator {
         entry.extend(self.lead_penalties.take_commands().map(Submission::from));
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_submission(ledger));
-        let mut queued = self.queued_commands.take_submissions(ledger);
+        // Members repeat the registrations that do not fit.
+        budget.begin_part();
+        entry.extend(registrations.take_while(|it| budget.reserve_bytes(it)));
+        budget.begin_part();
+        let mut queued = self.queued_commands.take_submissions(ledger, &mut budget);
         // The replicas of stage 0 repeat a dropped command.
         queued.retain(|it| !is_premature_rollback(ledger, &self.membership, now, &it.command));
         let queued = queued.into_iter().filter(|it| !self.removals.withhold_command(ledger, now, &it.command));
-        entry.extend(registrations.chain(queued).filter(reserve_bytes));
+        entry.extend(queued);
         // An overdue entry may still commit, and may hold a removal too.
         if !self.is_commit_overdue {
             entry.extend(self.removals.take_safe_removal(context, &self.membership, &entry).map(Submission::from));

@@ -73,6 +73,8 @@ pub(crate) struct StageGroup {
     heartbeat_time: Option<Instant>,
     poll_time: Instant,
     start_time: Instant,
+    /// The ledger index at this process's first heartbeat.
+    start_ledger_index: Option<u64>,
 }
 
 impl StageGroup {
@@ -96,6 +98,7 @@ impl StageGroup {
             heartbeat_time: None,
             poll_time: now,
             start_time: now,
+            start_ledger_index: None,
         }
     }
 
@@ -289,12 +292,18 @@ impl StageGroup {
 
     fn send_heartbeats(&mut self, context: &mut Context, may_report: bool) {
         self.heartbeat_time = Some(context.now);
+        let start_ledger_index = *self.start_ledger_index.get_or_insert(context.ledger.index);
         let mut recipients: BTreeSet<_> = match self.lead_id {
             Some(lead_id) if !self.is_lead() => [lead_id].into(),
             // A better replica broadcasts first, so this one need not connect to its whole stage.
             Some(_) if !may_report && context.ledger.is_replica(context.member_id) => {
                 let candidates = context.ledger.get_quorum_replicas(context.stage_index);
-                let candidates = candidates.filter(|member_id| context.ledger.is_available(*member_id));
+                // In a simultaneous start, each registration would otherwise replace a candidate that is running.
+                let is_starting = |id: &MemberId| {
+                    context.now - self.start_time < TAKEOVER_GRACE_PERIOD
+                        && context.ledger.members[id].incarnation_index > start_ledger_index
+                };
+                let candidates = candidates.filter(|id| context.ledger.is_available(*id) || is_starting(id));
                 candidates.take(FIRST_LEAD_CANDIDATE_COUNT).chain(self.peers.keys().copied()).collect()
             }
             Some(_) => {

@@ -14,17 +14,31 @@ const MIN_UPLINK_RATIO: f32 = 2.5;
 /// For how long another voter's uplink must have been better.
 const UPLINK_CONFIRMATION_DURATION: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A successor was punctual when it was chosen. If its heartbeats are late this soon after a transfer, or after the last
+/// such lateness, the role's own work causes that, and would delay any other voter too.
+const ROLE_LOAD_WINDOW: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
 pub(super) struct Succession {
+    /// The start of the term, or when the role's work has last delayed this node's heartbeats.
+    role_load_time: Instant,
     weak_uplink_start_time: Option<Instant>,
     transfer_time: Option<Instant>,
 }
 
 impl Succession {
+    pub fn new(now: Instant) -> Self {
+        Self { role_load_time: now, weak_uplink_start_time: None, transfer_time: None }
+    }
+
     /// Returns the voter to which consensus should now transfer the leadership.
     pub fn choose_successor(&mut self, context: &Context, membership: &Membership) -> Option<MemberId> {
         let Context { ledger, now, member_id: own_id, .. } = *context;
+        let is_late = membership.quarantines.has_late_heartbeats(own_id, now);
+        let is_transferred = context.environment.commit_pace.is_role_transferred;
+        let is_role_load = is_transferred && now - self.role_load_time < ROLE_LOAD_WINDOW;
+        if is_late && is_role_load {
+            self.role_load_time = now;
+        }
         let (_, received) = membership.get_reports(now).find(|(stage_index, _)| *stage_index == 0)?;
         let members = received.report.members.iter();
         let get_uplink = |member: &MemberSummary| (member.member_id, member.performance.uplink_bytes_per_second);
@@ -36,13 +50,15 @@ impl Succession {
                 && ledger.is_available(*id)
                 && !membership.quarantines.is_suspected(*id, now)
         });
-        let candidates = candidates.map(|(member_id, uplink)| (member_id, uplink.unwrap_or(0.0)));
+        // An unmeasured uplink is not known to be slow. It gets one try, or else the role would visit every voter.
+        let default_uplink = if is_transferred { 0.0 } else { SUFFICIENT_UPLINK_BYTES_PER_SECOND };
+        let candidates = candidates.map(|(member_id, uplink)| (member_id, uplink.unwrap_or(default_uplink)));
         let (successor, best_uplink) = candidates.max_by(|left, right| left.1.total_cmp(&right.1))?;
         let weak_limit = SUFFICIENT_UPLINK_BYTES_PER_SECOND.min(best_uplink / MIN_UPLINK_RATIO);
         let is_weak = uplinks.any(|(id, uplink)| id == own_id && uplink.is_some_and(|uplink| uplink < weak_limit));
         self.weak_uplink_start_time = is_weak.then(|| self.weak_uplink_start_time.unwrap_or(now));
         let is_due = context.environment.stall_monitor.is_stalling()
-            || membership.quarantines.has_late_heartbeats(own_id, now)
+            || (is_late && !is_role_load)
             || self.weak_uplink_start_time.is_some_and(|time| now - time >= UPLINK_CONFIRMATION_DURATION);
         if !is_due || self.transfer_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
             return None;

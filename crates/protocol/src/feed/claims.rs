@@ -10,6 +10,8 @@ use crate::identity::PublicKey;
 use crate::message::FeedMessage;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a validator that has a proposed entry waits for its own decision, once a peer claims that entry.
+const DECISION_TIMEOUT: Duration = Duration::from_millis(200);
 
 struct Claim {
     index: u64,
@@ -19,14 +21,24 @@ struct Claim {
     requires_snapshot: bool,
 }
 
-/// The first unfulfilled claim of each member.
 #[derive(Default)]
-pub(super) struct IndexClaims(BTreeMap<PublicKey, Claim>);
+pub(super) struct IndexClaims {
+    /// The first unfulfilled claim of each member.
+    claims: BTreeMap<PublicKey, Claim>,
+    /// When the first unfulfilled claim was deferred, and its index.
+    deferral: Option<(Instant, u64)>,
+}
 
 impl IndexClaims {
     /// Forgets the claims that a ledger with `index` fulfills.
     pub fn remove_fulfilled(&mut self, index: u64) {
-        self.0.retain(|_, claim| claim.index > index);
+        self.claims.retain(|_, claim| claim.index > index);
+        self.deferral.take_if(|(_, deferred_index)| *deferred_index <= index);
+    }
+
+    /// Returns whether a claim of `index`, which this node is about to decide, may still be ignored.
+    pub fn defer_claim(&mut self, now: Instant, index: u64) -> bool {
+        now - self.deferral.get_or_insert((now, index)).0 < DECISION_TIMEOUT
     }
 
     /// Records that `peer` claims `peer_index`, which exceeds `own_index`. Returns the request to send it, if one is
@@ -40,11 +52,11 @@ impl IndexClaims {
     ) -> Option<FeedMessage> {
         let is_recent = |time: Instant| now - time <= REQUEST_TIMEOUT;
         let is_other_pending = self
-            .0
+            .claims
             .iter()
             .any(|(other, claim)| *other != peer && claim.request_time.is_some() && is_recent(claim.start_time));
         let new_claim = Claim { index: peer_index, start_time: now, request_time: None, requires_snapshot: false };
-        let claim = self.0.entry(peer).or_insert(new_claim);
+        let claim = self.claims.entry(peer).or_insert(new_claim);
         if requires_snapshot && !std::mem::replace(&mut claim.requires_snapshot, true) {
             claim.request_time = None;
         }

@@ -56,6 +56,14 @@ pub(crate) fn create_chain_tip(ledger: &Ledger, last_block: Option<&Endorsement>
     tip
 }
 
+/// Whether `signers` include more members of `trusted` than may be faulty, and more than a third. A majority suffices, or
+/// else one of three validators could not replace its disk.
+pub(crate) fn are_signers_trusted(signers: impl Iterator<Item = NodeId>, trusted: &Committee) -> bool {
+    let validator_count = trusted.get_validators().len();
+    signers.filter(|signer| trusted.find_index(*signer).is_some()).count()
+        > trusted.get_fault_tolerance().clamp(validator_count / 3, validator_count / 2)
+}
+
 impl Endorsement {
     /// Whether the header covers the other fields, if `committee` has decided it.
     pub(crate) fn matches_header(&self, committee: &Committee) -> bool {
@@ -88,14 +96,9 @@ impl Endorsement {
         self.verify_certificate(environment, ledger, &ledger.get_committee())
     }
 
-    /// Whether the verified certificate of `committee` has more members of `trusted` than may be faulty, and more than a third.
-    /// A majority suffices, or else one of three validators could not replace its disk.
+    /// `committee` has signed the verified certificate.
     fn has_trusted_signers(&self, committee: &Committee, trusted: &Committee) -> bool {
-        let signers =
-            self.certificate.votes.iter().map(|it| committee.get_validators()[usize::from(it.validator_index)]);
-        let validator_count = trusted.get_validators().len();
-        signers.filter(|signer| trusted.find_index(*signer).is_some()).count()
-            > trusted.get_fault_tolerance().clamp(validator_count / 3, validator_count / 2)
+        are_signers_trusted(self.certificate.list_voters(committee), trusted)
     }
 }
 
@@ -198,7 +201,12 @@ impl Snapshot {
         let has_known_signers =
             known.is_some_and(|it| endorsement.has_trusted_signers(&committee, &it.get_committee()));
         let is_authentic = match decoded.verify_ratifications(known) {
-            Some(ratified) => has_known_signers || endorsement.has_trusted_signers(&committee, ratified),
+            Some(ratified) => {
+                // A named voter may crash before the first ratification.
+                let seal = decoded.restart_seal.as_ref().filter(|_| decoded.ratifications.awaits_first_ratification());
+                let mut trusted = seal.and_then(|seal| seal.first_committee.as_ref()).into_iter().chain([ratified]);
+                has_known_signers || trusted.any(|trusted| endorsement.has_trusted_signers(&committee, trusted))
+            }
             // Such a ledger is never installed. It only proves a fork.
             None => known.is_some_and(|known| {
                 // First voters that have formed an empty history have ratified only their own quorum in it.

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
-pub(crate) use self::endorsement::create_chain_tip;
+pub(crate) use self::endorsement::{are_signers_trusted, create_chain_tip};
 pub use self::endorsement::{compute_chain_id, hash_endorsed_state};
 pub use self::stored::{
     LEDGER_LOG_NAME, StoredLedger, StoredRecord, VOTE_LOG_NAME, read_saved_versions, read_stored_index,
@@ -212,7 +212,9 @@ impl LedgerFeed {
 
     /// Pulls from `peer` if it claims a newer ledger.
     pub fn observe_peer_index(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: u64) {
-        if peer_index > self.ledger.index {
+        // A validator may hear of a commit before its relay has forwarded the precommits.
+        let is_awaited = Some(peer_index) <= environment.commit_pace.proposed_index;
+        if peer_index > self.ledger.index && !(is_awaited && self.claims.defer_claim(environment.now, peer_index)) {
             self.request_from_peer(environment, peer, peer_index, false);
         }
     }

@@ -192,8 +192,9 @@ impl Message {
     /// Orders messages within a priority. The oldest step goes first, because all later ones depend on its update.
     /// Within a step, the message with the most hops ahead of it goes first (`journal/full-links.md`). A stripe's sums
     /// precede the contributions to later stripes, so that the update overlaps the whole reduction.
+    /// Heartbeats and reports precede blocks, whose upload would otherwise look like an outage of their sender.
     pub fn get_rank(&self) -> u64 {
-        let Self::Step(StepMessage { tag, body, .. }) = self else { return 0 };
+        let Self::Step(StepMessage { tag, body, .. }) = self else { return matches!(self, Self::Consensus(_)).into() };
         let phase_index = match body {
             StepBody::Tensor { kind: TensorKind::Activation | TensorKind::Targets, .. } => 0,
             StepBody::Tensor { kind: TensorKind::Gradient, .. } => 1,

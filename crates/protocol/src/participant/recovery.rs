@@ -58,8 +58,10 @@ impl Participant {
                 };
                 report.is_halted |= self.fork.is_some();
                 // A first voter at the genesis has no votes either, but knows only beside its key that it has had any.
-                report.has_lost_votes =
-                    context.ledger.index == 0 && matches!(self.validator.formation, Formation::Never);
+                report.has_lost_votes = match context.ledger.index {
+                    0 => matches!(self.validator.formation, Formation::Never),
+                    _ => context.environment.has_lost_votes,
+                };
                 context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));
             }
             Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),

@@ -7,11 +7,11 @@ use std::cell::{Ref, RefCell};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shapeshift_bft::{self as bft, Application, Block, BlockResult, Committee};
+use shapeshift_bft::{self as bft, Application, Block, BlockResult, Committee, NodeId};
 
 use super::objections::Observations;
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::feed::hash_endorsed_state;
+use crate::feed::{are_signers_trusted, hash_endorsed_state};
 use crate::ledger::evidence::{ProposedEntry, Submission};
 use crate::ledger::{Entry, Ledger};
 use crate::message::LedgerStateId;
@@ -64,6 +64,7 @@ pub(super) struct LedgerApplication {
     /// One for each block of the engine's next outputs.
     pub decisions: Vec<Decision>,
     pub observations: Observations,
+    pub has_lost_votes: bool,
     /// Why this validator has last refused a proposal, and the ledger index before that.
     pub refusal: RefCell<Option<(u64, String)>>,
 }
@@ -77,12 +78,18 @@ impl LedgerApplication {
             later_entries: Vec::new(),
             decisions: Vec::new(),
             observations: Observations::default(),
+            has_lost_votes: false,
             refusal: RefCell::default(),
         }
     }
 
     pub fn get_index(&self) -> u64 {
         self.state.id.index
+    }
+
+    /// Returns the index of the valid entry that is proposed, or else of the last decided one.
+    pub fn get_proposed_index(&self) -> u64 {
+        self.working.borrow().ledger.index
     }
 
     /// `base` must not be ahead of the decided blocks.
@@ -156,6 +163,22 @@ impl Application for LedgerApplication {
 
     fn has_private_state(&self) -> bool {
         true
+    }
+
+    fn has_lost_votes(&self) -> bool {
+        // The first entry needs all first voters instead.
+        self.has_lost_votes && self.get_index() > 0
+    }
+
+    /// After evictions, a quorum may have too few members of the last ratified committee to authenticate a snapshot.
+    fn requires_more_signers(&self, signers: &[NodeId]) -> bool {
+        let ledger = &self.working.borrow().ledger;
+        let ratified = ledger.ratifications.get_committee();
+        let live_validators = ledger.list_validators().filter(|member_id| ledger.is_live(*member_id));
+        let live_validators = live_validators.map(|member_id| NodeId(ledger.members[&member_id].public_key.0));
+        let awaited = live_validators.filter(|validator| !signers.contains(validator));
+        !are_signers_trusted(signers.iter().copied(), ratified)
+            && are_signers_trusted(signers.iter().copied().chain(awaited), ratified)
     }
 
     fn preview_block(&self, commands: &[bft::Command]) -> BlockResult {

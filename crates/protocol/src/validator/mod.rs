@@ -5,6 +5,7 @@
 
 mod application;
 mod locked_entry;
+mod lost_votes;
 mod objections;
 mod proposer;
 mod vote_log;
@@ -12,15 +13,17 @@ mod vote_log;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use shapeshift_bft::{self as bft, Engine, NodeId, Segment};
+use shapeshift_bft::{self as bft, CatchUpWait, Engine, NodeId, Segment};
 
 use self::application::{Decision, LedgerApplication};
 pub use self::application::{decode_entry, encode_submission, list_submissions};
+use self::lost_votes::DiskCheck;
+pub(crate) use self::lost_votes::detect_empty_disk;
 use self::objections::{StallTimer, is_timely};
 use self::proposer::Proposer;
 use self::vote_log::VoteLog;
 pub(crate) use self::vote_log::read_stored_votes;
-use crate::context::{Environment, get_protection_duration};
+use crate::context::{CommitPace, Environment, get_protection_duration};
 use crate::feed::{LedgerFeed, create_chain_tip};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StoredContents};
@@ -33,6 +36,9 @@ use crate::stored_records::CHECKED_AT_START;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer time between two calls of the engine is a pause of this process.
 const MAX_POLL_GAP: Duration = Duration::from_millis(500);
+
+/// A proposer sends a block directly to all validators if that takes at most this long, which is about one more hop.
+const MAX_BROADCAST_DURATION: Duration = Duration::from_millis(50);
 
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(2);
 /// A stalled validator polls eight others a second, so this covers five expected polls by each peer.
@@ -50,6 +56,9 @@ pub(crate) struct Validator {
     /// Present while this node may vote.
     engine: Option<Engine<LedgerApplication>>,
     log: VoteLog,
+    disk_check: DiskCheck,
+    /// Whether the ledger has named this process, and so was current.
+    is_registered: bool,
     proposer: Proposer,
     stall_timer: StallTimer,
     /// The origin of the engine's clock, which does not count the pauses of this process.
@@ -63,7 +72,15 @@ pub(crate) struct Validator {
 }
 
 /// Extends the engine's timeouts by the environment's margin and by `round_trip_time`, that of the link to the proposer.
-fn create_config(environment: &Environment, ledger: &Ledger, round_trip_time: Duration) -> bft::Config {
+fn create_config(
+    environment: &Environment,
+    ledger: &Ledger,
+    round_trip_time: Duration,
+    is_registered: bool,
+) -> bft::Config {
+    // No disk is older than a generation's first ledger.
+    let is_current = is_registered || ledger.index == ledger.get_generation().first_index;
+    let broadcast_byte_count = |rate| (rate as f64 * MAX_BROADCAST_DURATION.as_secs_f64()) as usize;
     let (config, margin) = (bft::Config::default(), environment.timeout_margin + round_trip_time);
     bft::Config {
         propose_timeout: config.propose_timeout + margin,
@@ -75,15 +92,21 @@ fn create_config(environment: &Environment, ledger: &Ledger, round_trip_time: Du
         },
         // The next vote follows within an idle interval, which leaves half of its predecessor's protection for delays.
         vote_broadcast_interval: (get_protection_duration(ledger) / 2).saturating_sub(IDLE_INTERVAL),
+        max_broadcast_byte_count: (environment.uplink_bytes_per_second)
+            .map_or(config.max_broadcast_byte_count, broadcast_byte_count),
+        restart_delay: if is_current { Duration::ZERO } else { config.restart_delay },
         ..config
     }
 }
 
 impl Validator {
-    pub fn new(now: Instant, contents: &StoredContents) -> Self {
+    pub fn new(now: Instant, contents: &StoredContents, ledger: &Ledger) -> Self {
+        let votes = read_stored_votes(contents).expect(CHECKED_AT_START);
         Self {
             engine: None,
-            log: VoteLog::new(read_stored_votes(contents).expect(CHECKED_AT_START)),
+            disk_check: DiskCheck::new(votes.ledger_index.max(ledger.index)),
+            is_registered: false,
+            log: VoteLog::new(votes),
             proposer: Proposer::default(),
             stall_timer: StallTimer::new(now),
             start_time: now,
@@ -109,7 +132,7 @@ impl Validator {
         locked_entry::find_locked_entry(&state.inputs, ledger.get_committee().get_quorum())
     }
 
-    /// Says why this validator does not vote, if that is due to its own disk.
+    /// Says why this validator does not vote, if that is due to a disk.
     pub fn describe_wait(&self, ledger: &Ledger) -> Option<String> {
         let voted_index = self.log.get_state().ledger_index;
         match &self.log.failure {
@@ -117,7 +140,16 @@ impl Validator {
             _ if !self.is_running() && self.is_settled() && voted_index > ledger.index => Some(format!(
                 "this validator has voted at ledger index {voted_index}, and waits for a peer to restore that ledger"
             )),
-            _ => None,
+            _ => Some(match self.engine.as_ref()?.get_catch_up_wait()? {
+                CatchUpWait::MoreValidators { remaining_duration } => format!(
+                    "only a bare quorum of validators has started, so it waits {} s for others that may have a later ledger",
+                    remaining_duration.as_secs()
+                ),
+                CatchUpWait::IntactLogs { lost_count, tolerated_count } => format!(
+                    "{lost_count} of the running validators have an empty or old disk, and only {tolerated_count} of those \
+                     count toward a quorum; start validators with their data, or use `shapeshift propose recover`"
+                ),
+            }),
         }
     }
 
@@ -152,6 +184,7 @@ impl Validator {
         let now = self.advance_clock(environment);
         let engine = self.engine.as_mut().filter(|it| it.get_application().get_index() >= feed.get_ledger().index)?;
         engine.get_application_mut().set_base(Some(feed.share_ledger()));
+        engine.get_application_mut().has_lost_votes = environment.has_lost_votes;
         let result = call(engine, &mut self.proposer, now);
         engine.get_application_mut().set_base(None);
         Some(result)
@@ -190,7 +223,7 @@ impl Validator {
                 }
             }
             message => {
-                if let (bft::Message::Proposal(_), Some(engine)) = (&message, &mut self.engine) {
+                if let (Some(_), Some(engine)) = (message.get_proposal(), &mut self.engine) {
                     engine.get_application_mut().observations =
                         self.stall_timer.list_observations(environment, feed.get_ledger(), engine.get_tip());
                 }
@@ -223,10 +256,15 @@ impl Validator {
     }
 
     pub fn handle_tick(&mut self, environment: &Environment, feed: &LedgerFeed) {
+        let is_registered = self.is_registered;
         self.run_engine(environment, feed, |engine, _, now| {
             let link = environment.links.get(&PublicKey(engine.get_proposer().0));
-            *engine.get_config_mut() =
-                create_config(environment, feed.get_ledger(), link.map_or(Duration::ZERO, |it| it.round_trip_time));
+            *engine.get_config_mut() = create_config(
+                environment,
+                feed.get_ledger(),
+                link.map_or(Duration::ZERO, |it| it.round_trip_time),
+                is_registered,
+            );
             if now.monotonic >= engine.get_deadline() {
                 engine.handle_timeout(now);
             }
@@ -244,10 +282,14 @@ impl Validator {
         environment: &mut Environment,
         feed: &LedgerFeed,
         is_stopped: bool,
+        is_registered: bool,
     ) -> Result<Vec<ConsensusEvent>, ExitReason> {
-        let ledger = feed.get_ledger();
+        let (ledger, is_voting) = (feed.get_ledger(), self.engine.as_ref().is_some_and(Engine::is_voting));
+        self.is_registered = is_registered;
+        self.disk_check.update_lost_votes(environment, feed, is_registered, is_voting);
         self.record_outputs(feed)?;
         self.follow_ledger(environment, feed, is_stopped);
+        self.update_commit_pace(&mut environment.commit_pace);
         let tip = self.engine.as_ref().map(Engine::get_tip);
         tip.into_iter().for_each(|tip| self.stall_timer.observe_tip(ledger, tip, environment.now));
         let unix_time_ms = tip.map_or(0, bft::ChainTip::get_next_time);
@@ -292,6 +334,17 @@ impl Validator {
         Ok(events)
     }
 
+    fn update_commit_pace(&self, pace: &mut CommitPace) {
+        pace.proposed_index = self.engine.as_ref().map(|engine| engine.get_application().get_proposed_index());
+        let Some(engine) = &self.engine else { return };
+        let tip = engine.get_tip();
+        (pace.timeout_extension, pace.block_duration) = (engine.get_timeout_extension(), engine.get_block_duration());
+        pace.relay_count = tip.committee.get_relay_count();
+        if tip.proposers.since_height == tip.height {
+            pace.is_role_transferred = tip.last_commit.as_ref().is_some_and(|(_, votes)| votes.subject.round == 0);
+        }
+    }
+
     /// Starts, stops or advances the engine, as the feed's ledger requires.
     fn follow_ledger(&mut self, environment: &mut Environment, feed: &LedgerFeed, is_stopped: bool) {
         let (ledger, voted_index) = (feed.get_ledger(), self.log.get_state().ledger_index);
@@ -330,7 +383,7 @@ impl Validator {
         let (signer, nonce) = (Box::new(environment.consensus_signer.clone()), rand::Rng::random(&mut environment.rng));
         let inputs = Vec::from_iter(state.inputs.iter().filter(|input| input.height == tip.height + 1).cloned());
         let now = self.advance_clock(environment);
-        let config = create_config(environment, ledger, Duration::ZERO);
+        let config = create_config(environment, ledger, Duration::ZERO, self.is_registered);
         self.engine = Engine::start(config, signer, application, tip, &inputs, nonce, now).ok();
         // The engine may relay a stored vote, and a full disk must show before the first one.
         self.log.require_sync();

@@ -20,6 +20,8 @@ use crate::stored_records::RecordError;
 
 /// After this many appended bytes, a write replaces the log.
 const MAX_APPENDED_BYTES: usize = 1 << 20;
+/// It does so earlier on a disk that has less than this many times as much free space, which a stage's snapshot may need.
+const FREE_SPACE_DIVISOR: u64 = 16;
 /// With more entries that `ledger.log` lacks, the validator waits for that log.
 const MAX_BATCH_COUNT: usize = 256;
 /// Peers request the dropped messages again.
@@ -197,7 +199,8 @@ impl VoteLog {
     fn start_write(&mut self, environment: &mut Environment) {
         let name = VOTE_LOG_NAME.to_owned();
         let next = VoteRecord { ledger_index: self.state.ledger_index, ..VoteRecord::default() };
-        let request = match self.unwritten.replace(next).filter(|_| self.appended_byte_count < MAX_APPENDED_BYTES) {
+        let max_byte_count = (environment.free_disk_bytes / FREE_SPACE_DIVISOR).min(MAX_APPENDED_BYTES as u64) as usize;
+        let request = match self.unwritten.replace(next).filter(|_| self.appended_byte_count <= max_byte_count) {
             Some(unwritten) => {
                 let record = encode_versioned(&unwritten);
                 self.appended_byte_count += record.len();

@@ -114,6 +114,20 @@ impl HistoryRun {
             }
         }
         self.run_for(Duration::from_secs(2));
+        // A bare quorum first waits for the other validators.
+        let is_waiting = |run: &Self, index: usize| {
+            run.find_ledger(index).is_some()
+                && run.cluster.get_status(index).wait_reasons.iter().any(|reason| reason.contains("only a bare quorum"))
+        };
+        let has_wait = |run: &Self| indices.iter().any(|index| is_waiting(run, *index));
+        let is_registered = |run: &Self, index: usize| {
+            run.cluster.get_process(index).is_none_or(|node| node.get_status().is_registered)
+        };
+        let is_settled = |run: &Self| has_wait(run) || indices.iter().all(|index| is_registered(run, *index));
+        // The wait begins again if the validators complete a block from their stored precommits.
+        while self.run_until(Duration::from_secs(3), is_settled) && has_wait(self) {
+            assert!(self.run_until(RECOVERY_TIMEOUT, |run| !has_wait(run)), "a bare quorum has not resumed");
+        }
     }
 
     pub fn create_backup(&self, indices: &[usize]) -> Vec<(usize, StoredContents)> {

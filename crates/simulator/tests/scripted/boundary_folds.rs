@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::restore_stored_version;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -80,6 +81,10 @@ fn overlapped_steps_rotate_at_every_step_that_exceeds_the_interval() {
         config.rotation.interval = Duration::from_millis(100);
         let mut cluster = TestCluster::form(config);
         (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(300)));
+        // The random job durations can make a replica a straggler, whose return restarts the pipeline.
+        cluster.proposal_filter = Some(Box::new(|_, submissions| {
+            submissions.retain(|it| !matches!(it.command, Command::SetAvailability { quarantine: Some(_), .. }))
+        }));
         cluster.wait_for_steps(10);
         let (rotation_count, attempt) = (cluster.ledger.rotation_count, cluster.ledger.attempt);
         (0..20).for_each(|_| cluster.wait_for_steps(1));

@@ -255,9 +255,8 @@ fn rollback_waits_until_every_stage_has_written_the_replaced_version() {
     let (saved_step, replicas) = (cluster.ledger.get_saved_step(), cluster.list_replicas(2));
     assert_eq!(saved_step, 6);
     for &index in &replicas {
-        let snapshot_bytes = cluster.get_file_system(index).get_byte_count() / 20;
         let file_system = cluster.get_file_system(index);
-        file_system.set_capacity(Some(file_system.get_byte_count() + snapshot_bytes));
+        file_system.set_capacity(Some(file_system.get_byte_count()));
     }
     cluster.execute_action(0, FounderAction::RollBack { step: 4, skipped_step_count: 0 });
     cluster.run_for(Duration::from_secs(5));

@@ -85,6 +85,7 @@ fn recovery_that_skips_a_generation_needs_an_accepted_loss() {
 fn two_plain_recoveries_do_not_replace_an_offline_generation() {
     let (mut run, minority, majority) = recover_minority(3);
     let id = run.commit_proposal(minority[0]).unwrap();
+    assert!(run.run_until(TIMEOUT, |run| run.find_ledger(minority[1]).unwrap().has_executed_id(id)));
     run.run_only(&majority);
     (1..=2).for_each(|generation| run.recover_run(&majority, (generation, None), false).unwrap());
     assert_halt(&mut run, &minority, id);
@@ -97,6 +98,7 @@ fn nodes_that_know_of_a_fork_refuse_a_plain_recovery() {
             if has_rival_restart { recover_minority(3) } else { form_run(3, NO_EVICTION) };
         let backup = run.create_backup(&majority);
         let id = run.commit_proposal(minority[0]).unwrap();
+        assert!(run.run_until(TIMEOUT, |run| run.find_ledger(minority[1]).unwrap().has_executed_id(id)));
         run.restore_backup(backup);
         run.run_only(&majority);
         run.commit_proposal(majority[0]).unwrap();

@@ -72,7 +72,7 @@ fn training_continues_after_a_crash_of_the_coordinator_before_it_relays_a_quorum
         cluster.interceptor = Box::new(move |sender, _, message| {
             let is_quorum = matches!(
                 message,
-                Message::Consensus(bft::Message::Votes(set)) if set.subject.kind == kind && set.votes.len() > 1
+                Message::Consensus(it) if it.get_votes().is_some_and(|set| set.subject.kind == kind && set.votes.len() > 1)
             );
             *recorded_drop.borrow_mut() |= sender == coordinator && is_quorum;
             sender != coordinator || !*recorded_drop.borrow()
@@ -93,7 +93,9 @@ fn coordinator_cannot_evict_a_validator_from_which_it_withholds_proposals() {
         let (coordinator, victim) = (cluster.leader.unwrap(), cluster.list_replicas(1)[replica_count - 1]);
         let victim_id = cluster.get_member_id(victim).unwrap();
         cluster.interceptor = Box::new(move |sender, recipient, message| {
-            (sender, recipient) != (coordinator, victim) || !matches!(message, Message::Consensus(_))
+            // A coordinator chooses the recipients of its relays too.
+            let is_withheld = |it: &bft::Message| sender == coordinator || it.get_proposal().is_some();
+            recipient != victim || !matches!(message, Message::Consensus(it) if is_withheld(it))
         });
         cluster.run_for(Duration::from_secs(15));
         let reasons = propose_forgery(&mut cluster, move |ledger, _| {

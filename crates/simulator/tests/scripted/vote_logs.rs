@@ -261,6 +261,8 @@ fn enlarge_committee_without_voters(absent_count: usize) -> (TestCluster, Vec<us
     let others = Vec::from_iter((0..6).filter(|index| !absent.contains(index)));
     assert!(cluster.pass_read_barrier(others[0]));
     others.iter().for_each(|index| cluster.restart_node(*index));
+    // A bare quorum first waits for the absent validators.
+    cluster.wait_until(|cluster| cluster.get_status(others[0]).is_registered);
     assert!(cluster.pass_read_barrier(others[0]));
     cluster.interceptor = Box::new(|_, _, _| true);
     (cluster, absent)

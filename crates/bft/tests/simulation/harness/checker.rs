@@ -97,15 +97,15 @@ impl Checker {
 
     pub fn check_message(&mut self, signer: &dyn Signer, message: &Message) {
         let sender = signer.get_node_id();
-        let (height, round, kind, value) = match message {
-            Message::Votes(set) => {
+        let (height, round, kind, value) = match (message.get_votes(), message.get_proposal()) {
+            (Some(set), _) => {
                 let own_index = self.committees[set.subject.height as usize - 1].find_index(sender);
                 if !set.votes.iter().any(|vote| Some(vote.validator_index) == own_index) {
                     return;
                 }
                 (set.subject.height, set.subject.round, Some(set.subject.kind), set.subject.block_digest)
             }
-            Message::Proposal(proposal) => {
+            (_, Some(proposal)) => {
                 let digest = proposal.compute_digest(self.genesis.chain_id);
                 // The proposal may be relayed.
                 if signer.sign_digest(digest) != proposal.signature {

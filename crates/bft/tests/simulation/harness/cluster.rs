@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use shapeshift_bft::{
-    ChainTip, Committee, Config, Digest, Engine, Message, Misbehavior, NodeId, Outputs, Ratification, Signer, Stage,
-    Time,
+    ChainTip, Committee, Config, Digest, Engine, Input, Message, Misbehavior, NodeId, Outputs, Ratification, Record,
+    RelayContent, Signer, Stage, Time, VoteKind,
 };
 
 use super::adversary::{self, Behavior, MUTATIONS};
@@ -56,6 +56,8 @@ pub struct Cluster {
     pub command_padding: Vec<u8>,
     /// Whether the real duration of each call delays its outputs. That makes a run irreproducible.
     pub measures_cpu: bool,
+    /// See `PlantedBug::LostLock`.
+    pub ignores_locks: bool,
     pub sent_message_count: usize,
     scheme: Scheme,
     /// By time and sequence number: a node index, and a message with its sender or else a timeout.
@@ -100,6 +102,7 @@ impl Cluster {
             sync_latency: Duration::from_millis(5),
             command_padding: Vec::new(),
             measures_cpu: false,
+            ignores_locks: false,
             sent_message_count: 0,
             scheme,
             events: BTreeMap::new(),
@@ -264,6 +267,7 @@ impl Cluster {
                 return true;
             }
             self.send_double_votes(index, &message);
+            self.prevote_without_lock(index, &message);
             self.call_engine(index, |engine, now| engine.handle_message(sender, message, now));
         } else {
             self.call_engine(index, Engine::handle_timeout);
@@ -312,15 +316,21 @@ impl Cluster {
         for (recipients, message) in outputs.messages {
             self.checker.check_message(&*self.nodes[index].signer, &message);
             let mut recipients = &recipients[..];
-            if let (Behavior::Equivocate, Message::Proposal(proposal)) = (self.nodes[index].behavior, &message) {
+            if let (Behavior::Equivocate, Some(proposal)) = (self.nodes[index].behavior, message.get_proposal()) {
                 let mutation = *MUTATIONS.choose(&mut self.rng).unwrap();
                 let engine = self.get_engine(index);
-                let variant = Message::Proposal(adversary::mutate_proposal(
+                let mutated = adversary::mutate_proposal(
                     proposal,
                     mutation,
                     (engine.get_tip(), engine.get_application()),
                     &*self.nodes[index].signer,
-                ));
+                );
+                let variant = match message.clone() {
+                    Message::Relay { recipients, .. } => {
+                        Message::Relay { content: RelayContent::Proposal(mutated), recipients }
+                    }
+                    _ => Message::Proposal(mutated),
+                };
                 let variant_recipients = recipients.split_off(..self.rng.random_range(0..=recipients.len())).unwrap();
                 self.send_message(index, variant_recipients, &variant);
                 self.send_double_votes(index, &variant);
@@ -352,9 +362,33 @@ impl Cluster {
         }
     }
 
+    /// Casts the prevote of node `index` before its engine does, which then signs no other.
+    fn prevote_without_lock(&mut self, index: usize, message: &Message) {
+        let node = &self.nodes[index];
+        let (true, Some(engine), Some(proposal)) = (self.ignores_locks, &node.engine, message.get_proposal()) else {
+            return;
+        };
+        let (tip, round) = (engine.get_tip(), proposal.round);
+        let is_own_prevote = |record: &Record| {
+            matches!(&record.input, Input::Votes(set)
+                if (set.subject.height, set.subject.round, set.subject.kind) == (tip.height + 1, round, VoteKind::Prevote)
+                    && set.list_voters(&tip.committee).any(|voter| voter == node.id))
+        };
+        if round > 0
+            && proposal.block.header.height == tip.height + 1
+            && !node.disk.records.iter().any(is_own_prevote)
+            && let Some(prevote) = adversary::sign_votes(proposal, false, tip, &*node.signer).into_iter().next()
+        {
+            let (id, validators) = (node.id, tip.committee.get_validators().to_vec());
+            self.send_message(index, &validators, &prevote);
+            self.call_engine(index, |engine, now| engine.handle_message(id, prevote, now));
+        }
+    }
+
     fn send_double_votes(&mut self, index: usize, message: &Message) {
         let node = &self.nodes[index];
-        let (Behavior::Equivocate, Some(engine), Message::Proposal(proposal)) = (node.behavior, &node.engine, message)
+        let (Behavior::Equivocate, Some(engine), Some(proposal)) =
+            (node.behavior, &node.engine, message.get_proposal())
         else {
             return;
         };

@@ -5,6 +5,7 @@ pub mod application;
 pub mod checker;
 pub mod cluster;
 pub mod disk;
+pub mod entries;
 pub mod network;
 pub mod scenario;
 pub mod signers;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::prelude::*;
-use shapeshift_bft::{Committee, Input};
+use shapeshift_bft::Committee;
 
 use super::adversary::Behavior;
 use super::checker::Violation;
@@ -25,7 +25,7 @@ const PHASE_COUNT: usize = 16;
 pub enum PlantedBug {
     /// The quorum is `q - 1` wherever that is still a majority.
     SmallQuorum,
-    /// A validator restarts in each new round without the proposals on which it is locked, but with its votes.
+    /// A validator prevotes the proposal of each later round, whatever its lock.
     LostLock,
     /// Validators accept commands without evidence.
     UncheckedEvidence,
@@ -68,6 +68,7 @@ impl Scenario {
         let committee = plant_quorum_bug(create_committee(scheme, 0..validator_count, shapes[0].1), bug);
         let mut cluster = Cluster::new(seed, scheme, key_count, committee);
         cluster.initial_application.checks_evidence = bug != Some(PlantedBug::UncheckedEvidence);
+        cluster.ignores_locks = bug == Some(PlantedBug::LostLock);
         if cluster.rng.random_bool(0.3) {
             cluster.config.max_broadcast_validator_count = 0;
         }
@@ -137,9 +138,6 @@ impl Scenario {
             self.cluster.submit_command(index, committee);
             self.make_random_request();
             self.cluster.advance_time(interval);
-            if self.bug == Some(PlantedBug::LostLock) {
-                (0..self.cluster.nodes.len()).for_each(|index| self.discard_lock(index));
-            }
         }
     }
 
@@ -159,20 +157,6 @@ impl Scenario {
                 })
             }
         }
-    }
-
-    fn discard_lock(&mut self, index: usize) {
-        let node = &mut self.cluster.nodes[index];
-        let Some(engine) = &node.engine else { return };
-        let (tip_height, round) = (engine.get_tip().height, engine.get_round());
-        for record in node.disk.records.iter_mut().filter(|record| record.height > tip_height) {
-            if matches!(&record.input, Input::Proposal { proposal, .. } if proposal.round < round) {
-                // Replay skips records of committed heights.
-                record.height = 0;
-                node.engine = None;
-            }
-        }
-        self.cluster.start_nodes([index]);
     }
 
     fn check_liveness(&mut self) -> Result<(), Violation> {

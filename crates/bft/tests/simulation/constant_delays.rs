@@ -1,0 +1,77 @@
+//! Entries commit, and the proposer stops changing, under any constant delay of links or disks.
+
+use std::time::Duration;
+
+use crate::harness::entries::EntryLoad;
+
+const TIMEOUT: Duration = Duration::from_secs(7200);
+
+/// Checks that after `entry_count` entries, as many commit under one proposer.
+fn check_stable_proposer(load: &mut EntryLoad, entry_count: usize, case: &str) {
+    let [first, steady] = [(); 2].map(|()| load.run_entries(entry_count, TIMEOUT));
+    assert_eq!((steady.entry_count, steady.proposer_change_count), (entry_count, 0), "{case}: {first:?}, {steady:?}");
+}
+
+#[test]
+fn proposer_stops_changing_under_any_delay_of_syncs_or_links() {
+    for (validator_count, milliseconds) in [(12, 700), (12, 1300), (12, 2500), (12, 30_000), (28, 1300), (28, 5000)] {
+        for is_disk in [true, false] {
+            let mut load = EntryLoad::start(validator_count, 1000);
+            let cluster = &mut load.cluster;
+            *(if is_disk { &mut cluster.sync_latency } else { &mut cluster.network.one_way_delay }) =
+                Duration::from_millis(milliseconds);
+            let case = format!("validator_count={validator_count} milliseconds={milliseconds} is_disk={is_disk}");
+            check_stable_proposer(&mut load, 40, &case);
+        }
+    }
+}
+
+#[test]
+fn proposer_stops_changing_on_any_uplink() {
+    for (validator_count, entry_byte_count, megabits) in [
+        (8, 100_000, 1.0),
+        (24, 25_000, 0.5),
+        (80, 100_000, 10.0),
+        (80, 25_000, 1.0),
+        (256, 300_000, 100.0),
+        (256, 75_000, 5.0),
+    ] {
+        let mut load = EntryLoad::start(validator_count, entry_byte_count);
+        load.cluster.network.uplink_bits_per_second = 1e6 * megabits;
+        let case = format!("validator_count={validator_count} entry_byte_count={entry_byte_count} megabits={megabits}");
+        check_stable_proposer(&mut load, 20, &case);
+    }
+}
+
+#[test]
+fn no_validator_uploads_a_block_to_every_other() {
+    const ENTRY_BYTE_COUNT: usize = 50_000;
+    for validator_count in [16, 80, 256] {
+        let statistics = EntryLoad::start(validator_count, ENTRY_BYTE_COUNT).run_entries(10, TIMEOUT);
+        let copy_count = statistics.max_sent_byte_count / statistics.entry_count / ENTRY_BYTE_COUNT;
+        assert!(copy_count <= 2 * validator_count.isqrt(), "validator_count={validator_count}: {statistics:?}");
+    }
+}
+
+#[test]
+fn proposer_keeps_its_role_while_all_but_a_quorum_crash() {
+    let mut load = EntryLoad::start(80, 25_000);
+    load.run_entries(3, TIMEOUT);
+    let quorum = load.cluster.genesis.committee.get_quorum();
+    load.cluster.crash_nodes(quorum..80);
+    let statistics = load.run_entries(10, TIMEOUT);
+    assert_eq!((statistics.entry_count, statistics.proposer_change_count), (10, 0));
+}
+
+#[test]
+fn timeouts_return_to_their_base_after_an_overload() {
+    let mut load = EntryLoad::start(12, 1000);
+    let sync_latency = std::mem::replace(&mut load.cluster.sync_latency, Duration::from_secs(5));
+    load.run_entries(10, TIMEOUT);
+    let list_extensions =
+        |load: &EntryLoad| Vec::from_iter((0..12).map(|index| load.cluster.get_engine(index).get_timeout_extension()));
+    assert!(list_extensions(&load).iter().any(|extension| !extension.is_zero()));
+    load.cluster.sync_latency = sync_latency;
+    load.run_entries(usize::MAX, Duration::from_secs(200));
+    assert_eq!(list_extensions(&load), [Duration::ZERO; 12]);
+}

@@ -1,0 +1,144 @@
+//! Empty and old disks do not outvote the validators that have kept their data.
+
+use std::time::Duration;
+
+use shapeshift_protocol::Input;
+use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::ledger::Command;
+use shapeshift_protocol::ledger::admission::{AdmissionCommand, FounderAction};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use super::recovery::{create_paused_cluster, submit_recovery};
+
+fn stop_all_nodes(cluster: &mut TestCluster) {
+    (0..cluster.nodes.len()).for_each(|index| cluster.stop_node(index));
+    cluster.run_round(TICK_INTERVAL);
+}
+
+fn assert_nothing_commits(cluster: &mut TestCluster, indices: &[usize], duration: Duration) {
+    cluster.run_for(duration);
+    // A process's registration is the first command that a quorum commits for it.
+    let registered = Vec::from_iter(indices.iter().filter(|index| cluster.get_status(**index).is_registered));
+    assert!(registered.is_empty(), "of {indices:?}, {registered:?} have committed their registrations");
+}
+
+fn extend_run(cluster: &mut TestCluster, index: usize) {
+    let total_steps = cluster.get_status(index).total_steps + 1;
+    cluster.execute_action(index, FounderAction::Extend { total_steps });
+}
+
+#[test]
+fn wiped_former_members_commit_nothing_in_any_number() {
+    for wiped_count in 3..=5 {
+        let mut cluster = TestCluster::form(create_config(2, 3));
+        let (crashed, former) = (0, Vec::from_iter(6 - wiped_count..6));
+        cluster.stop_node(crashed);
+        for replaced in [crashed].into_iter().chain(former.iter().copied()) {
+            let stage_index = cluster.nodes[replaced].stage_index.unwrap();
+            while cluster.list_replicas(stage_index).len() < 4 {
+                let newcomer = cluster.invite_node(true);
+                cluster.wait_until(|cluster| cluster.is_serving(newcomer));
+            }
+            if replaced != crashed {
+                cluster.handle_input(replaced, Input::Leave);
+                cluster.wait_for_exit(replaced);
+                cluster.wipe_disk(replaced);
+            }
+            cluster.wait_until(|cluster| !cluster.list_replicas(stage_index).contains(&replaced));
+        }
+        cluster.wait_for_steps(2);
+        let present = Vec::from_iter((0..cluster.nodes.len()).filter(|index| cluster.get_process(*index).is_some()));
+        stop_all_nodes(&mut cluster);
+
+        let returned = [&[crashed], &former[..]].concat();
+        // The second start finds the old ledger on the wiped disks.
+        for _ in 0..2 {
+            returned.iter().for_each(|index| cluster.restart_node(*index));
+            assert_nothing_commits(&mut cluster, &returned, Duration::from_secs(60));
+        }
+        let wait_reasons = cluster.get_status(crashed).wait_reasons.concat();
+        assert!(wait_reasons.contains("have an empty or old disk"), "{wait_reasons}");
+        present.iter().for_each(|index| cluster.restart_node(*index));
+        cluster.wait_for_steps(2);
+    }
+}
+
+/// Returns 3 x 3 stopped nodes, the restored and lagging ones of all stages, and the one replica of each stage that has the
+/// last entry. The restored nodes have restarted after their backups, which precede the lag or follow its start.
+fn restore_and_lag(is_backup_older: bool) -> (TestCluster, Vec<usize>, [usize; 3]) {
+    let mut cluster = create_paused_cluster(3, 3);
+    let [intact, restored, lagging] =
+        [0, 1, 2].map(|offset| [0, 1, 2].map(|stage| cluster.list_replicas(stage)[offset]));
+    lagging.iter().filter(|_| !is_backup_older).for_each(|index| cluster.stop_node(*index));
+    let backups = restored.map(|index| cluster.read_disk(index));
+    (0..3).for_each(|_| extend_run(&mut cluster, intact[0]));
+    for index in restored {
+        cluster.restart_node(index);
+        cluster.wait_until(|cluster| cluster.is_serving(index));
+    }
+    cluster.run_for(Duration::from_secs(2));
+    lagging.iter().for_each(|index| cluster.stop_node(*index));
+    extend_run(&mut cluster, intact[0]);
+    stop_all_nodes(&mut cluster);
+    restored.into_iter().zip(backups).for_each(|(index, backup)| cluster.edit_disk(index, |disk| *disk = backup));
+    (cluster, [restored, lagging].concat(), intact)
+}
+
+#[test]
+fn restored_and_lagging_nodes_wait_for_a_node_with_the_last_entry() {
+    // Only a later ledger shows a node that its disk is old. Otherwise the wait of a bare quorum is limited.
+    for (is_backup_older, seconds) in [(true, 300), (false, 25)] {
+        let (mut cluster, outdated, intact) = restore_and_lag(is_backup_older);
+        let total_steps = cluster.run.genesis.config.training.steps + 4;
+        outdated.iter().for_each(|index| cluster.restart_node(*index));
+        assert_nothing_commits(&mut cluster, &outdated, Duration::from_secs(seconds));
+        intact.iter().for_each(|index| cluster.restart_node(*index));
+        cluster.wait_until(|cluster| (0..9).all(|index| cluster.is_serving(index)));
+        assert!((0..9).all(|index| cluster.get_status(index).total_steps == total_steps));
+    }
+}
+
+#[test]
+fn bare_quorum_with_intact_disks_resumes_after_its_wait() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let returning = Vec::from_iter((0..3).flat_map(|stage_index| cluster.list_replicas(stage_index)[1..].to_vec()));
+    stop_all_nodes(&mut cluster);
+    returning.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.wait_until(|cluster| cluster.get_status(returning[0]).wait_reasons.concat().contains("only a bare quorum"));
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn evicted_minorities_catch_up_from_snapshots() {
+    let mut cluster = TestCluster::form(create_config(2, 9));
+    cluster.wait_until(|cluster| cluster.ledger.ratifications.get_pending_index().is_none());
+    let absent = Vec::from_iter((0..2).flat_map(|stage_index| cluster.list_replicas(stage_index)[5..].to_vec()));
+    absent.iter().for_each(|index| cluster.stop_node(*index));
+    cluster.wait_until(|cluster| cluster.list_validators().len() == 10);
+    // A restarted node has no entries to send.
+    for index in cluster.list_validators() {
+        cluster.restart_node(index);
+        cluster.wait_until(|cluster| cluster.is_serving(index));
+    }
+    absent.iter().for_each(|index| cluster.restart_node(*index));
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| absent.iter().chain([&newcomer]).all(|index| cluster.is_serving(*index)));
+}
+
+#[test]
+fn late_member_follows_a_recovery_whose_named_voter_has_crashed_before_the_first_ratification() {
+    let mut cluster = create_paused_cluster(2, 5);
+    let (voters, late) = (cluster.list_replicas(0), cluster.list_replicas(1)[4]);
+    voters[2..].iter().chain([&late]).for_each(|index| cluster.stop_node(*index));
+    cluster.proposal_filter = Some(Box::new(|_, submissions| {
+        submissions.retain(|it| !matches!(it.command, Command::Admission(AdmissionCommand::Ratify { .. })))
+    }));
+    submit_recovery(&mut cluster, &voters[..2]);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.wait_until(|cluster| cluster.ledger.index > cluster.ledger.get_generation().first_index);
+    cluster.stop_node(voters[1]);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.pass_read_barrier(voters[0]) && cluster.ledger.ratifications.awaits_first_ratification());
+    cluster.restart_node(late);
+    cluster.wait_until(|cluster| cluster.get_process(late).unwrap().get_ledger().unwrap().get_generation_number() == 1);
+}

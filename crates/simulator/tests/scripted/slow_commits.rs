@@ -1,0 +1,103 @@
+//! A run trains under one coordinator on slow disks and slow uplinks, and returns to its rate afterward.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::message::Priority;
+use shapeshift_protocol::{Input, Message};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+fn form_cluster(stage_count: usize, replica_count: usize) -> TestCluster {
+    let mut config = create_config(stage_count, replica_count);
+    config.membership.eviction_timeout = Duration::from_secs(60);
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_for_steps(2);
+    cluster
+}
+
+/// Returns the saved steps and the changes of the coordinator in `seconds`.
+fn count_progress(cluster: &mut TestCluster, seconds: u64, mut run_tick: impl FnMut(&mut TestCluster)) -> (u64, usize) {
+    let (step, term_count, end_time) =
+        (cluster.ledger.get_saved_step(), cluster.term_count, cluster.elapsed + Duration::from_secs(seconds));
+    while cluster.elapsed < end_time {
+        run_tick(cluster);
+    }
+    (cluster.ledger.get_saved_step() - step, cluster.term_count - term_count)
+}
+
+fn run_tick(cluster: &mut TestCluster) {
+    cluster.run_round(TICK_INTERVAL);
+}
+
+#[test]
+fn coordinator_stops_changing_on_slow_disks() {
+    for (slow_stages, seconds) in [(0..1, 4), (0..3, 2), (1..3, 6)] {
+        let mut cluster = form_cluster(3, 3);
+        let slow_nodes = Vec::from_iter(slow_stages.clone().flat_map(|stage_index| cluster.list_replicas(stage_index)));
+        let (prompt_count, _) = count_progress(&mut cluster, 10, run_tick);
+        slow_nodes.iter().for_each(|index| cluster.set_write_duration(*index, Duration::from_secs(seconds)));
+        // A write takes a random time up to that duration, so a timeout may first expire after many blocks.
+        let periods = [(); 8].map(|()| count_progress(&mut cluster, 40 * seconds, run_tick));
+        let case = format!("slow_stages={slow_stages:?} seconds={seconds}");
+        assert!(periods.iter().all(|(step_count, _)| *step_count > 0), "{case}: {periods:?}");
+        assert!(periods[4..].iter().all(|(_, change_count)| *change_count == 0), "{case}: {periods:?}");
+
+        slow_nodes.iter().for_each(|index| cluster.set_write_duration(*index, Duration::ZERO));
+        let [_, (step_count, _)] = [20, 10].map(|seconds| count_progress(&mut cluster, seconds, run_tick));
+        assert!(10 * step_count >= 9 * prompt_count, "{case}: step_count={step_count} prompt_count={prompt_count}");
+    }
+}
+
+/// Limits the control messages of `senders` to `bytes_per_second` each, in the transport's order. Returns a tick.
+fn limit_uplinks(
+    cluster: &mut TestCluster,
+    senders: Vec<usize>,
+    bytes_per_second: u64,
+) -> impl FnMut(&mut TestCluster) + use<> {
+    let ((message_sender, messages), limited) = (mpsc::channel(), senders.clone());
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        !limited.contains(&sender)
+            || message.get_priority() != Priority::Control
+            || message_sender.send((sender, recipient, message.clone())).is_err()
+    });
+    let mut uplinks = BTreeMap::from_iter(senders.iter().map(|sender| (*sender, (0.0, BTreeMap::new()))));
+    let (tick_byte_count, mut message_count) = (bytes_per_second as f64 * TICK_INTERVAL.as_secs_f64(), 0);
+    for sender in senders {
+        cluster.handle_input(
+            sender,
+            Input::Links { peers: BTreeMap::new(), uplink_bytes_per_second: Some(bytes_per_second) },
+        );
+    }
+    move |cluster| {
+        cluster.run_round(TICK_INTERVAL);
+        for (sender, recipient, message) in messages.try_iter() {
+            message_count += 1;
+            uplinks.get_mut(&sender).unwrap().1.insert((message.get_rank(), message_count), (recipient, message));
+        }
+        for (sender, (credit, queue)) in &mut uplinks {
+            *credit = tick_byte_count.min(*credit + tick_byte_count);
+            while *credit > 0.0
+                && let Some((_, (recipient, message))) = queue.pop_first()
+            {
+                *credit -= Message::encode(&message).len() as f64;
+                cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[*sender].identity, message });
+            }
+        }
+    }
+}
+
+#[test]
+fn coordinator_stops_changing_on_slow_uplinks() {
+    for (replica_count, bytes_per_second) in [(7, 15_000), (6, 30_000)] {
+        let mut cluster = form_cluster(4, replica_count);
+        let voters = cluster.list_replicas(0);
+        let mut run_tick = limit_uplinks(&mut cluster, voters, bytes_per_second);
+        let [_, (step_count, change_count)] = [(); 2].map(|()| count_progress(&mut cluster, 60, &mut run_tick));
+        assert!(
+            step_count >= 5 && change_count == 0,
+            "replica_count={replica_count}: step_count={step_count} change_count={change_count}"
+        );
+    }
+}
