@@ -101,8 +101,8 @@ speed, region and memory, and nobody verifies that ([journal](../placement-by-ca
 - The first draw waits while volunteers keep arriving. It exchanges joiners among the stages that it fills by itself to
   balance them. Nothing distinguishes those stages beforehand, so no claim can select one.
 
-A vetted identity draws among all stages, whose sizes then count vetted members only. Guarded stages go first while the
-run forms, and among equally depleted stages.
+A vetted identity draws among all stages, whose sizes then count vetted members only. Guarded stages go first beyond the
+slots of a forming run, and among equally depleted stages.
 
 ### Containment
 

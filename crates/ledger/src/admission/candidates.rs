@@ -66,8 +66,8 @@ impl Ledger {
                 joiners.push(candidate);
             }
         }
-        let (config, is_restricted) = (&self.genesis.config, self.restricts_open_members());
-        for (joiner, stage_index) in inputs.assign_stages(config, &self.admission, is_restricted, joiners, randomness) {
+        let (config, rules) = (&self.genesis.config, (self.restricts_open_members(), self.awaits_upgrade()));
+        for (joiner, stage_index) in inputs.assign_stages(config, &self.admission, rules, joiners, randomness) {
             // An earlier joiner of this draw may have bound one of the two keys to another operator.
             if self.check_operator(joiner.contact.public_key, &joiner.terms, unix_time).is_ok() {
                 self.admit_candidate(joiner, stage_index);

@@ -13,7 +13,7 @@ const MAXIMUM_WEIGHT_RATIO: usize = 3;
 pub enum Eligibility {
     UnguardedStages,
     AllStages,
-    /// The rule for a vetted identity while the run forms, or while open members count toward quorums.
+    /// The rule for a vetted identity beyond the slots of a forming run, or while open members count toward quorums.
     GuardedStagesFirst,
 }
 

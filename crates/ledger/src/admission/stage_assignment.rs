@@ -37,12 +37,12 @@ fn list_possible_stages(
 
 impl DrawInputs {
     /// Returns the joiners that receive a stage, with its index. `is_restricted` is false while open members count
-    /// toward quorums.
+    /// toward quorums. `is_replay` selects the rule of the releases up to 0.5.0.
     pub(super) fn assign_stages(
         mut self,
         config: &RunConfig,
         admission: &AdmissionState,
-        is_restricted: bool,
+        (is_restricted, is_replay): (bool, bool),
         mut joiners: Vec<Candidate>,
         randomness: [u8; 32],
     ) -> Vec<(Candidate, usize)> {
@@ -54,7 +54,8 @@ impl DrawInputs {
         for joiner in joiners {
             let digest = compute_digest("shapeshift stage v1", &(randomness, joiner.contact.public_key));
             let stages = list_possible_stages(config, admission, &joiner);
-            let Some(stage_index) = self.draw_stage(config, is_restricted, &joiner, &stages, read_random_value(digest))
+            let Some(stage_index) =
+                self.draw_stage(config, (is_restricted, is_replay), &joiner, &stages, read_random_value(digest))
             else {
                 continue;
             };
@@ -80,7 +81,7 @@ impl DrawInputs {
     fn draw_stage(
         &self,
         config: &RunConfig,
-        is_restricted: bool,
+        (is_restricted, is_replay): (bool, bool),
         joiner: &Candidate,
         stages: &[usize],
         random_value: u64,
@@ -95,8 +96,11 @@ impl DrawInputs {
         }
         let sizes: Vec<_> =
             self.stage_sizes.iter().zip(&self.open_sizes).map(|(size, open)| size.saturating_sub(*open)).collect();
-        let eligibility =
-            if is_restricted && !is_forming { Eligibility::AllStages } else { Eligibility::GuardedStagesFirst };
+        // The founders can start the run at any size, so its formation slots fill evenly.
+        let has_free_slot =
+            !is_replay && stages.iter().any(|index| sizes[*index] < placement.get_formation_size(*index));
+        let is_even = is_restricted && (!is_forming || has_free_slot);
+        let eligibility = if is_even { Eligibility::AllStages } else { Eligibility::GuardedStagesFirst };
         let Some(capacities) = self.capacities.as_ref().filter(|_| !placement.disable_defenses) else {
             return draw_stage(placement, &sizes, is_forming, eligibility, is_possible, random_value);
         };

@@ -101,12 +101,15 @@ impl Ledger {
 
     /// While a run forms, an absent member keeps its slot until every slot has been assigned once. Otherwise its
     /// return would leave one stage too large and another waiting for a volunteer that was never invited.
+    /// A start with fewer replicas never assigns every slot, so it ends that rule.
     pub(super) fn get_vetted_draw_sizes(&self) -> Vec<usize> {
         let assigned_sizes = self.count_stage_members(|member_id| self.fills_vetted_slot(member_id));
         let placement = &self.get_config().placement;
         let has_free_slot =
             assigned_sizes.iter().enumerate().any(|(index, size)| *size < placement.get_formation_size(index));
-        if self.saved.is_none() && has_free_slot {
+        let is_short_start = !self.awaits_upgrade()
+            && (0..assigned_sizes.len()).any(|index| self.get_start_size(index) < placement.get_formation_size(index));
+        if self.saved.is_none() && has_free_slot && !is_short_start {
             return assigned_sizes;
         }
         // After a restart most replicas are briefly unavailable. A stage that cannot save even with them goes first.

@@ -24,7 +24,9 @@ pub fn list_keys(committee: &Committee) -> impl Iterator<Item = PublicKey> + Clo
 impl Ledger {
     /// While a run forms, its later stages may lack a quorum, so stage 0 orders the ledger alone.
     fn count_validator_stages(&self) -> usize {
-        if self.next_epoch == 0 || self.has_raft_rules() {
+        // A restart skips epochs. Release 0.5.0 took that for the start of the run, and so does the replay of its entries.
+        let first_epoch = if self.saved.is_some() || self.awaits_upgrade() { 0 } else { self.generation_epoch };
+        if self.next_epoch == first_epoch || self.has_raft_rules() {
             1
         } else {
             self.get_stage_count().min(VALIDATOR_STAGE_COUNT)
@@ -104,14 +106,13 @@ impl Ledger {
     /// The caller includes the entry that they may have precommitted.
     /// The silent validators and `f` faulty ones must not be a quorum, which holds exactly if a quorum has answered.
     pub fn rules_out_later_entries(&self, has_answered: impl Fn(MemberId) -> bool) -> bool {
-        // Releases up to 0.4.0 confirmed an entry on a quorum that intersects every such set of answers.
+        // Releases up to 0.4.0 confirmed an entry on more than half of some stage, which every half intersects.
         if self.has_raft_rules() {
-            let has_majority = |stage_index| {
+            let has_half = |stage_index| {
                 let replicas = self.get_quorum_replicas(stage_index).filter(|id| self.admission.is_active(*id));
-                2 * replicas.clone().filter(|id| has_answered(*id)).count()
-                    >= replicas.clone().count() + replicas.take(1).count()
+                2 * replicas.clone().filter(|id| has_answered(*id)).count() >= replicas.count()
             };
-            return (0..self.get_stage_count()).all(has_majority);
+            return (0..self.get_stage_count()).all(has_half);
         }
         let (answer_count, quorum) = self.count_validator_votes(has_answered);
         // A single stage's quorum exceeds its majority only to tolerate one faulty validator, for which a majority suffices.

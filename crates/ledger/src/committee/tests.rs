@@ -133,3 +133,24 @@ fn snapshot_cannot_claim_what_was_not_ratified() {
     }
     assert_eq!(older.verify_ratifications(Some(&ledger)), None, "a snapshot has undone a ratification");
 }
+
+#[test]
+fn upgrade_from_raft_needs_half_of_every_stage() {
+    for (replica_count, required_count) in [(3, 2), (4, 2), (5, 3)] {
+        let mut ledger = create_ledger(3, replica_count as usize);
+        ledger.is_migrated = true;
+        for answer_count in 0..=replica_count {
+            let has_answered = |member_id: MemberId| member_id.0 < 2 * replica_count + answer_count;
+            assert_eq!(ledger.rules_out_later_entries(has_answered), answer_count >= required_count);
+        }
+    }
+}
+
+#[test]
+fn replay_keeps_the_validators_that_an_earlier_release_had_in_a_recovered_forming_run() {
+    let mut ledger = create_ledger(2, 3);
+    (ledger.next_epoch, ledger.generation_epoch) = (1_000_000, 1_000_000);
+    assert_eq!(ledger.list_validators().count(), 3);
+    crate::LedgerConverter(&mut ledger).require_upgrade();
+    assert_eq!(ledger.list_validators().count(), 6);
+}

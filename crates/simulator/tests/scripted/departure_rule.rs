@@ -205,3 +205,33 @@ fn replicas_that_pause_together_keep_their_stage_working_until_each_has_a_succes
         cluster.wait_for_steps(3);
     }
 }
+
+#[test]
+fn volunteer_leaves_a_forming_run_that_was_recovered() {
+    let mut cluster = TestCluster::start(create_config(3, 3));
+    assert_admission(&mut cluster);
+    cluster.stop_node(2);
+    let voters = Vec::from_iter(cluster.nodes[..2].iter().map(|node| node.identity));
+    cluster.execute_action(0, FounderAction::create_recovery(1, voters, false));
+    cluster.wait_until(|cluster| cluster.is_serving(3));
+    assert_eq!(cluster.list_validators(), [0, 1]);
+    leave_run(&mut cluster, 3);
+    (0..7).for_each(|_| _ = cluster.invite_node(true));
+    cluster.wait_for_steps(1);
+    assert!(cluster.list_validators().len() >= 9);
+}
+
+#[test]
+fn short_run_starts_despite_an_unguarded_stage_and_a_departed_volunteer() {
+    let mut config = create_config(3, 8);
+    config.placement.unguarded_stages = Some(vec![1]);
+    let mut cluster = TestCluster::start(config);
+    (0..5).for_each(|_| assert_admission(&mut cluster));
+    let sizes = [0, 1, 2].map(|stage_index| cluster.list_replicas(stage_index).len());
+    assert_eq!(sizes, [3, 2, 3]);
+    let leaver = cluster.list_replicas(2)[0];
+    leave_run(&mut cluster, leaver);
+    cluster.execute_action(0, FounderAction::Start { replica_count: 3 });
+    (0..2).for_each(|_| assert_admission(&mut cluster));
+    cluster.wait_for_steps(1);
+}
