@@ -39,6 +39,9 @@ struct Arguments {
     /// Makes every coordinator propose commands with false evidence.
     #[arg(long)]
     lying_coordinator: bool,
+    /// Makes departures and removals frequent, and deletes every machine that is permitted to go.
+    #[arg(long)]
+    departures: bool,
     /// Ends every seed with two vetted replicas in some stages.
     #[arg(long)]
     lost_stage_majorities: bool,
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         rare_faults,
         recovery_crashes,
         lying_coordinator,
+        departures,
         lost_stage_majorities,
         rival_histories,
         planted_bug,
@@ -77,6 +81,7 @@ fn main() -> ExitCode {
             favors_rare_faults: rare_faults,
             crashes_recovery_voters: recovery_crashes,
             forges_commands: lying_coordinator,
+            deletes_leavers: departures,
             loses_stage_majorities: lost_stage_majorities,
             adds_operator_machines: operator_machines,
         },

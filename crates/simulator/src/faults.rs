@@ -89,6 +89,7 @@ pub(crate) struct Faults {
     pub lasting_cuts: Vec<(MachineIndex, MachineIndex)>,
     /// The processes that were asked to leave, by machine and generation.
     leaving_processes: Vec<(MachineIndex, u64)>,
+    pub departures: crate::departures::Departures,
     pub recovery: Option<Recovery>,
     pub voter_crash: VoterCrash,
     /// The machines that stay dead, once the liveness phase has begun.
@@ -117,6 +118,9 @@ impl World {
                 self.add_operator_machine();
                 self.consensus.is_depth_change_due = true;
                 self.inject_fault(index);
+                if self.options.deletes_leavers {
+                    self.inject_departures();
+                }
             }
             self.faults.next_fault_time =
                 self.now + draw_milliseconds(&mut self.rng, 1..2 * self.scenario.mean_fault_gap_ms);
@@ -173,10 +177,7 @@ impl World {
                 let disk = &self.machines[index].disk;
                 disk.set_capacity(Some(disk.get_byte_count() + self.rng.random_range(0..2000)));
             }
-            Fault::Leave => {
-                self.faults.leaving_processes.push((index, self.machines[index].generation));
-                self.handle_input(index, Input::Leave);
-            }
+            Fault::Leave => self.request_departure(index, Input::Leave),
             Fault::Join | Fault::OpenJoin if self.machines.len() < MAX_MACHINE_COUNT => {
                 self.add_joiner(matches!(fault, Fault::Join));
             }
@@ -215,6 +216,12 @@ impl World {
         }
     }
 
+    pub(crate) fn request_departure(&mut self, index: MachineIndex, input: Input) {
+        self.trace(index, format_args!("the node is asked to go"));
+        self.faults.leaving_processes.push((index, self.machines[index].generation));
+        self.handle_input(index, input);
+    }
+
     pub(crate) fn pause_process(&mut self, index: MachineIndex) {
         if let Some(process) = &mut self.machines[index].process {
             process.paused_inputs.get_or_insert_default();
@@ -242,6 +249,7 @@ impl World {
     pub(crate) fn damage_disk(&mut self, index: MachineIndex, fault: Fault) {
         let stage_index = self.machines[index].stage_index;
         if stage_index.is_none()
+            || self.options.deletes_leavers
             || self.machines.iter().any(|other| other.stage_index == stage_index && other.has_damaged_disk)
             || (self.may_validate(index) && self.count_tolerated_disks() == 0)
         {
@@ -291,6 +299,9 @@ impl World {
             self.trace(0, format_args!("the fault phase is over"));
             self.network.restore_links();
             self.network.loss_probability = 0.0;
+            if self.options.deletes_leavers {
+                self.restart_remaining_machines();
+            }
             // A holder that has found no successor gets its second signal.
             for (index, generation) in std::mem::take(&mut self.faults.leaving_processes) {
                 if self.machines[index].generation == generation {
@@ -320,6 +331,9 @@ impl World {
         } else if !self.options.loses_stage_majorities {
             self.revive_excess_machines()
         }
+        if self.options.deletes_leavers {
+            self.replace_deleted_machines();
+        }
         self.apply_lasting_cuts();
         (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));
     }
@@ -331,6 +345,10 @@ impl World {
     }
 
     fn kill_machines(&mut self) {
+        if self.options.deletes_leavers {
+            self.faults.dead_machines = Some(BTreeSet::new());
+            return self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
+        }
         if self.faults.recovery.is_none() && self.rng.random_bool(NEEDLESS_RECOVERY_PROBABILITY) {
             self.faults.recovery = Some(Recovery::default());
         }

@@ -7,7 +7,7 @@
 //! A run has two phases. In the first, faults of every kind arrive at random. In the second, the largest possible
 //! minority of every stage stays dead or partly cut off,
 //! or several majorities do and the founders recover the run. Training and rotation
-//! must then continue.
+//! must then continue, and so must admission if two thirds of the validators run.
 //!
 //! In [`scripted`], a test controls the same machines instead of a seed. In [`rival_histories`], several histories commit.
 
@@ -16,6 +16,7 @@ mod checkers;
 mod consensus;
 mod corrupt_dataset;
 mod decoders;
+mod departures;
 pub mod endorsements;
 mod false_offers;
 mod faults;
@@ -79,6 +80,8 @@ pub struct Options {
     pub crashes_recovery_voters: bool,
     /// Makes every coordinator propose commands with false evidence.
     pub forges_commands: bool,
+    /// Makes departures and removals frequent, and deletes every machine that is permitted to go.
+    pub deletes_leavers: bool,
     /// Ends every run with two vetted replicas in some stages, and without the founders.
     pub loses_stage_majorities: bool,
 }
@@ -99,6 +102,11 @@ pub struct Statistics {
     pub rotation_count: u64,
     pub abort_count: u64,
     pub shrink_count: u64,
+    /// Machines that have left or were removed, and the removed ones among them.
+    pub deleted_machine_count: u64,
+    pub removal_count: u64,
+    /// Runs that had to admit a volunteer at their end.
+    pub final_admission_count: u64,
     pub fault_count: u64,
     pub catch_up_count: u64,
     pub false_offer_count: u64,
@@ -138,6 +146,9 @@ impl Statistics {
         self.rotation_count += other.rotation_count;
         self.abort_count += other.abort_count;
         self.shrink_count += other.shrink_count;
+        self.deleted_machine_count += other.deleted_machine_count;
+        self.removal_count += other.removal_count;
+        self.final_admission_count += other.final_admission_count;
         self.fault_count += other.fault_count;
         self.catch_up_count += other.catch_up_count;
         self.false_offer_count += other.false_offer_count;

@@ -481,6 +481,10 @@ impl World {
                 Output::Serving { request_id, response } => {
                     self.check_response(index, request_id, self.bug_injector.alter_response(response));
                 }
+                Output::Exit(ExitReason::Left) if self.options.deletes_leavers => self.delete_machine(index),
+                Output::Exit(ExitReason::Removed) if self.faults.departures.removal_targets.contains(&index) => {
+                    self.delete_machine(index)
+                }
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
                 Output::Exit(ExitReason::AdmissionLost) if self.has_superseded_admission(index) => {
                     self.retire_machine(index)

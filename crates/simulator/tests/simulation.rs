@@ -84,6 +84,14 @@ fn keep_every_promise_when_stages_lose_their_majorities() {
 }
 
 #[test]
+fn keep_every_promise_without_the_machines_that_were_permitted_to_go() {
+    let (totals, failures) = simulate_seeds(0..150, Options { deletes_leavers: true, ..Options::default() });
+    assert_eq!(failures, [], "replay with the example `simulate --departures --trace --first-seed N`");
+    assert!(totals.deleted_machine_count > 300 && totals.removal_count > 30, "too few machines left: {totals:?}");
+    assert_eq!(totals.final_admission_count, 150);
+}
+
+#[test]
 fn replay_a_seed_exactly() {
     for seed in 0..5 {
         assert_eq!(simulate_seed(seed, Options::default()), simulate_seed(seed, Options::default()));
