@@ -72,3 +72,27 @@ fn stage_continues_with_two_holders_while_its_majority_replays() {
     cluster.run_for(Duration::from_secs(3));
     cluster.wait_for_steps(3);
 }
+
+fn fill_disk(cluster: &TestCluster, index: usize) {
+    cluster.get_file_system(index).set_capacity(Some(0));
+}
+
+#[test]
+fn validators_whose_disks_fill_in_succession_stop_neither_the_ledger_nor_admission() {
+    let mut cluster = form_cluster(&[5, 5], DEFAULT_TIMEOUT);
+    let [voters, replicas] = [0, 1].map(|stage_index| cluster.list_replicas(stage_index));
+    for index in [replicas[4], voters[4], replicas[3], voters[3]] {
+        fill_disk(&cluster, index);
+        cluster.run_for(Duration::from_secs(8));
+    }
+    assert_admission(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a validator with a full disk cannot vote")]
+fn known_issue_ledger_commits_while_half_of_the_validators_have_full_disks() {
+    let mut cluster = form_cluster(&[3, 3], DEFAULT_TIMEOUT);
+    cluster.list_replicas(1).into_iter().for_each(|index| fill_disk(&cluster, index));
+    cluster.run_for(Duration::from_secs(3));
+    assert!(cluster.pass_read_barrier(0), "known issue: a validator with a full disk cannot vote");
+}
