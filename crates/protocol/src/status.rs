@@ -14,7 +14,7 @@ use self::checkpoints::{
     describe_rollback_wait, describe_served_step, describe_unchecked_publications, list_checkpoints,
     list_published_models,
 };
-pub use self::recovery::{HistoryStatus, LedgerQueryResult, UPGRADE_WAIT_REASON};
+pub use self::recovery::{HistoryStatus, LedgerQueryResult, REPLAY_WAIT_REASON, UPGRADE_WAIT_REASON};
 pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::{QuarantineCause, omit_zero_loss};
 use crate::identity::PublicKey;
@@ -266,6 +266,15 @@ fn get_stage_status(ledger: &Ledger, stage_index: usize, members: Vec<MemberStat
     }
 }
 
+/// Returns a vetted learner with a checkpoint of the saved version, as after a rollback to a former member's backup.
+fn find_restored_learner(ledger: &Ledger, stage_index: usize) -> Option<PublicKey> {
+    let digest = ledger.get_saved_version(stage_index)?.digest;
+    let checkpoints = ledger.checkpoints.retained.iter().filter(|it| it.get_version(stage_index).digest == digest);
+    let mut holders = checkpoints.flat_map(|checkpoint| ledger.get_checkpoint_holders(checkpoint, stage_index));
+    let holder = holders.find(|id| !ledger.is_replica(**id) && ledger.is_active_quorum_member(**id))?;
+    Some(ledger.members[holder].public_key)
+}
+
 fn get_wait_reason(ledger: &Ledger, stage: &StageStatus) -> Option<String> {
     let (stage_index, replica_count) = (stage.stage_index, stage.quorum_replica_count);
     let available_replica_count = stage.available_quorum_replica_count;
@@ -282,6 +291,16 @@ fn get_wait_reason(ledger: &Ledger, stage: &StageStatus) -> Option<String> {
     };
     let quorum_size = ledger.get_quorum_size(stage_index);
     match available_replica_count {
+        0 if stage.available_replica_count == 0
+            && let Some(holder) = find_restored_learner(ledger, stage_index) =>
+        {
+            Some(format!(
+                "stage {stage_index} has no available replica, but member {holder} has reported step {}; keep it running \
+                 until a second vetted member has copied that step, and if newcomers wait for their admission, use \
+                 `shapeshift propose recover`",
+                saved.step
+            ))
+        }
         0 if stage.available_replica_count == 0 => Some(format!(
             "stage {stage_index} has no reachable replica that holds step {} of epoch {}; the run is stopped until one \
              returns",

@@ -235,7 +235,8 @@ fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str
 /// if the selected one fails, as one does that `proposal` removes.
 async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<Ledger> {
     let max_duration = if proposal.get_recovery_voters().is_some() { RECOVERY_TIMEOUT } else { SUBMISSION_TIMEOUT };
-    let deadline = Instant::now() + max_duration;
+    let deadline = std::cell::Cell::new(Instant::now() + max_duration);
+    let mut has_reported_replay = false;
     let mut poll_interval = MIN_POLL_INTERVAL;
     let mut submission_time: Option<Instant> = None;
     let mut commit_time: Option<Instant> = None;
@@ -244,7 +245,7 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
         if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
             let reasons = ControlClient::get_status(node_directory).await?.status.wait_reasons;
             let timeout = format!("some stage has not prepared the checkpoint within {max_duration:?}");
-            ensure!(Instant::now() < deadline, "{}", [vec![timeout], reasons].concat().join("; "));
+            ensure!(Instant::now() < deadline.get(), "{}", [vec![timeout], reasons].concat().join("; "));
             tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
             return Ok(None);
         }
@@ -253,7 +254,7 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             if ledger.index == ledger.get_generation().first_index {
                 let reasons = ControlClient::get_status(node_directory).await?.status.wait_reasons;
                 let timeout = format!("the new validators have committed no entry within {max_duration:?}");
-                ensure!(Instant::now() < deadline, "{}", [vec![timeout], reasons].concat().join("; "));
+                ensure!(Instant::now() < deadline.get(), "{}", [vec![timeout], reasons].concat().join("; "));
                 tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
                 return Ok(None);
             }
@@ -280,7 +281,15 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             if let Some(refusal) = status.recovery_refusal.filter(|refusal| refusal.proposal_id == proposal.terms.id) {
                 return Err(refusal.into());
             }
-            if Instant::now() >= deadline {
+            if let Some(reason) =
+                status.wait_reasons.iter().find(|reason| *reason == shapeshift_protocol::status::REPLAY_WAIT_REASON)
+            {
+                deadline.set(Instant::now() + max_duration);
+                if !std::mem::replace(&mut has_reported_replay, true) {
+                    crate::progress::print_error_line(&format!("note: {reason}"));
+                }
+            }
+            if Instant::now() >= deadline.get() {
                 let timeout = format!("no commit was seen within {max_duration:?}");
                 bail!("{}", [vec![timeout], status.wait_reasons].concat().join("; "));
             }
@@ -302,7 +311,7 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
         match poll_node(&node_directory).await {
             Ok(Some(ledger)) => return Ok(ledger),
             Ok(None) => {}
-            Err(error) if error.is::<NodeError>() && Instant::now() < deadline => {
+            Err(error) if error.is::<NodeError>() && Instant::now() < deadline.get() => {
                 failure = Some((node_directory, error))
             }
             Err(error) => return Err(error),

@@ -17,6 +17,8 @@ pub enum RecoveryMessage {
     Submit(Box<Proposal>),
     /// The first voter's answer to `Submit`.
     Refused(RecoveryRefusal),
+    /// The first voter's answer to `Submit`, while the restart waits for a member that replays its log.
+    AwaitsReplay,
     /// From the first voter: suspend the run, archive `version`, and send a `Report`.
     Prepare {
         document: Box<RestartDocument>,
@@ -49,6 +51,8 @@ pub struct LedgerReport {
     pub is_settled: bool,
     /// The requested version, once the node has verified it and written a separate copy.
     pub retained_version: Option<Version>,
+    /// The node is still replaying or writing the requested version.
+    pub is_loading_version: bool,
     /// The ID of the restart for which the node's promise is durable. It signs no further vote.
     pub promised_id: Option<[u8; 16]>,
     /// The node has halted, because it knows of another history.

@@ -53,6 +53,7 @@ impl Participant {
                 let mut report = LedgerReport {
                     locked_entry,
                     retained_version,
+                    is_loading_version: self.replica.is_loading_for_recovery(),
                     is_settled: self.validator.is_settled(),
                     ..self.recovery.create_report(context, &named_ledger)
                 };

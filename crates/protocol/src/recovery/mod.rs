@@ -75,6 +75,8 @@ struct Submission {
     proposal: Proposal,
     time: Instant,
     refusal: Option<(RecoveryRefusal, Instant)>,
+    /// When the first voter has last sent `RecoveryMessage::AwaitsReplay`.
+    replay_time: Option<Instant>,
 }
 
 /// A vetted member that has recently claimed another history than that of this node's generation.
@@ -167,8 +169,9 @@ impl RecoveryRole {
     pub fn submit_restart(&mut self, context: &mut Context, proposal: Box<Proposal>) {
         let Some(&first_voter) = proposal.get_recovery_voters().and_then(<[_]>::first) else { return };
         let previous = self.submission.take().filter(|previous| previous.proposal.terms == proposal.terms);
+        let replay_time = previous.as_ref().and_then(|previous| previous.replay_time);
         let refusal = previous.and_then(|it| it.refusal).filter(|(_, time)| context.now - *time < REFUSAL_DURATION);
-        self.submission = Some(Submission { proposal: (*proposal).clone(), time: context.now, refusal });
+        self.submission = Some(Submission { proposal: (*proposal).clone(), time: context.now, refusal, replay_time });
         context.environment.send_public_message(first_voter, RecoveryMessage::Submit(proposal));
     }
 
@@ -202,6 +205,9 @@ impl RecoveryRole {
                 if is_first_voter(&submission.proposal) && submission.proposal.terms.id == refusal.proposal_id {
                     submission.refusal = Some((refusal, now));
                 }
+            }
+            RecoveryMessage::AwaitsReplay => {
+                self.submission.as_mut().filter(|it| is_first_voter(&it.proposal))?.replay_time = Some(now)
             }
             RecoveryMessage::Prepare { document, version, named_ledger, requires_promise }
                 if is_first_voter(&document.proposal) =>
@@ -251,6 +257,9 @@ impl RecoveryRole {
         }
         if self.restart.as_ref().is_some_and(|restart| restart.get_proposal().terms.id == proposal_id) {
             self.submitter = Some(peer);
+            if self.restart.as_ref().is_some_and(|restart| restart.awaits_replay(context.now)) {
+                context.environment.send_public_message(peer, RecoveryMessage::AwaitsReplay);
+            }
         }
     }
 
@@ -288,6 +297,7 @@ impl RecoveryRole {
             locked_entry: None,
             is_settled: true,
             retained_version: None,
+            is_loading_version: false,
             promised_id: promised.map(|proposal| proposal.terms.id),
             is_halted: self.is_halted(ledger),
             has_lost_votes: false,
@@ -391,6 +401,9 @@ impl RecoveryRole {
             Some(Submission { refusal: Some((refusal, time)), .. }) => {
                 status.warnings.push(format!("the last recovery was refused: {refusal}"));
                 status.recovery_refusal = (now - *time < REFUSAL_DURATION).then(|| refusal.clone());
+            }
+            Some(Submission { replay_time: Some(time), .. }) if now - *time < NOTICE_DURATION => {
+                status.wait_reasons.insert(0, crate::status::REPLAY_WAIT_REASON.to_owned())
             }
             Some(Submission { proposal, .. }) if self.restart.is_none() => {
                 let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);

@@ -29,6 +29,8 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// of a checkpoint also substitutes for a holder of the saved version.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(40);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(50);
+/// Replaces `HOLDER_TIMEOUT` and `ROUND_TIMEOUT` for a stage whose only possible holders are replaying their logs.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(3600);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const PROMISE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -147,12 +149,14 @@ impl Restart {
         if self.terms.accepts_loss
             && self.promise_round.is_none()
             && elapsed >= MINORITY_TIMEOUT
+            && !self.awaits_replay(now)
             && self.base.get_ledger().is_some_and(|base| self.describe_missing_version(base, elapsed).is_some())
         {
             self.base.discard_locked_entry();
         }
         self.send_requests(context);
-        let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT;
+        let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT
+            && !self.awaits_replay(now);
         let result = self.check_conditions(now).and_then(|base| {
             let has_answered = |id| self.has_answered(&base.members[&id].public_key);
             // One clock that is ahead must not extend an accepted loss.
@@ -339,8 +343,34 @@ impl Restart {
         })
     }
 
+    /// Returns the stages in which no member has retained the saved version, but a vetted one is still loading it.
+    fn list_replaying_stages(&self, base: &Ledger, now: Instant) -> BTreeSet<usize> {
+        let (mut loading_stages, mut held_stages) = (BTreeSet::new(), BTreeSet::new());
+        for (peer, report) in self.list_answers().filter(|(peer, _)| is_vetted_member(base, peer)) {
+            let Some(stage_index) = base.find_member_id(peer).and_then(|id| base.get_member_stage(id)) else {
+                continue;
+            };
+            let is_running = self.reports.get_report_time(peer).is_some_and(|time| now - time <= DELIVERY_TIMEOUT);
+            if stage_index == 0 && !self.terms.voters.contains(peer) {
+                continue;
+            } else if report.retained_version == base.get_saved_version(stage_index) {
+                held_stages.insert(stage_index);
+            } else if report.is_loading_version && is_running && now - self.start_time < REPLAY_TIMEOUT {
+                loading_stages.insert(stage_index);
+            }
+        }
+        &loading_stages - &held_stages
+    }
+
+    pub fn awaits_replay(&self, now: Instant) -> bool {
+        self.base.get_ledger().is_some_and(|base| !self.list_replaying_stages(base, now).is_empty())
+    }
+
     fn describe_missing_version(&self, base: &Ledger, elapsed: Duration) -> Option<String> {
         let position = base.get_saved_position()?;
+        if let Some(stage_index) = self.list_replaying_stages(base, self.start_time + elapsed).first() {
+            return Some(format!("a replica of stage {stage_index} is still replaying step {}", position.step));
+        }
         let has_other_history = self.reports.list_reports().any(|(_, report)| has_other_history(base, &report.ledger));
         let accepts_checkpoint = !has_other_history && elapsed >= HOLDER_TIMEOUT;
         let get_held_stage = |(peer, report): (&PublicKey, &LedgerReport)| {

@@ -25,6 +25,11 @@ impl Replica {
         self.archive.is_verified(key)
     }
 
+    /// Whether [`Self::retain_for_recovery`] may still succeed, because a version is being replayed or written.
+    pub fn is_loading_for_recovery(&self) -> bool {
+        self.recovery_key.is_some() && (self.archive.is_loading() || self.archive.is_writing())
+    }
+
     /// Also runs in an unregistered process, which is all that a recovery may find.
     pub(super) fn update_archive(&mut self, context: &mut Context) {
         let generation_number = context.ledger.get_generation_number();

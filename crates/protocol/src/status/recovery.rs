@@ -45,3 +45,7 @@ impl LedgerQueryResult {
 /// The wait reason of a node whose ledger an earlier release has stored.
 pub const UPGRADE_WAIT_REASON: &str = "this run was stopped under an earlier release; once its nodes are running again, \
      the founders continue it with `shapeshift propose upgrade`";
+
+/// The wait reason of the node through which a recovery was submitted. That recovery has no timeout meanwhile.
+pub const REPLAY_WAIT_REASON: &str =
+    "the recovery waits for a replica that is still replaying the saved step from its disk";

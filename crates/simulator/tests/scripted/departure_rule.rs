@@ -235,3 +235,26 @@ fn short_run_starts_despite_an_unguarded_stage_and_a_departed_volunteer() {
     (0..2).for_each(|_| assert_admission(&mut cluster));
     cluster.wait_for_steps(1);
 }
+
+#[test]
+fn third_of_the_validators_is_restored_from_the_backup_of_a_departed_member() {
+    let mut cluster = form_cluster(&[3, 3, 4], DEFAULT_TIMEOUT);
+    cluster.execute_action(0, FounderAction::PinCheckpoint);
+    let step = cluster.ledger.checkpoints.retained.last().unwrap().saved.position.step;
+    cluster.run_for(Duration::from_secs(3));
+    let replicas = cluster.list_replicas(2);
+    leave_run(&mut cluster, replicas[3]);
+    cluster.wait_for_steps(3);
+    replicas[..3].iter().for_each(|index| cluster.stop_node(*index));
+    cluster.restart_node(replicas[3]);
+    cluster.run_for(Duration::from_secs(15));
+    super::checkpoints::roll_back(&mut cluster, step, 0);
+    let reasons = cluster.get_status(0).wait_reasons.concat();
+    let expected_reason = format!("member {} has reported step {step}", cluster.nodes[replicas[3]].identity);
+    assert!(reasons.contains(&expected_reason) && reasons.contains("propose recover"), "{reasons}");
+
+    let voters = Vec::from_iter(cluster.nodes[..3].iter().map(|node| node.identity));
+    cluster.execute_action(0, FounderAction::create_recovery(1, voters, false));
+    add_vetted_node(&mut cluster, 2);
+    cluster.wait_for_steps(3);
+}

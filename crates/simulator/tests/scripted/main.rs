@@ -42,6 +42,7 @@ mod recovery;
 mod rejoining;
 mod relaying;
 mod replaced_versions;
+mod replaying_holders;
 mod resources;
 mod restarts;
 mod rival_histories;
