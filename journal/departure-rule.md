@@ -55,3 +55,12 @@ after a random delay. A monthly cap is money, so its last percent bounds the wai
 
 A paused process has no network, so it cannot apply the rule. It reads the result that its predecessor has stored. A missing result counts
 as a failure, which also covers a crash and a full disk.
+
+## The seeded check
+
+Every seed that ends without a recovery or a lasting partition, and with two thirds of its validators, must now admit a volunteer too.
+With `--departures`, each random fault also brings one to three departures, pauses, removals or hung disks. A machine that is permitted
+to go is deleted, and must not have had the last copy of the saved version or of a complete checkpoint. All others then lose power, and
+the run must save, rotate and admit. That mode damages no disks, and removes members only under a long eviction timeout.
+
+Its first 150 seeds found [one bug](bugs/forming-run-loses-needed-voter.md) in the new rule.

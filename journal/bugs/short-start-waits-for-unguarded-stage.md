@@ -11,6 +11,7 @@ were assigned, which a short run never reaches.
 volunteers beyond them prefer guarded stages. After `propose start`, departed members no longer count. The replay of an earlier
 release's entries keeps the old rules.
 
-**Cost.** None for a full formation, which has the same sizes as before.
+**Cost.** A full formation has the same sizes as before. If a vetter's volunteers are limited to unguarded stages and arrive last,
+others have taken some of those slots, and the guarded stages need as many further volunteers.
 
 **Test.** The scripted `departure_rule::short_run_starts_despite_an_unguarded_stage_and_a_departed_volunteer`.
