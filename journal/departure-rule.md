@@ -63,4 +63,9 @@ With `--departures`, each random fault also brings one to three departures, paus
 to go is deleted, and must not have had the last copy of the saved version or of a complete checkpoint. All others then lose power, and
 the run must save, rotate and admit. That mode damages no disks, and removes members only under a long eviction timeout.
 
-Its first 150 seeds found [one bug](bugs/forming-run-loses-needed-voter.md) in the new rule.
+Its first 150 seeds found [one bug](bugs/forming-run-loses-needed-voter.md) in the new rule. The next 450 found two more, each of which
+stopped a forming run:
+
+- A volunteer left while the ledger was stalled, and an entry in flight then made it a validator. Every member that can become one now
+  waits for the read barrier.
+- A removal counted the signature of the previous removal's target, whose reply was still valid. Removed members no longer count.

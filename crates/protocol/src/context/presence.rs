@@ -76,6 +76,7 @@ impl Context<'_> {
             && self.now - *time < REPLY_LIFETIME + self.environment.timeout_margin
             && presence.durable_index >= start.ledger_index
             && self.ledger.members.get(&member_id)?.incarnation == presence.incarnation
+            && !self.ledger.admission.is_removed(member_id)
             && !presence.health.has_storage_failed;
         is_valid.then_some(presence.health)
     }

@@ -12,6 +12,7 @@ use crate::held_copies::describe_sourceless_dataset;
 use crate::io::StoredContents;
 use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
+use crate::ledger::committee::VALIDATOR_STAGE_COUNT;
 use crate::message::Health;
 
 /// A learner that has caught up waits this long, because an entry in flight may make it a replica.
@@ -102,13 +103,17 @@ impl Participant {
         let is_vetted = ledger.is_quorum_member(member_id);
         copies.may_hold_saved_version =
             ledger.is_quorum_replica(member_id) || (is_vetted && copies.may_hold_saved_version);
+        // An entry in flight may promote this node, or start the run with it.
+        let may_become_validator = stage_index < VALIDATOR_STAGE_COUNT
+            && ledger.admission.is_active(member_id)
+            && (ledger.saved.is_none() || self.replica.follows_saved_version());
         if is_vetted && !self.departure_barrier.is_passed {
             if ledger.saved.is_some() && (copies.may_hold_saved_version || !copies.checkpoints.is_empty()) {
                 let step = ledger.get_saved_step();
                 return Some(format!(
                     "no coordinator confirms that other replicas hold step {step} of stage {stage_index}"
                 ));
-            } else if is_signing_member(ledger, member_id) {
+            } else if is_signing_member(ledger, member_id) || may_become_validator {
                 return Some("no coordinator confirms that the other validators can do without this node".to_owned());
             }
         }
