@@ -138,7 +138,7 @@ async fn upgrade_run(supervisor: &mut Supervisor) -> anyhow::Result<()> {
     let create_action = move || {
         let deadline = std::time::Instant::now() + UPGRADE_TIMEOUT;
         loop {
-            match create_upgrade_action(&directory) {
+            match create_upgrade_action(&directory, None) {
                 Err(_) if std::time::Instant::now() < deadline => std::thread::sleep(UPGRADE_RETRY_INTERVAL),
                 result => return result,
             }

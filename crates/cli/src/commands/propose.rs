@@ -507,9 +507,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             FounderAction::Metering(MeteringCommand::SetRevenueSplit(split))
         }
         Action::Upgrade => {
-            create_upgrade_action(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?
+            create_upgrade_action(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?, arguments.id)?
         }
-        Action::Recover(options) => options.create_action(arguments.founder.data_dir.as_deref())?,
+        Action::Recover(options) => options.create_action(arguments.founder.data_dir.as_deref(), arguments.id)?,
     };
     propose_action(action)
 }

@@ -52,9 +52,17 @@ impl PendingProposal {
         Self::find_by_name(data_directory, |_| true, is_match)
     }
 
-    /// Like [`Self::find`], among the records whose ID a command has generated. A supplied ID names its own payment.
-    pub fn find_generated(data_directory: &Path, is_match: impl Fn(&Proposal) -> bool) -> anyhow::Result<Option<Self>> {
-        Self::find_by_name(data_directory, |name| !name.starts_with(SUPPLIED_ID_PREFIX), is_match)
+    /// Returns the record with `id`. Without `id`, it is like [`Self::find`] among the records whose ID a command has
+    /// generated, because a supplied ID names its own payment.
+    pub fn find_retry(
+        data_directory: &Path,
+        id: Option<[u8; 16]>,
+        is_match: impl Fn(&Proposal) -> bool,
+    ) -> anyhow::Result<Option<Self>> {
+        match id {
+            Some(id) => Self::find(data_directory, |pending| pending.terms.id == id),
+            None => Self::find_by_name(data_directory, |name| !name.starts_with(SUPPLIED_ID_PREFIX), is_match),
+        }
     }
 
     fn find_by_name(

@@ -10,6 +10,8 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::recovery::{LedgerId, RestartTerms, format_generation_id};
 use shapeshift_protocol::status::LedgerQueryResult;
 
+use super::pending::PendingProposal;
+
 #[derive(clap::Args)]
 pub struct RecoveryOptions {
     /// Print the histories that the reachable nodes hold and who is silent, and change nothing. Needs --data-dir.
@@ -32,9 +34,17 @@ pub struct RecoveryOptions {
 
 impl RecoveryOptions {
     /// With `directory`, its node's query supplies the ledger and the generation that the options omit.
-    pub fn create_action(self, directory: Option<&Path>) -> anyhow::Result<FounderAction> {
+    pub fn create_action(self, directory: Option<&Path>, id: Option<[u8; 16]>) -> anyhow::Result<FounderAction> {
         let Self { voters, mut ledger, mut generation, accept_loss: accepts_loss, .. } = self;
         if let Some(directory) = directory {
+            let has_same_options = |pending: &RestartTerms| {
+                (&pending.voters, pending.accepts_loss) == (&voters, accepts_loss)
+                    && generation.is_none_or(|generation| generation == pending.generation)
+                    && (ledger.is_none() || ledger == pending.ledger)
+            };
+            if let Some(terms) = find_pending_restart(directory, id, has_same_options)? {
+                return Ok(FounderAction::Restart(Box::new(terms)));
+            }
             let result = query_ledgers(directory)?;
             eprint!("{}", describe_ledgers(&result));
             generation.get_or_insert(result.next_generation);
@@ -56,11 +66,41 @@ impl RecoveryOptions {
     }
 }
 
-/// Returns the restart that continues a run of an earlier release from the newest ledger of its running nodes.
-pub fn create_upgrade_action(directory: &Path) -> anyhow::Result<FounderAction> {
+/// Returns the restart that a command with `id` repeats: one with an unknown outcome that has taken effect, or still can.
+/// A new query would name another generation, and so start a second restart.
+fn find_pending_restart(
+    directory: &Path,
+    id: Option<[u8; 16]>,
+    is_match: impl Fn(&RestartTerms) -> bool,
+) -> anyhow::Result<Option<RestartTerms>> {
     let ledger = super::fetch_ledger(directory)?;
-    ensure!(ledger.awaits_upgrade(), "the run in {} needs no upgrade", directory.display());
+    let record = PendingProposal::find_retry(directory, id, |pending| {
+        pending.terms.action.get_restart_terms().is_some_and(|terms| {
+            is_match(&terms)
+                && (terms.generation > ledger.get_generation_number() || ledger.has_executed_proposal(pending))
+        })
+    })?;
+    Ok(record.and_then(|record| record.proposal.terms.action.get_restart_terms()).filter(is_match))
+}
+
+/// Returns the restart that continues a run of an earlier release from the newest ledger of its running nodes.
+pub fn create_upgrade_action(directory: &Path, id: Option<[u8; 16]>) -> anyhow::Result<FounderAction> {
+    let ledger = super::fetch_ledger(directory)?;
+    let pending = find_pending_restart(directory, id, |pending| !pending.accepts_loss)?;
+    if !ledger.awaits_upgrade() {
+        let terms = pending.filter(|terms| terms.generation <= ledger.get_generation_number());
+        let terms = terms.with_context(|| format!("the run in {} needs no upgrade", directory.display()))?;
+        return Ok(FounderAction::Restart(Box::new(terms)));
+    }
     let result = query_ledgers(directory)?;
+    // An attempt cannot continue without its voters, and an earlier release may have left the record of a finished one.
+    let can_continue = |terms: &RestartTerms| {
+        terms.generation > ledger.get_generation_number()
+            && terms.voters.iter().all(|it| result.find_history(it).is_some())
+    };
+    if let Some(terms) = pending.filter(can_continue) {
+        return Ok(FounderAction::Restart(Box::new(terms)));
+    }
     let is_voter = |identity: &PublicKey| ledger.find_member_id(identity).is_some_and(|id| ledger.is_voter(id));
     let [history] = &result.histories[..] else {
         bail!("the nodes hold several histories; choose one with `propose recover`\n{}", describe_ledgers(&result));

@@ -52,10 +52,7 @@ pub fn submit_action(
 ) -> anyhow::Result<Execution> {
     let description = founders.describe_action(genesis, action)?;
     let ledger = fetch_ledger(directory)?;
-    let record = match id {
-        Some(id) => PendingProposal::find(directory, |pending| pending.terms.id == id)?,
-        None => PendingProposal::find_generated(directory, |pending| ledger.is_repetition(pending, action))?,
-    };
+    let record = PendingProposal::find_retry(directory, id, |pending| ledger.is_repetition(pending, action))?;
     let reused_id = id.or(record.as_ref().map(|record| record.proposal.terms.id));
     let proposal = founders.create_proposal(genesis, action.clone(), reused_id, validity)?;
     let execution = execute_proposal(directory, &proposal, &description, record, reused_id.is_none())?;

@@ -38,6 +38,7 @@ mod reachability;
 mod rejoining;
 mod released_data;
 mod repeated_accounts;
+mod repeated_restarts;
 mod restarts;
 mod resumption;
 mod scenarios;
