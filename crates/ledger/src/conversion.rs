@@ -47,6 +47,11 @@ impl LedgerConverter<'_> {
         self.0.ratifications = Ratifications::new(&voters, self.0.next_member_id);
     }
 
+    /// Releases up to 0.5.0 did not record which proposals were deposits, so each one that may have been counts as one.
+    pub fn record_deposit_ids(&mut self) {
+        self.0.list_account_proposal_ids().into_iter().for_each(|id| self.0.metering.record_deposit_id(id));
+    }
+
     pub fn seal_account_names(&mut self) {
         let Ledger { metering, genesis, history_digest, serving, .. } = self.0;
         metering.convert_accounts(genesis, *history_digest, serving.get_reservations_mut());

@@ -14,6 +14,7 @@ use crate::replay_check::ReplayCheck;
 pub fn migrate_endorsed_ledger(snapshot: &[u8], batches: &[EntryBatch]) -> Result<Ledger, MigrationError> {
     let mut ledger = decode_versioned::<Ledger>(snapshot)?.validate_snapshot()?;
     LedgerConverter(&mut ledger).require_upgrade();
+    LedgerConverter(&mut ledger).record_deposit_ids();
     for batch in batches {
         if !batch.continues_ledger(&ledger) {
             break;

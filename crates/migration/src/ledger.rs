@@ -48,6 +48,7 @@ pub fn migrate_ledger(snapshot: &[u8], entries: &[Entry]) -> Result<Ledger, Migr
         }
     }
     convert_state(converter, version, PROTOCOL_VERSION);
+    converter.record_deposit_ids();
     converter.ratify_members();
     Ok(ledger)
 }

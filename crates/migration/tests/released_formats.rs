@@ -7,7 +7,7 @@ use shapeshift_formats::released_genesis::insert_later_settings;
 use shapeshift_migration::{ReleasedEntry, ReleasedLedger, migrate_contents, migrate_ledger};
 use shapeshift_protocol::encoding::{TAGGED_FORMAT, decode_versioned, encode_versioned};
 use shapeshift_protocol::feed::LEDGER_LOG_NAME;
-use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal, ProposalTerms};
 use shapeshift_protocol::ledger::{Command, Entry, Ledger, MemberId, Registration};
 use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
 use shapeshift_protocol::metering::{KeyHash, MeteringCommand};
@@ -261,4 +261,24 @@ fn replay_that_would_drop_a_charge_is_refused() {
     }
     let error = migrate_ledger(&stored.snapshot, &stored.entries).unwrap_err().to_string();
     assert!(error.contains("a charge has no reservation"), "{error}");
+}
+
+#[test]
+fn deposit_in_a_released_snapshot_does_not_count_again_as_a_top_up() {
+    let mut ledger = read_fixture_ledger("v38/finished", 0);
+    let deposit: Proposal =
+        String::from_utf8(read_fixture_file("v38/finished", "proposal.txt")).unwrap().parse().unwrap();
+    // Release 0.5.0 has recorded only the execution.
+    ledger.record_execution(&deposit);
+    let mut ledger = shapeshift_migration::migrate_endorsed_ledger(&ledger.to_bytes(), &[]).unwrap();
+    let founders = [0, 1].map(|index| {
+        let text = read_fixture_file("v38/finished", &format!("cluster/founders/founder-{index}.key"));
+        SecretKey::from_bytes(hex::FromHex::from_hex(text.trim_ascii().strip_prefix(b"secret1_").unwrap()).unwrap())
+    });
+    let action = FounderAction::create_recovery(1, ledger.genesis.get_voter_keys(), false);
+    let mut upgrade = Proposal::new(&ledger.genesis, ProposalTerms { id: [1; 16], expires_at: 0, action });
+    founders.iter().for_each(|key| upgrade.sign(&ledger.genesis, key).unwrap());
+    ledger.execute_proposal(&upgrade, 0).unwrap();
+    let top_up = Proposal::create_top_up(&ledger.genesis, &founders[0], String::new(), 7, deposit.terms.id);
+    assert!(ledger.check_proposal(&top_up, 0).unwrap_err().to_string().contains("already executed"));
 }

@@ -88,11 +88,15 @@ impl Session<'_> {
         }
         // Only before the submission, because a submitted proposal may take effect although the command fails.
         let remove_new_file = |_: &anyhow::Error| _ = is_new_file.then(|| std::fs::remove_file(path));
-        if let Some(account_id) = account_id.filter(|_| is_creation) {
-            let result = self.ledger.metering.check_repeated_creation(&account_id, key_hash);
+        if let Some(account_id) = account_id.as_ref().filter(|_| is_creation) {
+            let result = self.ledger.metering.check_repeated_creation(account_id, key_hash);
             result.map_err(anyhow::Error::from).inspect_err(remove_new_file)?;
         }
-        let proposal = self.create_proposal(self.treasurer.create_key_command(name, key_hash)?);
+        let command = match account_id {
+            Some(_) => self.treasurer.create_key_command(name, key_hash)?,
+            None => self.treasurer.create_account_command(name, key_hash)?,
+        };
+        let proposal = self.create_proposal(command);
         submit_proposal(self.directory, &proposal.inspect_err(remove_new_file)?).map(drop)
     }
 

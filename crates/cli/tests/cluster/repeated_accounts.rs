@@ -68,3 +68,12 @@ fn payment_counts_once_for_the_founders_and_a_billing_key() {
     workspace.run_successfully(&format!("{top_up} --deposit 100 --id order-1 {FOUNDERS}"));
     assert_eq!(get_account()["balance"], 300);
 }
+
+#[test]
+fn concurrent_creations_give_an_account_one_key() {
+    let (workspace, _local) = start_run_with_treasurer();
+    let mut commands = ["first", "second", "third"].map(|file| {
+        workspace.spawn_process(&format!("treasury account bob --create --api-key-file {file} {TREASURER}"))
+    });
+    assert_eq!(commands.iter_mut().map(Process::wait_for_exit).filter(|status| status.success()).count(), 1);
+}

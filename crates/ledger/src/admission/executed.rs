@@ -89,6 +89,12 @@ impl Ledger {
         proposals.filter(|(id, _)| !other.has_executed_id(*id)).collect()
     }
 
+    /// Returns the IDs of the executed proposals that have named an account, or whose action is not recorded.
+    pub(crate) fn list_account_proposal_ids(&self) -> Vec<[u8; 16]> {
+        let actions = self.admission.executed_actions.iter().filter(|(_, action)| action.1.is_some());
+        actions.map(|(id, _)| **id).chain(self.admission.executed_proposals.iter().copied()).collect()
+    }
+
     /// Whether `action` repeats `proposal`. Once that is executed, it also recognizes a name that has been resealed.
     pub fn is_repetition(&self, proposal: &Proposal, action: &FounderAction) -> bool {
         let executed_digests = self.admission.executed_actions.get(&proposal.terms.id).map(|it| (it.0, it.1));

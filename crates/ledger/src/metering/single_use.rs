@@ -33,7 +33,10 @@ fn is_founders_deposit(action: &FounderAction) -> bool {
 
 fn get_new_key(action: &FounderAction) -> Option<KeyHash> {
     match action {
-        FounderAction::Treasury { command, .. } if let TreasuryCommand::AddKey { key_hash, .. } = **command => {
+        FounderAction::Treasury { command, .. }
+            if let TreasuryCommand::AddKey { key_hash, .. } | TreasuryCommand::CreateAccount { key_hash, .. } =
+                **command =>
+        {
             Some(key_hash)
         }
         _ => get_account_update(action)?.new_key,
@@ -52,10 +55,14 @@ impl Metering {
         is_repetition.then_some(()).ok_or(MeteringError::ExistingAccount)
     }
 
+    pub(crate) fn record_deposit_id(&mut self, id: [u8; 16]) {
+        self.used_values.deposit_ids.insert(id.into());
+    }
+
     /// Records the values that an executed proposal has used. `previous_keys` were valid before it.
     pub(crate) fn record_used_values(&mut self, terms: &ProposalTerms, previous_keys: &Arc<BTreeMap<KeyHash, String>>) {
         if is_founders_deposit(&terms.action) {
-            self.used_values.deposit_ids.insert(terms.id.into());
+            self.record_deposit_id(terms.id);
         }
         if !Arc::ptr_eq(previous_keys, &self.members_by_key) {
             for key_hash in previous_keys.keys().filter(|key_hash| !self.members_by_key.contains_key(key_hash)) {

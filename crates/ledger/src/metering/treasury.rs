@@ -41,6 +41,12 @@ pub enum TreasuryCommand {
         account_id: String,
         label: ByteBuf,
     },
+    /// Like `AddKey`, but the account must be new.
+    CreateAccount {
+        name: SealedName,
+        label: ByteBuf,
+        key_hash: KeyHash,
+    },
 }
 
 /// Why the ledger refuses an appointment or a treasurer's command.
@@ -85,7 +91,9 @@ impl fmt::Display for TreasurerAppointment {
 impl fmt::Display for TreasuryCommand {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::AddKey { key_hash, .. } => write!(formatter, "add the API key {}", format_key_id(key_hash)),
+            Self::AddKey { key_hash, .. } | Self::CreateAccount { key_hash, .. } => {
+                write!(formatter, "add the API key {}", format_key_id(key_hash))
+            }
             Self::RevokeKey(key_hash) => write!(formatter, "revoke the API key {}", format_key_id(key_hash)),
             Self::AddLabel { account_id, .. } => write!(formatter, "record the name of account {account_id:?}"),
         }
@@ -133,7 +141,11 @@ impl Metering {
     ) -> Result<(), MeteringError> {
         let key_quota = self.get_appointment(treasurer)?.key_quota;
         match command {
-            TreasuryCommand::AddKey { name, label, key_hash } => {
+            TreasuryCommand::CreateAccount { name, .. } if self.find_account_id(name).is_some() => {
+                return Err(MeteringError::ExistingAccount);
+            }
+            TreasuryCommand::AddKey { name, label, key_hash }
+            | TreasuryCommand::CreateAccount { name, label, key_hash } => {
                 let key_quota = key_quota.checked_sub(1).ok_or(TreasuryError::QuotaReached)?;
                 if label.len() != LABEL_BYTES || !name.has_bounded_slots() {
                     return Err(TreasuryError::InvalidName.into());
@@ -202,6 +214,15 @@ impl<'a> Treasurer<'a> {
 
     pub fn create_key_command(&self, name: &str, key_hash: KeyHash) -> Result<TreasuryCommand, MeteringError> {
         Ok(TreasuryCommand::AddKey { name: self.sealer.seal_name(name)?, label: self.seal_label(name), key_hash })
+    }
+
+    /// Like [`Self::create_key_command`], but the ledger refuses it if another command has created the account meanwhile.
+    pub fn create_account_command(&self, name: &str, key_hash: KeyHash) -> Result<TreasuryCommand, MeteringError> {
+        Ok(TreasuryCommand::CreateAccount {
+            name: self.sealer.seal_name(name)?,
+            label: self.seal_label(name),
+            key_hash,
+        })
     }
 
     /// Returns `None` if the account has a label.

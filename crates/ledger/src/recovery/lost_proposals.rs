@@ -54,7 +54,9 @@ impl Ledger {
                 Some(AccountEffect(account_id, update.deposit, update.revoke_keys, None))
             }
             FounderAction::Treasury { command, .. } => match &**command {
-                TreasuryCommand::AddKey { key_hash, .. } => Some(AccountEffect::from_treasury_command(key_hash, false)),
+                TreasuryCommand::AddKey { key_hash, .. } | TreasuryCommand::CreateAccount { key_hash, .. } => {
+                    Some(AccountEffect::from_treasury_command(key_hash, false))
+                }
                 TreasuryCommand::RevokeKey(key_hash) => Some(AccountEffect::from_treasury_command(key_hash, true)),
                 TreasuryCommand::AddLabel { .. } => None,
             },
