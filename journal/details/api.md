@@ -17,9 +17,13 @@ Top log-probabilities make distillation cheaper, so an account needs `propose to
 tokens. A lowered limit holds at every gateway at once. One that has not yet received it gives that request a 403 too.
 
 A chat uses the tokenizer's chat template. Without one, as with byte tokens, the prompt is `User: ...`, a newline and
-`Assistant:`, and the answer ends at the next `User:` line. A message's `name`, `tool_calls` and `tool_call_id` go to
-the template, and `content` may be null. A `name` that the template ignores gets a 400, as do such `tool_calls` in a chat
-without `tools`, and any other non-empty field.
+`Assistant:`, and the answer ends at the next `User:` line. Under a template, the first special token that it writes after a reply ends
+every answer, like the tokenizer's stop tokens. `content` may be null, and an answer's `parsed` is ignored. These get a 400:
+
+- any other non-empty field;
+- a message's text, `name` or `tool_calls`, or `tools`, if the template renders the chat alike without it. Text beside tool calls is exempt;
+- a result whose `tool_call_id` is not among the calls just before it, or that skips one of those calls. Results are sorted by
+  their calls, because few templates print the IDs.
 
 ## Tools and JSON
 
@@ -55,8 +59,14 @@ a time. A schema is too complex if its compilation takes 5 s of CPU time, if its
 each token, or if it needs 256 MiB. The last two can also fail an answer in progress, without a charge.
 
 The model writes a call as `<tool_call>{"name": ..., "arguments": ...}</tool_call>`. A chat template that uses this format,
-as Qwen's do, receives `tools`. For any other, the gateway describes the tools in the system message, and turns calls and
-results into text. Only training teaches a model when to call a tool.
+as Qwen's do, receives `tools`. For any other, the gateway describes the tools in the system message, or in the first message
+if the template has no such role. In such a chat it also turns calls and results into text. Only training teaches a model when
+to call a tool.
+
+With `tool_choice` `auto` and no `response_format`, text and special tokens may precede and follow each call. Otherwise only two
+spaces or line breaks may, and the model can stop after each call. Whitespace before a call, or at the end of an answer with calls, is
+not returned. The two tags are ordinary text in every answer, even if the tokenizer declares them special, unless it has
+`split_special_tokens`.
 
 ## Answers
 

@@ -2,7 +2,7 @@
 
 The exact rules and measurements behind the [data reference](../../docs/reference/data.md), as of 0.5.0. Measurements are of earlier builds.
 
-`--corpus` cannot be a pipe. `--chat-template` may have 32 KiB, and leaves the stop tokens unchanged. `--output` must be outside the corpus.
+`--corpus` cannot be a pipe. `--chat-template` may have 32 KiB. `--output` must be outside the corpus.
 A different dataset, `manifest.json` or `tokenizer.json` there is never replaced, and the same dataset is repaired, also if an earlier
 release prepared it.
 
@@ -54,7 +54,7 @@ template to the [API](api.md). These files are read from beside `tokenizer.json`
 
 | File | Used for |
 | --- | --- |
-| `tokenizer_config.json` | Special and added tokens, `split_special_tokens`, the chat template, and the class with its `legacy` and `add_prefix_space`. |
+| `tokenizer_config.json` | Special and added tokens, `split_special_tokens`, `fix_mistral_regex`, the chat template, and the class with its `legacy` and `add_prefix_space`. |
 | `special_tokens_map.json` | Special tokens, unless `tokenizer_config.json` has an `added_tokens_decoder`. |
 | `generation_config.json`, or else `config.json` | `eos_token_id`, the tokens that end an answer. The tokenizer's end-of-sequence token ends one too, because it ends every training document. If no file names that token, the first `eos_token_id` takes its role, provided that it is a special token and the template does not use `eos_token`. |
 | `chat_template.jinja` | The chat template, in preference to the one above. |
@@ -95,20 +95,27 @@ may continue. Only 32 KiB of text without such a position can have one token spl
 A corpus whose first JSON line has a list of `messages` instead of the text field becomes a dataset of conversations.
 `--text-field` can name another list. [`propose dataset`](../../docs/reference/operations.md#settings-and-datasets) switches a run to it or mixes it with text.
 
-- Messages have the roles and fields of the [chat API](api.md). What it refuses stops preparation: other fields, `tools`,
-  and tool calls or names that the template ignores. `"weight": 0` excludes a reply from the loss. A conversation
-  has at most 1,024 messages and 1 MiB of content, and is skipped as empty if it has no reply.
+- Messages and `tools` are those of the [chat API](api.md), and the same code renders them. What it refuses stops preparation. So do
+  other fields of a content part, and `system`, `system_prompt`, `functions` or `chat_template_kwargs` beside the messages.
+  `"weight": 0` excludes a reply from the loss. A conversation has at most 1,024 messages and 1 MiB of content, and is skipped as
+  empty if it has no reply.
+- A reply's tool calls are taught as the text that the API's grammar enforces, whatever the template's own format. `arguments` is an
+  object or its JSON text. With `tools`, its keys are sorted as in the schema, and a call that the grammar forbids is refused.
+  Without `tools`, a conversation that teaches a call is rendered like a chat with them, less their description.
+- If the template ends a reply with no special token, `eos_token` replaces that ending, and the conversation is repeated for each
+  reply. A tokenizer without any stop token gets a warning.
 - Each reply follows the tokens that the API would use as its prompt. If the chat template rewrites earlier turns, the
   conversation is repeated for each reply. Without a template the text is `User: ...\nAssistant: ...\nUser:`.
 - A conversation is refused if a rendered reply does not continue its generation prompt. If that prompt opens a `<think>`
   block, start each reply with the same text, as in `<think>\n</think>\nLima.` A template that removes the block from the
   last reply has to be edited and passed as `--chat-template`.
-- `strftime_now` gives the time at which the dataset was first prepared.
+- `strftime_now` gives the time at which the dataset was first prepared, which `template-time.txt` records.
 - Only the replies and the tokens that end them are targets. The training and validation losses are means over those,
   and a step without targets has no loss. Batches, mixtures and work credit count all tokens. So does the gradient's
   divisor, which gives every target the same weight in every step.
 - A sequence moves forward to the next start of a conversation within its length, and holds as many as fit. The last one
-  is cut off, so choose a sequence length of several conversations. Attention is not reset between them. One that
+  is cut off, so choose a sequence length of several conversations. With `model.document_separator`, that token
+  replaces the last input of each conversation, which has no target, unless the next one starts with it. One that
   is longer than a sequence is trained in parts, which include its end. Where two sequences overlap, only the
   first has those targets.
 
@@ -169,7 +176,8 @@ Rotation and serving [continue](failure-handling.md#quarantine) meanwhile: a joi
 an HTTP range must arrive within 10 s plus a second for each 4 KiB. A peer's next chunk may take three times as long as its
 recent ones, from 10 to 130 s.
 
-An HTTP server must support range requests; a query string or a password in its URL is sent with every request. S3
+An HTTP server must support range requests, and may answer one for a whole file with status 200. A 403 counts as a missing file, unless
+it has another error code of S3 than `AccessDenied`. A query string or a password in its URL is sent with every request. S3
 requests are signed with Signature Version 4. `PREFIX` is percent-decoded, so write a literal `%` as `%25`.
 The node stores only the path of `s3.toml` and reads the file for each
 request, so credentials can be renewed without a restart. It takes no credentials from the environment, has no default endpoint, follows no

@@ -79,7 +79,7 @@ work credit keep the first sequence length.
 
 Each of up to 16 directories is an output of `prepare` with the run's tokenizer, which
 `--tokenizer FIRST_DATASET` selects, of text or of conversations. The weights are relative shares of the sequences, which every batch meets to within
-one. Each dataset continues where the run last left it. Conversations that were prepared with another `--chat-template` also set `serving.chat_template`. Divergence
+one. Each dataset continues where the run last left it. A mixture with conversations also sets `serving.chat_template` to theirs. Divergence
 detection starts from a new baseline.
 
 `--first-dataset` is the dataset of the genesis. The command links or copies each other one into its subdirectory `DIGEST`.

@@ -47,7 +47,9 @@ def render_expressions(directory: Path, expressions: list[str]) -> tuple[list[st
     template = "{% set text = messages[0].content %}{% set function = messages[1].tool_calls[0].function %}"
     template += "".join(f"{{{{ {expression} }}}}</s>" for expression in expressions)
     template += "{% for message in messages[2:] %}{{ message.content }}{% endfor %}"
-    save_byte_level_tokenizer(directory / "model", tokenizer_class="PreTrainedTokenizerFast", chat_template=template)
+    # An `eos_token` would be appended to the reply, which this template does not end.
+    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "chat_template": template, "eos_token": None}
+    save_byte_level_tokenizer(directory / "model", **settings)
     write_files(directory, {"chat.jsonl": json.dumps({"messages": MESSAGES})})
     options = [f"--{name}={directory}/chat.jsonl" for name in ["corpus", "validation-corpus"]]
     run_command("prepare", *options, "--tokenizer", directory / "model", "--output", directory / "dataset")

@@ -44,7 +44,8 @@ def test_step_without_targets_has_no_loss(tmp_path: Path, command: str) -> None:
 
 def test_run_without_validation_targets_ends_successfully(tmp_path: Path) -> None:
     template = "{% for message in messages %}{{ message.content }}{% endfor %}"
-    save_byte_level_tokenizer(tmp_path / "model", chat_template=template)
+    # An `eos_token` would end each empty reply, and be its target.
+    save_byte_level_tokenizer(tmp_path / "model", chat_template=template, eos_token=None)
     (tmp_path / "run.toml").write_text(SMALL_MODEL_SHAPE)
     options = ["--corpus", write_conversations(tmp_path / "chat.jsonl", "Hi", "Hello.", 100)]
     options += ["--validation-corpus", write_conversations(tmp_path / "empty.jsonl", "Hi", "", 100)]

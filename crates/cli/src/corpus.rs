@@ -144,8 +144,9 @@ impl CorpusOptions {
         if self.corpus.is_empty() && !config.imported_digests.is_empty() && config.training.steps > 0 {
             eprintln!("warning: without --corpus, the imported model is fine-tuned on the built-in sample");
         }
-        let dataset = Dataset::open(output_directory)?;
+        let mut dataset = Dataset::open(output_directory)?;
         run.resolve_document_separator(config, &dataset.get_tokenizer())?;
+        dataset.set_document_separator(config.model.document_separator);
         warn_of_split_conversations(config, &manifest, output_directory);
         Ok(dataset)
     }
@@ -242,6 +243,12 @@ fn print_summary(summary: &CorpusSummary) {
         eprintln!("{heading}: {}{remainder}", names.join(", "));
     }
     eprintln!("Documents: {} read, {} skipped as null or empty", summary.document_count, summary.empty_document_count);
+    if summary.has_endless_replies {
+        eprintln!(
+            "warning: the tokenizer has no eos_token, and the chat template ends a reply with no special token, so \
+             answers will not stop; name an eos_token in tokenizer_config.json"
+        );
+    }
     if summary.has_identical_splits {
         eprintln!("warning: --validation-corpus names the same files as --corpus, so it is also trained on");
     }

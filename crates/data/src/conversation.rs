@@ -1,13 +1,16 @@
 //! Encodes `messages` records with the chat template, and marks the tokens that are not the assistant's.
 
+use serde_json::Value;
 use serde_json::value::RawValue;
 use shapeshift_kernels::IGNORED_TARGET;
 
 use crate::chat::ChatMessage;
 use crate::dataset::Sequences;
 use crate::error::DataError;
-use crate::messages::{MessageError, MessageFields, check_rendered_fields};
+use crate::messages::{MessageError, MessageFields};
+use crate::prompt::{ChatPrompt, convert_calls_to_text};
 use crate::tokenizer::Tokenizer;
+use crate::tools::{ToolDefinitions, check_returnable_call};
 use crate::version_1::Rules;
 use crate::version_3;
 
@@ -41,7 +44,7 @@ fn parse_message(index: usize, json: &RawValue, rules: Rules) -> Result<(ChatMes
         format!("messages[{index}]: {}", error.to_string().trim_end_matches(&position))
     };
     let mut fields: MessageFields = match rules {
-        Rules::Current => serde_json::from_str(json.get()),
+        Rules::Current | Rules::Version5 => serde_json::from_str(json.get()),
         _ => version_3::normalize_message(json).and_then(|text| serde_json::from_str(&text)),
     }
     .map_err(describe_error)?;
@@ -53,6 +56,9 @@ fn parse_message(index: usize, json: &RawValue, rules: Rules) -> Result<(ChatMes
     if fields.is_empty() {
         return Err(format!("messages[{index}]: content is missing or null"));
     }
+    if let Some(name) = fields.find_other_part_field().filter(|_| rules == Rules::Current) {
+        return Err(format!("messages[{index}]: {name:.80} of a content part is not supported; omit it"));
+    }
     let message = fields.into_message(index).map_err(describe_message_error)?;
     let is_target = message.role == "assistant" && weight.as_f64() == Some(1.0);
     Ok((message, is_target))
@@ -62,6 +68,7 @@ fn parse_message(index: usize, json: &RawValue, rules: Rules) -> Result<(ChatMes
 fn extract_reply<'a>(
     tokenizer: &Tokenizer,
     messages: &[ChatMessage],
+    tools: Option<&[Value]>,
     prompt: &str,
     answered: &'a str,
 ) -> Result<&'a str, DataError> {
@@ -71,8 +78,8 @@ fn extract_reply<'a>(
     // The template renders earlier turns differently once they are answered, so only the text after them is compared.
     let (mut marked, reply_index) = (messages.to_vec(), messages.len() - 1);
     marked[reply_index - 1].content.get_or_insert_default().push_str(MESSAGE_END_MARKER);
-    let marked_prompt = tokenizer.render_chat(&marked[..reply_index], true)?;
-    let marked_answered = tokenizer.render_chat(&marked, false)?;
+    let marked_prompt = tokenizer.render_chat(&marked[..reply_index], tools, true)?;
+    let marked_answered = tokenizer.render_chat(&marked, tools, false)?;
     let [prompt_end, answered_end] = [&marked_prompt, &marked_answered]
         .map(|text| text.split_once(MESSAGE_END_MARKER).map_or(&text[..], |parts| parts.1));
     match answered_end.strip_prefix(prompt_end) {
@@ -85,18 +92,70 @@ fn extract_reply<'a>(
     }
 }
 
-/// Returns the API's prompt for the last of `messages`, followed by that reply.
-fn encode_answered_chat(tokenizer: &Tokenizer, messages: &[ChatMessage]) -> Result<AnsweredTokens, DataError> {
-    let prompt = tokenizer.render_chat(&messages[..messages.len() - 1], true)?;
-    let answered = tokenizer.render_chat(messages, false)?;
-    let reply = extract_reply(tokenizer, messages, &prompt, &answered)?;
+/// Returns the prompt for the last of `messages`, followed by that reply. `stop_token` replaces the template's end of the reply.
+fn encode_answered_chat(
+    tokenizer: &Tokenizer,
+    messages: &[ChatMessage],
+    tools: Option<&[Value]>,
+    stop_token: Option<u32>,
+) -> Result<AnsweredTokens, DataError> {
+    let prompt = tokenizer.render_chat(&messages[..messages.len() - 1], tools, true)?;
+    let answered = tokenizer.render_chat(messages, tools, false)?;
+    let reply = extract_reply(tokenizer, messages, tools, &prompt, &answered)?;
+    let reply = stop_token.and_then(|_| reply.strip_suffix(&tokenizer.get_reply_end().text)).unwrap_or(reply);
     let prompt_tokens = tokenizer.encode_rendered_chat(&prompt)?;
     let mut tokens = tokenizer.encode_rendered_chat(&(prompt + reply))?;
     if !tokens.starts_with(&prompt_tokens) {
         // A token spans the start of the reply, which a model that is given the prompt cannot generate.
         tokens = [&prompt_tokens[..], &tokenizer.encode_continuation(reply)?].concat();
     }
+    tokens.extend(stop_token);
     Ok(AnsweredTokens { tokens, reply_index: prompt_tokens.len() })
+}
+
+/// Returns the API's prompt for the last of `messages`, followed by the tokens for which the API returns that reply.
+fn encode_reply(
+    tokenizer: &Tokenizer,
+    messages: &[ChatMessage],
+    tools: Option<&ToolDefinitions>,
+    may_call: bool,
+) -> Result<AnsweredTokens, String> {
+    let index = messages.len() - 1;
+    for (call_index, call) in messages[index].tool_calls.iter().enumerate() {
+        check_returnable_call(call, tools)
+            .map_err(|reason| format!("messages[{index}]: tool_calls[{call_index}]: {reason}"))?;
+    }
+    let prompt =
+        ChatPrompt::convert_messages(tokenizer, &messages[..index], tools, may_call).map_err(describe_message_error)?;
+    let messages = [&prompt.messages[..], &[convert_calls_to_text(&messages[index])]].concat();
+    let encode_tokens = |stop_token| {
+        encode_answered_chat(tokenizer, &messages, prompt.tools, stop_token).map_err(|error| error.to_string())
+    };
+    let (answered, stop_tokens) = (encode_tokens(None)?, tokenizer.get_stop_tokens());
+    let is_ended = tokenizer.get_chat_stop_string().is_some()
+        || answered.tokens[answered.reply_index..].iter().any(|token| stop_tokens.contains(token));
+    match tokenizer.get_eos_token().or(stop_tokens.first().copied()) {
+        Some(stop_token) if !is_ended => encode_tokens(Some(stop_token)),
+        _ => Ok(answered),
+    }
+}
+
+/// Refuses what the API refuses as the chat that precedes the last of `messages`.
+fn check_prompt(
+    tokenizer: &Tokenizer,
+    messages: &[ChatMessage],
+    tools: Option<&ToolDefinitions>,
+    may_call: bool,
+) -> Result<(), String> {
+    let index = messages.len() - 1;
+    let prompt =
+        ChatPrompt::convert_messages(tokenizer, &messages[..index], tools, may_call).map_err(describe_message_error)?;
+    if prompt.ignores_tools() {
+        return Err("tools would be ignored by the model's chat template".into());
+    }
+    prompt
+        .check_rendered_fields(Some((index, &convert_calls_to_text(&messages[index]))))
+        .map_err(describe_message_error)
 }
 
 /// Returns the flagged tokens of a conversation, which are empty if it has no reply.
@@ -106,10 +165,11 @@ fn encode_answered_chat(tokenizer: &Tokenizer, messages: &[ChatMessage]) -> Resu
 pub(crate) fn encode_conversation(
     tokenizer: &Tokenizer,
     values: &[Box<RawValue>],
+    tools: Option<&ToolDefinitions>,
     rules: Rules,
 ) -> Result<Vec<u32>, String> {
     let messages = values.iter().enumerate().map(|(index, json)| parse_message(index, json, rules));
-    let (messages, is_target): (Vec<_>, Vec<_>) = messages.collect::<Result<_, _>>()?;
+    let (mut messages, is_target): (Vec<ChatMessage>, Vec<_>) = messages.collect::<Result<_, _>>()?;
     let byte_count: usize = messages.iter().flat_map(|message| &message.content).map(String::len).sum();
     if messages.len() > MAX_MESSAGE_COUNT || byte_count > MAX_CONTENT_BYTES {
         return Err(format!(
@@ -118,14 +178,22 @@ pub(crate) fn encode_conversation(
             messages.len()
         ));
     }
-    if let Some(last_index) = is_target.iter().rposition(|is_target| *is_target).filter(|_| rules == Rules::Current) {
-        check_rendered_fields(tokenizer, &messages[..=last_index], false).map_err(describe_message_error)?;
+    if let Some(tools) = tools {
+        messages.iter_mut().flat_map(|it| &mut it.tool_calls).for_each(|call| *call = tools.order_arguments(call));
     }
-    let encode_answered = if rules == Rules::Current { encode_answered_chat } else { version_3::encode_answered_chat };
+    let reply_indices = Vec::from_iter((1..messages.len()).filter(|index| is_target[*index]));
+    // The API returns calls only in a chat with tools.
+    let may_call = tools.is_some() || reply_indices.iter().any(|index| !messages[*index].tool_calls.is_empty());
+    if let Some(last_index) = reply_indices.last().filter(|_| rules == Rules::Current) {
+        check_prompt(tokenizer, &messages[..=*last_index], tools, may_call)?;
+    }
     let (mut flagged, mut previous_tokens) = (Vec::new(), Vec::new());
-    for index in (1..messages.len()).filter(|index| is_target[*index]) {
-        let AnsweredTokens { tokens, reply_index } =
-            encode_answered(tokenizer, &messages[..=index]).map_err(|error| error.to_string())?;
+    for messages in reply_indices.into_iter().map(|index| &messages[..=index]) {
+        let AnsweredTokens { tokens, reply_index } = match rules {
+            Rules::Current => encode_reply(tokenizer, messages, tools, may_call),
+            Rules::Version5 => encode_answered_chat(tokenizer, messages, None, None).map_err(|error| error.to_string()),
+            _ => version_3::encode_answered_chat(tokenizer, messages).map_err(|error| error.to_string()),
+        }?;
         let stored_count = if tokens.starts_with(&previous_tokens) { previous_tokens.len() } else { 0 };
         flagged.extend(tokens.iter().enumerate().skip(stored_count).map(|(index, token)| match index {
             0 => token | START_FLAG | CONTEXT_FLAG,
@@ -160,15 +228,26 @@ pub(crate) fn exclude_spliced_tokens(flagged: &mut [u32], follows_splice: impl F
 
 /// Appends the sequence of the last `2 * sequence_length` tokens in `flagged`. If there are more, `flagged` starts with
 /// the window of the preceding sequence, whose targets are not repeated.
-pub(crate) fn append_sequence(flagged: &[u32], sequence_length: usize, sequences: &mut Sequences) {
+///
+/// `separator` becomes the input before each conversation that does not start with it. That input has no target, so
+/// nothing is lost.
+pub(crate) fn append_sequence(
+    flagged: &[u32],
+    sequence_length: usize,
+    separator: Option<u32>,
+    sequences: &mut Sequences,
+) {
     let window_start = flagged.len() - 2 * sequence_length;
     let start = window_start + find_sequence_start(&flagged[window_start..], sequence_length);
     let previous_end = match window_start {
         0 => 0,
         _ => find_sequence_start(&flagged[..2 * sequence_length], sequence_length) + sequence_length,
     };
-    let inputs = &flagged[start..start + sequence_length];
-    sequences.inputs.extend(inputs.iter().map(|token| token & !(CONTEXT_FLAG | START_FLAG)));
+    let remove_flags = |token: u32| token & !(CONTEXT_FLAG | START_FLAG);
+    sequences.inputs.extend(flagged[start..=start + sequence_length].windows(2).map(|pair| {
+        let needs_separator = |separator: &u32| pair[1] & START_FLAG != 0 && remove_flags(pair[1]) != *separator;
+        separator.filter(needs_separator).unwrap_or(remove_flags(pair[0]))
+    }));
     sequences.targets.extend((start + 1..=start + sequence_length).map(|index| {
         if index > previous_end && flagged[index] & CONTEXT_FLAG == 0 { flagged[index] } else { IGNORED_TARGET }
     }));
@@ -189,7 +268,7 @@ mod tests {
                     .extend([start_token].into_iter().chain(1..token_count).chain([start_token; 2 * SEQUENCE_LENGTH]));
                 let mut sequences = Sequences::default();
                 for window in flagged.windows(2 * SEQUENCE_LENGTH).step_by(SEQUENCE_LENGTH) {
-                    append_sequence(window, SEQUENCE_LENGTH, &mut sequences);
+                    append_sequence(window, SEQUENCE_LENGTH, None, &mut sequences);
                 }
                 assert!(sequences.targets.contains(&(token_count - 1)), "token_count={token_count}, offset={offset}");
             }

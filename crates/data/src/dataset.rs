@@ -44,6 +44,7 @@ pub struct Dataset {
     manifest: Option<Arc<DatasetManifest>>,
     digest: Option<[u8; 32]>,
     prefetcher: Option<Arc<Prefetcher>>,
+    document_separator: Option<u32>,
 }
 
 impl Dataset {
@@ -75,6 +76,7 @@ impl Dataset {
             digest: Some(manifest.get_digest()),
             manifest: Some(manifest),
             prefetcher: None,
+            document_separator: None,
         })
     }
 
@@ -85,6 +87,11 @@ impl Dataset {
     /// Makes reads parallel, and enables [`Self::prefetch_training_sequences`].
     pub fn set_prefetcher(&mut self, prefetcher: Option<Arc<Prefetcher>>) {
         self.prefetcher = prefetcher;
+    }
+
+    /// Puts the run's `model.document_separator` between conversations, which store none unless their template writes it.
+    pub fn set_document_separator(&mut self, token: Option<u32>) {
+        self.document_separator = token;
     }
 
     /// Replaces the tokenizer with an equal one, so that several datasets hold one copy in memory.
@@ -101,6 +108,7 @@ impl Dataset {
             manifest: None,
             digest: None,
             prefetcher: None,
+            document_separator: None,
         }
     }
 
@@ -243,7 +251,7 @@ impl Dataset {
                 conversation::exclude_spliced_tokens(&mut tokens, follows_splice);
             }
             if self.has_conversations() {
-                conversation::append_sequence(&tokens, sequence_length, &mut sequences);
+                conversation::append_sequence(&tokens, sequence_length, self.document_separator, &mut sequences);
             } else {
                 sequences.inputs.extend_from_slice(&tokens[..sequence_length]);
                 sequences.targets.extend_from_slice(&tokens[1..]);

@@ -4,7 +4,7 @@ use crate::chat::ChatMessage;
 use crate::tokenizer::Tokenizer;
 
 impl Tokenizer {
-    /// Returns a token that a dataset has once for each document, and that does not split a conversation. The token that
+    /// Returns a token that a dataset has once for each text, and that does not split a conversation. The token that
     /// precedes every text is preferred to the end-of-sequence token, because prompts begin with it too.
     pub fn find_document_separator(&self) -> Option<u32> {
         let [prefix, _] = self.get_enclosing_tokens();

@@ -16,10 +16,12 @@ use serde_json::value::RawValue;
 
 use crate::conversation::encode_conversation;
 use crate::error::DataError;
+use crate::json_record::{Document, parse_json_record};
 use crate::prepare::{PrepareOptions, Progress};
-use crate::reader::{self, Document, Record, RecordKind};
+use crate::reader::{self, Record, RecordKind};
 use crate::source::Format;
 use crate::tokenizer::Tokenizer;
+use crate::tools::ToolDefinitions;
 use crate::version_1::Rules;
 use crate::{sample, shard};
 
@@ -123,9 +125,14 @@ impl Encoder<'_> {
     }
 
     /// Returns a conversation's packed tokens. One without a reply counts as empty.
-    fn encode_messages(&self, record: &Record, messages: &[Box<RawValue>]) -> Result<Vec<u8>, DataError> {
+    fn encode_messages(
+        &self,
+        record: &Record,
+        messages: &[Box<RawValue>],
+        tools: Option<&ToolDefinitions>,
+    ) -> Result<Vec<u8>, DataError> {
         self.check_record_kind(record, true)?;
-        let tokens = encode_conversation(self.tokenizer, messages, self.rules)
+        let tokens = encode_conversation(self.tokenizer, messages, tools, self.rules)
             .map_err(|reason| DataError::from_invalid_record(record.path, record.number, reason))?;
         let EncoderStatistics { document_count, empty_document_count, .. } = &self.statistics;
         if tokens.is_empty() { empty_document_count } else { document_count }.fetch_add(1, Ordering::Relaxed);
@@ -140,9 +147,11 @@ impl Encoder<'_> {
             RecordKind::Text { previous_character, is_last } => {
                 (Cow::Borrowed(record.bytes.as_slice()), previous_character, is_last)
             }
-            RecordKind::Json => match reader::parse_json_record(record, &self.options.text_field, self.rules)? {
+            RecordKind::Json => match parse_json_record(record, &self.options.text_field, self.rules)? {
                 Document::Text(text) => (text.into_bytes().into(), None, true),
-                Document::Conversation(messages) => return self.encode_messages(record, &messages),
+                Document::Conversation { messages, tools } => {
+                    return self.encode_messages(record, &messages, tools.as_ref());
+                }
             },
         };
         if previous_character.is_none() && is_last && text.trim_ascii().is_empty() {
@@ -168,10 +177,12 @@ impl Encoder<'_> {
                 self.statistics.invalid_utf8_path.get_or_init(|| record.path.to_owned());
             }
             let result = match (self.rules, previous_character) {
-                (Rules::Current | Rules::Version3, None) => {
+                (Rules::Current | Rules::Version5 | Rules::Version3, None) => {
                     self.tokenizer.encode_text(&part, false).map(|body| [&prefix[..], &body].concat())
                 }
-                (Rules::Current, Some(character)) => self.tokenizer.encode_after_cut(character, &part),
+                (Rules::Current | Rules::Version5, Some(character)) => {
+                    self.tokenizer.encode_after_cut(character, &part)
+                }
                 (Rules::Version3, Some(_)) => self.tokenizer.encode_continuation(&part),
                 (Rules::Version1, _) => self.tokenizer.encode_text(&part, previous_character.is_none()),
             };

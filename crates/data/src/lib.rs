@@ -3,6 +3,7 @@
 //! [`prepare_dataset`] turns corpus files into a directory of hashed token shards. [`Dataset`] reads training sequences
 //! from it in an order that depends only on a seed, and verifies each one as it reads it.
 
+mod argument_order;
 mod block_hashes;
 mod chat;
 mod conversation;
@@ -13,14 +14,18 @@ mod error;
 mod file_store;
 mod grammar;
 mod holdout;
+mod json_record;
 mod manifest;
 mod messages;
+mod mistral_pattern;
 mod parquet_reader;
 mod permutation;
 mod prefetch;
 mod prepare;
+mod prompt;
 mod python_text;
 mod reader;
+mod reply_end;
 mod sample;
 mod selection;
 mod shard;
@@ -36,6 +41,7 @@ mod tokenizer_class;
 mod tokenizer_files;
 mod tokenizer_input;
 mod tool_call;
+mod tools;
 mod unigram_scores;
 mod verified_reader;
 mod version_1;
@@ -51,14 +57,16 @@ pub use grammar::{
     parse_exact_json, run_grammar_worker,
 };
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
-pub use messages::{MessageError, MessageFields, check_rendered_fields};
+pub use messages::{MessageError, MessageFields};
 pub use prefetch::Prefetcher;
 pub use prepare::{PrepareOptions, Progress, is_prepared_from, prepare_dataset, prepare_dataset_with_progress};
+pub use prompt::ChatPrompt;
 pub use shard::encode_shard;
 pub use source::{Format, read_text, read_text_file};
 pub use stream_decoder::StreamDecoder;
 pub use summary::{CorpusSummary, SkipReason};
 pub use tokenizer::{Tokenizer, TokenizerConfig};
 pub use tokenizer_files::TOKENIZER_SETTINGS_FILE_NAMES;
-pub use tool_call::ToolCall;
+pub use tool_call::{ARGUMENTS_PREFIX, CALL_END, CALL_START, NAME_PREFIX, ToolCall, format_call};
+pub use tools::{Function, ToolDefinitions, format_schema};
 pub use verified_reader::{ReadFailures, RemoteStores, VerifiedReader};

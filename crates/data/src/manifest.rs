@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shapeshift_platform::files::{create_temporary_file, sync_directory};
 
+use crate::block_hashes::get_hash_file_name;
 use crate::error::{DataError, WithPath};
 use crate::shard;
 use crate::tokenizer::TokenizerConfig;
@@ -179,6 +180,23 @@ impl DatasetManifest {
         shards.map(|shard| self.get_shard_file(shard)).chain(self.get_tokenizer_file())
     }
 
+    /// Makes `destination` a durable copy of the dataset in `directory`, with hard links where possible. The manifest is
+    /// written last, once every file there is verified, and with the mode of a preparation's output.
+    pub fn link_files(&self, directory: &Path, destination: &Path) -> Result<(), DataError> {
+        fs::create_dir_all(destination).with_path(destination)?;
+        for file in self.find_missing_files(destination) {
+            let hash_file_name = Some(get_hash_file_name(&file.hash)).filter(|name| directory.join(name).exists());
+            for name in hash_file_name.iter().chain([&file.name]) {
+                let path = destination.join(name);
+                link_file(&directory.join(name), &path).with_path(&path)?;
+            }
+            file.verify(destination)?;
+        }
+        write_output_file(destination, Self::FILE_NAME, &self.to_json())?;
+        let parent = destination.join("..");
+        sync_directory(&parent).with_path(&parent)
+    }
+
     /// Lists the files that are absent from `directory` or corrupt.
     pub fn find_missing_files(&self, directory: &Path) -> Vec<DatasetFile> {
         self.list_files().into_par_iter().filter(|file| file.verify(directory).is_err()).collect()
@@ -211,6 +229,17 @@ impl DatasetFile {
             format!("found {byte_count} bytes with hash {hash}, expected {expected}"),
         ))
     }
+}
+
+fn link_file(source_path: &Path, path: &Path) -> std::io::Result<()> {
+    // A hard link to a relative symbolic link would dangle.
+    let source_path = source_path.canonicalize()?;
+    let _ = fs::remove_file(path);
+    fs::hard_link(&source_path, path).or_else(|_| {
+        let mut file = File::create(path)?;
+        std::io::copy(&mut File::open(&source_path)?, &mut file)?;
+        file.sync_data()
+    })
 }
 
 /// Writes a file that only its owner can read, as a node's copies are.

@@ -4,7 +4,6 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use crate::chat::ChatMessage;
-use crate::tokenizer::Tokenizer;
 use crate::tool_call::ToolCall;
 
 /// A message in the OpenAI format. Deserialize it from JSON text, because a [`Value`] rounds the large integers of tool calls.
@@ -29,7 +28,11 @@ enum Content {
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
 enum ContentPart {
-    Text { text: String },
+    Text {
+        text: String,
+        #[serde(flatten)]
+        other_fields: Map<String, Value>,
+    },
 }
 
 /// A field of a message that is refused.
@@ -46,7 +49,7 @@ pub struct MessageError {
 }
 
 impl MessageError {
-    fn for_unsupported_field(index: usize, field: &str, reason: &str) -> Self {
+    pub(crate) fn for_unsupported_field(index: usize, field: &str, reason: &str) -> Self {
         Self { index, field: format!("{field:.80}"), reason: format!("{reason}; omit it"), is_unsupported: true }
     }
 }
@@ -55,6 +58,13 @@ impl MessageFields {
     /// Returns whether the message has neither content nor tool calls.
     pub(crate) fn is_empty(&self) -> bool {
         self.content.is_none() && self.tool_calls.as_ref().is_none_or(Vec::is_empty)
+    }
+
+    /// Returns the name of a non-empty field of a content part, other than its type and its text.
+    pub(crate) fn find_other_part_field(&self) -> Option<&str> {
+        let Some(Content::Parts(parts)) = &self.content else { return None };
+        let mut fields = parts.iter().flat_map(|ContentPart::Text { other_fields, .. }| other_fields);
+        fields.find(|(_, value)| !is_empty_value(value)).map(|(name, _)| name.as_str())
     }
 
     /// Validates the message at `index` of a conversation.
@@ -68,43 +78,24 @@ impl MessageFields {
                 return Err(MessageError { index, field: "role".to_owned(), reason, is_unsupported: false });
             }
         };
-        if let Some((field, _)) = other_fields.iter().find(|(_, value)| !is_empty_value(value)) {
+        // OpenAI's clients add `parsed` to an answer, where it repeats `content`.
+        let repeats_content = |name: &str| name == "parsed" && role == "assistant" && content.is_some();
+        if let Some((field, _)) =
+            other_fields.iter().find(|(name, value)| !is_empty_value(value) && !repeats_content(name))
+        {
             return Err(MessageError::for_unsupported_field(index, field, "is not supported"));
         }
         let tool_calls = tool_calls.unwrap_or_default();
         let content = match content {
             Some(Content::Text(text)) => Some(text),
             Some(Content::Parts(parts)) => {
-                Some(parts.into_iter().map(|ContentPart::Text { text }| text).collect::<Vec<_>>().join("\n"))
+                Some(parts.into_iter().map(|ContentPart::Text { text, .. }| text).collect::<Vec<_>>().join("\n"))
             }
             // Templates expect absent content only beside tool calls.
             None => tool_calls.is_empty().then(String::new),
         };
         Ok(ChatMessage { role, content, name, tool_calls, tool_call_id })
     }
-}
-
-/// Refuses `tool_calls` and `name` if the chat template renders `messages` alike without them.
-pub fn check_rendered_fields(
-    tokenizer: &Tokenizer,
-    messages: &[ChatMessage],
-    add_generation_prompt: bool,
-) -> Result<(), MessageError> {
-    let render_messages = |messages: &[ChatMessage]| tokenizer.render_chat(messages, add_generation_prompt).ok();
-    let check_field = |field: &str, remove_field: fn(ChatMessage) -> ChatMessage| {
-        let reduced_messages: Vec<_> = messages.iter().cloned().map(remove_field).collect();
-        match messages.iter().zip(&reduced_messages).position(|(message, reduced)| message != reduced) {
-            Some(index)
-                if render_messages(&reduced_messages).is_some_and(|text| Some(text) == render_messages(messages)) =>
-            {
-                Err(MessageError::for_unsupported_field(index, field, "would be ignored by the model's chat template"))
-            }
-            _ => Ok(()),
-        }
-    };
-    check_field("tool_calls", |message| ChatMessage { tool_calls: Vec::new(), ..message })?;
-    // The name of a `tool` message only repeats that of its call.
-    check_field("name", |message| ChatMessage { name: message.name.filter(|_| message.role == "tool"), ..message })
 }
 
 /// Clients send back an answer's message with fields such as `refusal: null` and `annotations: []`.

@@ -38,7 +38,7 @@ pub(crate) fn read_parquet<'a>(
 ) -> Result<(), DataError> {
     let describe_error = |error| DataError::from_invalid_file(path, error);
     let reader = catch_decoder_panic(|| SerializedFileReader::new(file.try_clone()?)).map_err(describe_error)?;
-    if rules == Rules::Current && is_concatenation(&file, reader.metadata()).with_path(path)? {
+    if rules >= Rules::Version5 && is_concatenation(&file, reader.metadata()).with_path(path)? {
         let reason = "found several concatenated Parquet files, expected one; pass them as separate files";
         return Err(DataError::from_invalid_file(path, reason));
     }

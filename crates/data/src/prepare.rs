@@ -16,7 +16,9 @@ use crate::shard::{self, ShardWriter};
 use crate::source::Format;
 use crate::summary::CorpusSummary;
 use crate::template_environment::{RenderOptions, uses_time};
-use crate::template_time::{TemplateTime, get_current_time, read_template_time, write_template_time};
+use crate::template_time::{
+    TemplateTime, get_current_time, read_recorded_time, read_template_time, write_template_time,
+};
 use crate::tokenizer::Tokenizer;
 use crate::tokenizer_files::{TokenizerFiles, read_tokenizer_files, resolve_tokenizer_path};
 use crate::version_1::{self, Rules};
@@ -83,7 +85,9 @@ pub fn prepare_dataset_with_progress(
         DataError::from_invalid_file(&output_directory.join(name), reason)
     };
     if !output_directory.join(DatasetManifest::FILE_NAME).exists() {
-        let preparation = Preparation::new(options, Rules::Current, get_current_time(), None, report_progress)?;
+        // A dataset that has lost only its manifest must get the same tokens again.
+        let template_time = read_recorded_time(output_directory)?.unwrap_or_else(get_current_time);
+        let preparation = Preparation::new(options, Rules::Current, template_time, None, report_progress)?;
         if let Some(definition) = &preparation.tokenizer_definition
             && fs::read(output_directory.join(TOKENIZER_FILE_NAME)).is_ok_and(|stored| stored != definition.as_bytes())
         {
@@ -131,7 +135,9 @@ fn find_preparation<'a>(
     match try_rules(Rules::Current) {
         Ok(Some(found)) => Ok(Some(found)),
         result => {
-            let found = [Rules::Version3, Rules::Version1].into_iter().find_map(|rules| try_rules(rules).ok()?);
+            let found = [Rules::Version5, Rules::Version3, Rules::Version1]
+                .into_iter()
+                .find_map(|rules| try_rules(rules).ok()?);
             found.map_or(result, |found| Ok(Some(found)))
         }
     }
@@ -218,7 +224,7 @@ impl<'a> Preparation<'a> {
         let Self { options, rules, ref tokenizer, report_progress, .. } = *self;
         let mut summary = CorpusSummary::default();
         let files = match rules {
-            Rules::Current | Rules::Version3 => select_files(options, rules, &mut summary)?,
+            Rules::Current | Rules::Version5 | Rules::Version3 => select_files(options, rules, &mut summary)?,
             Rules::Version1 => version_1::select_files(options)?,
         };
         let file_sizes =
@@ -226,7 +232,7 @@ impl<'a> Preparation<'a> {
         let total_byte_count = file_sizes.sum::<Result<u64, DataError>>()?;
         let has_conversations = rules != Rules::Version1 && starts_with_conversation(&files.training, options, rules);
         let (format_version, token_width) = match has_conversations {
-            true if rules == Rules::Current && !self.uses_released_format => {
+            true if rules >= Rules::Version5 && !self.uses_released_format => {
                 (DISJOINT_TARGETS_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH)
             }
             true => (CONVERSATION_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH),
@@ -247,7 +253,7 @@ impl<'a> Preparation<'a> {
         let mut training = ShardWriter::new(shard_directory, token_width);
         let mut validation = ShardWriter::new(shard_directory, token_width);
         if files.validation.is_empty() {
-            let holds_out_records = has_conversations && rules == Rules::Current;
+            let holds_out_records = has_conversations && rules >= Rules::Version5;
             let encode_with_holdout =
                 if holds_out_records { encode_with_record_holdout } else { encode_with_block_holdout };
             summary.training_files = encode_with_holdout(&encoder, &files.training, &mut training, &mut validation)?;
@@ -257,6 +263,7 @@ impl<'a> Preparation<'a> {
             summary.validation_files =
                 encoder.encode_files(&files.validation, &mut |packed| validation.append_tokens(packed))?;
         }
+        summary.has_endless_replies = has_conversations && !tokenizer.can_end_reply();
         summary.document_count = encoder.statistics.document_count.into_inner();
         summary.empty_document_count = encoder.statistics.empty_document_count.into_inner();
         let manifest = DatasetManifest {

@@ -22,7 +22,7 @@ pub(crate) fn install_python_text(environment: &mut Environment, rules: Rules) {
     environment.add_filter("title", format_title);
     environment.add_filter("indent", indent_lines);
     environment.add_filter("round", round_number);
-    if rules != Rules::Current {
+    if rules < Rules::Version5 {
         environment.set_unknown_method_callback(unknown_method_callback);
         return;
     }

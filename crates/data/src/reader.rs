@@ -1,7 +1,5 @@
 //! Splits corpus files into records of bounded size, which can be parsed and tokenized in parallel.
 
-use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, Read};
 use std::mem;
@@ -9,12 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use regex::bytes::{Captures, Regex};
-use serde_json::value::RawValue;
+use regex::bytes::Regex;
 
 use crate::conversation::MESSAGES_FIELD;
 use crate::error::{DataError, WithPath};
-use crate::messages::is_empty_value;
+use crate::json_record::{Document, parse_json_record, parse_lenient_object};
 use crate::parquet_reader::read_parquet;
 use crate::prepare::PrepareOptions;
 use crate::source::{self, Format};
@@ -24,8 +21,6 @@ use crate::version_1::{self, Rules};
 const TEXT_RECORD_BYTES: usize = 32 << 10;
 /// The limit on one line of JSON Lines.
 const MAX_JSON_LINE_BYTES: usize = 64 << 20;
-/// The fields in which OpenAI's fine-tuning files define a conversation's tools.
-const TOOL_FIELDS: [&str; 2] = ["tools", "functions"];
 
 /// A unit of tokenization work.
 pub(crate) struct Record<'a> {
@@ -57,7 +52,7 @@ pub(crate) fn read_file<'a>(
 ) -> Result<Format, DataError> {
     let open_stream = || source::open_decompressed(path, read_byte_count).with_path(path);
     let declared_format = options.format.or_else(|| match rules {
-        Rules::Current | Rules::Version3 => source::infer_record_format(path),
+        Rules::Current | Rules::Version5 | Rules::Version3 => source::infer_record_format(path),
         Rules::Version1 => Some(version_1::infer_format(path)),
     });
     if declared_format == Some(Format::Parquet) {
@@ -75,7 +70,7 @@ pub(crate) fn read_file<'a>(
     let (mut reader, mut first_lines) = (source::decode_text(open_stream()?), Vec::new());
     let format = match declared_format {
         Some(format) => format,
-        None => detect_format(path, &mut reader, &options.text_field, &mut first_lines).with_path(path)?,
+        None => detect_format(path, &mut reader, &options.text_field, rules, &mut first_lines).with_path(path)?,
     };
     let reader = first_lines.as_slice().chain(reader);
     if format == Format::JsonLines {
@@ -89,7 +84,13 @@ pub(crate) fn read_file<'a>(
 /// Recognizes JSON Lines by a first line that is an object with `text_field`, or by two lines that are objects. In a
 /// `.jl` file an opening brace suffices, because Julia source never starts with one. The bytes that are consumed are
 /// appended to `first_lines`.
-fn detect_format(path: &Path, reader: impl BufRead, text_field: &str, first_lines: &mut Vec<u8>) -> io::Result<Format> {
+fn detect_format(
+    path: &Path,
+    reader: impl BufRead,
+    text_field: &str,
+    rules: Rules,
+    first_lines: &mut Vec<u8>,
+) -> io::Result<Format> {
     let (mut reader, mut object_count) = (reader.take(MAX_JSON_LINE_BYTES as u64), 0);
     loop {
         let line_start = first_lines.len();
@@ -103,7 +104,9 @@ fn detect_format(path: &Path, reader: impl BufRead, text_field: &str, first_line
             {
                 return Ok(Format::JsonLines);
             }
-            let Ok(serde_json::Value::Object(fields)) = serde_json::from_slice(line) else { return Ok(Format::Text) };
+            let fields =
+                if rules == Rules::Current { parse_lenient_object(line) } else { serde_json::from_slice(line).ok() };
+            let Some(fields) = fields else { return Ok(Format::Text) };
             object_count += 1;
             if fields.contains_key(text_field)
                 || fields.get(MESSAGES_FIELD).is_some_and(|value| value.is_array())
@@ -235,7 +238,7 @@ pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
             text[index] == separator
                 && is_valid_before(text[index - 1])
                 && is_word_byte(text[index + 1])
-                && (rules != Rules::Current || is_isolated(index))
+                && (rules < Rules::Version5 || is_isolated(index))
         })
     };
     let find_word_end = || {
@@ -245,7 +248,7 @@ pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
     find_separator(b' ', &is_word_byte)
         .or_else(|| find_separator(b'\n', &|byte| !byte.is_ascii_whitespace()).map(|index| index + 1))
         .filter(|_| rules != Rules::Version1)
-        .or_else(|| (rules == Rules::Current).then(find_word_end)?)
+        .or_else(|| (rules >= Rules::Version5).then(find_word_end)?)
         .or_else(|| {
             indices().find(|&index| text[index].is_ascii_whitespace() && !text[index - 1].is_ascii_whitespace())
         })
@@ -284,13 +287,6 @@ fn read_json_lines<'a>(path: &'a Path, reader: impl BufRead, sink: RecordSink<'a
     Ok(())
 }
 
-/// The contents of one line of JSON Lines.
-pub(crate) enum Document {
-    Text(String),
-    /// The text of each message, which keeps the order of its keys.
-    Conversation(Vec<Box<RawValue>>),
-}
-
 /// Returns whether the first record in `files` is a conversation. The encoder reports any error.
 pub(crate) fn starts_with_conversation(files: &[PathBuf], options: &PrepareOptions, rules: Rules) -> bool {
     let inspect_file = |path: &PathBuf| {
@@ -298,73 +294,12 @@ pub(crate) fn starts_with_conversation(files: &[PathBuf], options: &PrepareOptio
         let _ = read_file(path, options, rules, &AtomicU64::new(0), &mut |record| {
             let document =
                 matches!(record.kind, RecordKind::Json).then(|| parse_json_record(&record, &options.text_field, rules));
-            is_conversation = Some(matches!(document, Some(Ok(Document::Conversation(_)))));
+            is_conversation = Some(matches!(document, Some(Ok(Document::Conversation { .. }))));
             Err(DataError::from_invalid_file(path, "reading stopped after the first record"))
         });
         is_conversation
     };
     files.iter().find_map(inspect_file).unwrap_or(false)
-}
-
-/// Extracts `text_field`, or else a list of `messages`, from one line of JSON Lines. A null value is an empty document.
-pub(crate) fn parse_json_record(record: &Record, text_field: &str, rules: Rules) -> Result<Document, DataError> {
-    let mut line = Cow::from(&record.bytes);
-    let result = serde_json::from_slice(&line).or_else(|error| {
-        line = replace_non_finite_numbers(&record.bytes);
-        serde_json::from_slice(&line).or(Err(error))
-    });
-    let reason = match result {
-        Ok(serde_json::Value::Object(mut fields)) => match fields
-            .remove(text_field)
-            .or_else(|| fields.get_mut(MESSAGES_FIELD).filter(|value| value.is_array()).map(serde_json::Value::take))
-        {
-            Some(serde_json::Value::String(text)) => return Ok(Document::Text(text)),
-            Some(serde_json::Value::Null) => return Ok(Document::Text(String::new())),
-            Some(serde_json::Value::Array(messages)) if messages.iter().all(serde_json::Value::is_object) => {
-                match TOOL_FIELDS.iter().find(|name| fields.get(**name).is_some_and(|value| !is_empty_value(value))) {
-                    Some(name) if rules == Rules::Current => describe_unsupported_tools(name),
-                    _ => match extract_messages(&line, text_field) {
-                        Ok(messages) if messages.iter().any(|message| message.get().contains(NON_FINITE_MARKER)) => {
-                            "a message has NaN or Infinity, expected finite numbers".to_owned()
-                        }
-                        Ok(messages) => return Ok(Document::Conversation(messages)),
-                        Err(error) => error.to_string(),
-                    },
-                }
-            }
-            Some(value) if value == 0 && *line != *record.bytes => describe_wrong_type(text_field, &"NaN or a number"),
-            Some(value) => describe_wrong_type(text_field, &value),
-            None => describe_missing_field(text_field, &fields.keys().map(String::as_str).collect::<Vec<_>>()),
-        },
-        Ok(value) => format!("the line is {:.40}, expected one JSON object on each line", value.to_string()),
-        Err(error) => {
-            let reason = error.to_string().replace(" at line 1 column ", " at column ");
-            format!("{reason}; expected one JSON object on each line")
-        }
-    };
-    Err(DataError::from_invalid_record(record.path, record.number, reason))
-}
-
-/// A zero that no line contains, because it ends with a line feed.
-const NON_FINITE_MARKER: &str = "0\n";
-
-/// Replaces the `NaN` and `Infinity` that Python's `json.dumps` writes, but not inside strings.
-fn replace_non_finite_numbers(line: &[u8]) -> Cow<'_, [u8]> {
-    static PATTERN: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r#"(?s-u)"(?:[^"\\]|\\.)*"|\b(?:NaN|Infinity)\b"#).expect("the pattern is valid"));
-    PATTERN.replace_all(line, |found: &Captures| match &found[0] {
-        string @ [b'"', ..] => string.to_vec(),
-        _ => NON_FINITE_MARKER.into(),
-    })
-}
-
-fn extract_messages(line: &[u8], text_field: &str) -> serde_json::Result<Vec<Box<RawValue>>> {
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(line)?;
-    serde_json::from_str(fields.get(text_field).or(fields.get(MESSAGES_FIELD)).map_or("[]", |value| value.get()))
-}
-
-fn describe_unsupported_tools(field: &str) -> String {
-    format!("{field} is not supported, because the chat API has no tool definitions; put them into a system message")
 }
 
 pub(crate) fn describe_missing_field(text_field: &str, names: &[&str]) -> String {

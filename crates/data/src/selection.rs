@@ -48,7 +48,7 @@ pub(crate) fn select_files(
     };
     let mut training = list_files(&options.corpus, &mut is_included)?;
     let mut validation = list_files(&options.validation_corpus, &mut is_included)?;
-    if rules == Rules::Current {
+    if rules >= Rules::Version5 {
         training = select_distinct_files(training, summary)?;
         validation = select_distinct_files(validation, summary)?;
     }

@@ -20,6 +20,8 @@ pub struct CorpusSummary {
     pub empty_document_count: u64,
     /// Whether both corpora name the same files, so that the validation split is trained on.
     pub has_identical_splits: bool,
+    /// Whether the dataset has conversations, but neither its tokenizer nor its template has a token that can end a reply.
+    pub has_endless_replies: bool,
 }
 
 /// Why a path was left out of a split.

@@ -50,7 +50,7 @@ pub(crate) fn render_template(template: &str, variables: Value, options: RenderO
     environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     // `generation` only marks the assistant's tokens; like `with`, it renders its body in a new scope.
     let mut template = GENERATION_TAG.replace_all(template, "${1}with${2}").replace("\r\n", "\n");
-    if options.rules == Rules::Current && template.contains('~') {
+    if options.rules >= Rules::Version5 && template.contains('~') {
         template = convert_concatenated_operands(&template, syntax)?;
     }
     environment.render_str(&template, variables)
@@ -89,6 +89,11 @@ fn format_json(value: &Value, ensure_ascii: Option<Value>, keywords: Kwargs) -> 
     let sort_keys = keywords.get::<Option<Value>>("sort_keys")?.is_some_and(|flag| flag.is_true());
     keywords.assert_all_used()?;
     JsonStyle { ensure_ascii, indent, item_separator, key_separator, sort_keys }.format_value(value, 0)
+}
+
+/// Returns the text of `tojson` without arguments.
+pub(crate) fn format_default_json(value: &Value) -> Result<String, Error> {
+    format_json(value, None, Kwargs::from_iter(std::iter::empty::<(&str, Value)>()))
 }
 
 impl JsonStyle {

@@ -20,12 +20,19 @@ pub(crate) fn write_template_time(directory: &Path, time: TemplateTime) -> Resul
     write_output_file(directory, FILE_NAME, time.to_rfc3339().as_bytes())
 }
 
+pub(crate) fn read_recorded_time(directory: &Path) -> Result<Option<TemplateTime>, DataError> {
+    let path = directory.join(FILE_NAME);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let text = fs::read_to_string(&path).with_path(&path)?;
+    DateTime::parse_from_rfc3339(text.trim()).map(Some).map_err(|error| DataError::from_invalid_file(&path, error))
+}
+
 /// Returns the recorded time. Release 0.3.0 recorded none, but wrote the manifest right after the last conversation.
 pub(crate) fn read_template_time(directory: &Path) -> Result<TemplateTime, DataError> {
-    let path = directory.join(FILE_NAME);
-    if path.exists() {
-        let text = fs::read_to_string(&path).with_path(&path)?;
-        return DateTime::parse_from_rfc3339(text.trim()).map_err(|error| DataError::from_invalid_file(&path, error));
+    if let Some(time) = read_recorded_time(directory)? {
+        return Ok(time);
     }
     let path = directory.join(DatasetManifest::FILE_NAME);
     let modification_time = path.metadata().and_then(|metadata| metadata.modified()).with_path(&path)?;

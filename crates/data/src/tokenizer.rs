@@ -1,6 +1,6 @@
 //! Byte tokens and Hugging Face tokenizers behind one type.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -13,9 +13,11 @@ use crate::error::{DataError, WithPath};
 use crate::grammar::{GrammarError, GrammarVocabulary};
 use crate::manifest::DatasetManifest;
 use crate::reader::starts_with_punctuation;
+use crate::reply_end::ReplyEnd;
 use crate::template_environment::RenderOptions;
 use crate::tokenizer_files::{TokenizerFiles, read_tokenizer_files, resolve_tokenizer_path};
 use crate::tokenizer_input::InputAdapter;
+use crate::tool_call::is_call_tag;
 use crate::unigram_scores::serialize_with_source_scores;
 use crate::version_1::Rules;
 
@@ -48,6 +50,9 @@ pub struct Tokenizer {
     config: TokenizerConfig,
     vocabulary_size: usize,
     render_options: RenderOptions,
+    /// The tokens that [`Self::decode`] skips, in ascending order.
+    special_tokens: Arc<[u32]>,
+    reply_end: OnceLock<ReplyEnd>,
     grammar_vocabulary: Arc<OnceLock<Result<Arc<GrammarVocabulary>, GrammarError>>>,
 }
 
@@ -60,6 +65,8 @@ impl Tokenizer {
             config: TokenizerConfig::default(),
             vocabulary_size: 256,
             render_options: RenderOptions::default(),
+            special_tokens: Arc::default(),
+            reply_end: OnceLock::new(),
             grammar_vocabulary: Arc::default(),
         }
     }
@@ -95,33 +102,37 @@ impl Tokenizer {
         config: TokenizerConfig,
         rules: Rules,
     ) -> Result<Self, DataError> {
-        let parse_model = || -> tokenizers::Result<_> {
-            if rules != Rules::Current {
+        let mut special_texts = Vec::new();
+        let mut parse_model = || -> tokenizers::Result<_> {
+            if rules < Rules::Version5 {
                 return Ok((tokenizers::from_bytes(definition)?, InputAdapter::default()));
             }
             let mut parsed: serde_json::Value = serde_json::from_slice(definition)?;
             parsed.sort_all_objects();
             tokenizers::canonicalize_value(&mut parsed)?;
+            for token in parsed.get_mut("added_tokens").and_then(|it| it.as_array_mut()).into_iter().flatten() {
+                let text = token["content"].as_str().unwrap_or_default().to_owned();
+                // The API finds calls in an answer's text. With `split_special_tokens`, the flag affects the encoding.
+                if token["special"] == true && is_call_tag(&text) && !config.split_special_tokens {
+                    token["special"] = false.into();
+                }
+                special_texts.extend((token["special"] == true).then_some(text));
+            }
             let input_adapter = InputAdapter::new(&mut parsed, config.split_special_tokens);
             Ok((tokenizers::from_json(&serialize_with_source_scores(parsed, definition)?)?, input_adapter))
         };
         let (model, input_adapter) =
             parse_model().map_err(|error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}")))?;
         let vocabulary_size = model.get_vocab(true).map(|(_, token)| token as usize + 1).max().unwrap_or(0);
-        Ok(Self {
-            model: Some(model),
-            input_adapter,
-            config,
-            vocabulary_size,
-            render_options: RenderOptions::default(),
-            grammar_vocabulary: Arc::default(),
-        })
+        let special_tokens = special_texts.iter().filter_map(|text| model.token_to_id(text));
+        let special_tokens = BTreeSet::from_iter(special_tokens).into_iter().collect();
+        Ok(Self { model: Some(model), input_adapter, config, vocabulary_size, special_tokens, ..Self::for_bytes() })
     }
 
     /// Returns a copy that renders conversations with the Jinja `template`.
     pub fn with_chat_template(&self, template: &str) -> Self {
         let config = TokenizerConfig { chat_template: Some(template.to_owned()), ..self.config.clone() };
-        Self { config, ..self.clone() }
+        Self { config, reply_end: OnceLock::new(), grammar_vocabulary: Arc::default(), ..self.clone() }
     }
 
     /// Fails unless the chat template can render a minimal conversation.
@@ -166,10 +177,30 @@ impl Tokenizer {
         self.model.as_ref()?.token_to_id(self.config.eos_token.as_ref()?)
     }
 
-    /// Returns the tokens that end an answer.
+    /// Returns the tokens that end an answer. They include the one with which the chat template ends a reply.
     pub fn get_stop_tokens(&self) -> Vec<u32> {
-        let eos_token = self.get_eos_token().filter(|token| !self.config.stop_tokens.contains(token));
-        self.config.stop_tokens.iter().copied().chain(eos_token).collect()
+        let mut tokens = self.config.stop_tokens.clone();
+        for token in self.get_eos_token().into_iter().chain(self.get_reply_end().special_token) {
+            if !tokens.contains(&token) {
+                tokens.push(token);
+            }
+        }
+        tokens
+    }
+
+    pub(crate) fn get_reply_end(&self) -> &ReplyEnd {
+        self.reply_end.get_or_init(|| ReplyEnd::detect_from_template(self).unwrap_or_default())
+    }
+
+    /// Returns whether a model can end its reply in a chat, with a stop token or with the stop string.
+    pub fn can_end_reply(&self) -> bool {
+        self.get_chat_stop_string().is_some() || !self.get_stop_tokens().is_empty()
+    }
+
+    /// Returns the special tokens that neither end an answer nor appear in its text, in ascending order.
+    pub fn list_hidden_tokens(&self) -> Vec<u32> {
+        let stop_tokens = self.get_stop_tokens();
+        self.special_tokens.iter().copied().filter(|token| !stop_tokens.contains(token)).collect()
     }
 
     /// Encodes a prompt or the start of a document, with the special tokens that the tokenizer adds.
@@ -197,7 +228,7 @@ impl Tokenizer {
         // The context receives that space, and is chosen not to merge with the first token of `text`.
         let contexts: &[&str] = match self.render_options.rules {
             _ if text.starts_with(char::is_whitespace) => &["a"],
-            Rules::Current if starts_with_punctuation(text) => &["a", "\n"],
+            Rules::Current | Rules::Version5 if starts_with_punctuation(text) => &["a", "\n"],
             _ => &["\n"],
         };
         for context in contexts {
@@ -232,24 +263,16 @@ impl Tokenizer {
 
     /// Encodes a conversation, followed by the start of the assistant's reply.
     pub fn encode_chat(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, DataError> {
-        self.encode_rendered_chat(&self.render_chat(messages, true)?)
-    }
-
-    /// Like [`Self::encode_chat`], with the template's variable `tools`.
-    pub fn encode_chat_with_tools(
-        &self,
-        messages: &[ChatMessage],
-        tools: &[serde_json::Value],
-    ) -> Result<Vec<u32>, DataError> {
-        self.encode_rendered_chat(&chat::render_chat(&self.config, messages, Some(tools), true, self.render_options)?)
+        self.encode_rendered_chat(&self.render_chat(messages, None, true)?)
     }
 
     pub(crate) fn render_chat(
         &self,
         messages: &[ChatMessage],
+        tools: Option<&[serde_json::Value]>,
         add_generation_prompt: bool,
     ) -> Result<String, DataError> {
-        chat::render_chat(&self.config, messages, None, add_generation_prompt, self.render_options)
+        chat::render_chat(&self.config, messages, tools, add_generation_prompt, self.render_options)
     }
 
     pub(crate) fn encode_rendered_chat(&self, text: &str) -> Result<Vec<u32>, DataError> {
@@ -266,7 +289,7 @@ impl Tokenizer {
     pub fn get_token_bytes(&self, token: u32) -> Vec<u8> {
         let Some(model) = &self.model else { return u8::try_from(token).into_iter().collect() };
         let name = model.id_to_token(token).unwrap_or_default();
-        let decoded = if matches!(model.get_decoder(), Some(Decoder::ByteLevel(_))) {
+        let decoded = if model.get_decoder().is_some_and(is_byte_level_decoder) {
             name.chars().map(decode_byte_level_character).collect()
         } else {
             let fallback_byte = name.strip_prefix("<0x").and_then(|rest| hex::decode(rest.strip_suffix('>')?).ok());
@@ -296,6 +319,13 @@ impl Tokenizer {
                 Ok(String::from_utf8_lossy(&bytes).into_owned())
             }
         }
+    }
+}
+
+fn is_byte_level_decoder(decoder: &Decoder) -> bool {
+    match decoder {
+        Decoder::Sequence(steps) => steps.iter().any(is_byte_level_decoder),
+        decoder => matches!(decoder, Decoder::ByteLevel(_)),
     }
 }
 

@@ -77,7 +77,7 @@ pub(crate) fn find_class_name<'a>(
     definition: &Value,
     rules: Rules,
 ) -> Option<&'a str> {
-    let model_type = model["model_type"].as_str().filter(|_| rules == Rules::Current).unwrap_or_default();
+    let model_type = model["model_type"].as_str().filter(|_| rules >= Rules::Version5).unwrap_or_default();
     let default_name = find_default_name(model_type);
     let overrides_declared_name =
         default_name == Some("TokenizersBackend") || OVERRIDING_MODEL_TYPES.contains(&model_type);
@@ -117,7 +117,7 @@ impl TokenizerClass {
         let class = match name {
             "LlamaTokenizer" => Self::Llama,
             "GPT2Tokenizer" => Self::Gpt2,
-            _ if rules != Rules::Current => return None,
+            _ if rules < Rules::Version5 => return None,
             "CodeLlamaTokenizer" => Self::CodeLlama,
             "CohereTokenizer" => Self::Cohere,
             "GemmaTokenizer" => Self::Gemma,

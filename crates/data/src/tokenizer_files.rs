@@ -7,6 +7,7 @@ use serde_json::{Map, Value, json};
 
 use crate::error::{DataError, WithPath};
 use crate::manifest::{DatasetManifest, TOKENIZER_FILE_NAME};
+use crate::mistral_pattern::apply_mistral_pattern;
 use crate::source::read_text_file;
 use crate::tokenizer::TokenizerConfig;
 use crate::tokenizer_class::{SPECIAL_TOKEN_NAMES, TokenizerClass, find_class_name, find_unknown_model_type};
@@ -103,7 +104,7 @@ pub(crate) fn resolve_tokenizer_path(path: &Path) -> PathBuf {
 /// Reads the `tokenizer.json` at `path` and the settings beside it. A dataset's tokenizer is returned unchanged.
 pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<TokenizerFiles, DataError> {
     let text = read_text_file(path).with_path(path)?;
-    if let Some(config) = read_dataset_tokenizer(path, &text).filter(|_| rules == Rules::Current) {
+    if let Some(config) = read_dataset_tokenizer(path, &text).filter(|_| rules >= Rules::Version5) {
         return Ok(TokenizerFiles::from_definition(text, config));
     }
     let original = parse_object(path, &text)?;
@@ -132,6 +133,9 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         Vec::new()
     };
     register_added_tokens(&mut definition, &settings, &special_tokens);
+    if rules == Rules::Current && model_path.exists() {
+        apply_mistral_pattern(&mut definition, &settings, &model);
+    }
     if let Some(class) = class {
         class.replace_post_processor(&mut definition, &special_tokens);
     }
@@ -139,7 +143,7 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         definition["model"]["unk_token"] = special_tokens.get("unk_token").cloned().into();
     }
     let unsupported_setting = find_unsupported_setting(&definition, &settings, &special_tokens, class);
-    let reads_added_tokens = !has_added_tokens && rules == Rules::Current;
+    let reads_added_tokens = !has_added_tokens && rules >= Rules::Version5;
     let added_tokens = if reads_added_tokens { read_optional_object(&added_tokens_path)? } else { Value::Null };
     let missing_tokens = find_missing_tokens(&definition, &settings, &added_tokens, special_tokens.get("eos_token"));
 
@@ -156,7 +160,7 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
     let chat_template = read_optional_text(&template_path)?.or(template.map(str::to_owned));
     // Without a named token, the one that ends an answer ends the documents, unless that would change the template's text.
     let may_use_stop_token =
-        rules == Rules::Current && chat_template.as_ref().is_none_or(|text| !text.contains("eos_token"));
+        rules >= Rules::Version5 && chat_template.as_ref().is_none_or(|text| !text.contains("eos_token"));
     let find_stop_text = || find_special_token_text(&definition, *stop_tokens.first().filter(|_| may_use_stop_token)?);
     let eos_token = special_tokens.remove("eos_token").or_else(find_stop_text);
     let config = TokenizerConfig {
@@ -165,7 +169,7 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         stop_tokens,
         chat_template,
         special_tokens,
-        split_special_tokens: settings["split_special_tokens"] == true && rules == Rules::Current,
+        split_special_tokens: settings["split_special_tokens"] == true && rules >= Rules::Version5,
     };
     // The text is part of the dataset's digest.
     definition.sort_all_objects();
@@ -173,7 +177,7 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         scale_scores(&mut definition, &text).map(|()| definition.to_string())
     } else if definition == original {
         Ok(text)
-    } else if rules == Rules::Current {
+    } else if rules >= Rules::Version5 {
         serialize_with_source_scores(definition, text.as_bytes())
     } else {
         Ok(definition.to_string())

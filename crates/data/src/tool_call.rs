@@ -3,9 +3,31 @@
 use std::collections::BTreeMap;
 
 use minijinja::Value;
+use minijinja::value::ValueKind;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
+
+use crate::argument_order::order_keys;
+use crate::template_environment::format_default_json;
+
+/// Starts the text of a call.
+pub const CALL_START: &str = "<tool_call>";
+/// Precedes the function's name.
+pub const NAME_PREFIX: &str = "\n{\"name\": \"";
+/// Precedes the arguments.
+pub const ARGUMENTS_PREFIX: &str = "\", \"arguments\": ";
+/// The arguments cannot contain it, because their JSON has no line break.
+pub const CALL_END: &str = "}\n</tool_call>";
+
+pub(crate) fn is_call_tag(text: &str) -> bool {
+    text == CALL_START || CALL_END.strip_prefix("}\n") == Some(text)
+}
+
+/// Returns the text with which a model makes a call.
+pub fn format_call(name: &str, arguments: &str) -> String {
+    format!("{CALL_START}{NAME_PREFIX}{name}{ARGUMENTS_PREFIX}{arguments}{CALL_END}")
+}
 
 /// A tool call in the OpenAI format. Its keys keep their order, and its integers their digits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -41,26 +63,50 @@ impl<'de> Deserialize<'de> for ToolCall {
 }
 
 impl ToolCall {
-    /// Returns the function's name and the JSON text of its arguments.
-    pub fn get_function(&self) -> (String, String) {
-        let get_field = |name| self.0.get_attr("function").and_then(|it| it.get_attr(name)).unwrap_or_default();
-        let arguments = get_field("arguments");
+    fn get_function_field(&self, name: &str) -> Value {
+        self.0.get_attr("function").and_then(|it| it.get_attr(name)).unwrap_or_default()
+    }
+
+    pub(crate) fn get_id(&self) -> Option<String> {
+        Some(self.0.get_attr("id").ok()?.as_str()?.to_owned())
+    }
+
+    /// Returns the arguments as an object if their text is one, and otherwise as they are.
+    fn get_parsed_arguments(&self) -> Value {
+        let arguments = self.get_function_field("arguments");
+        // Parsing into a `serde_json::Value` bounds the nesting depth.
+        let is_object = |json: &&str| serde_json::from_str::<serde_json::Value>(json).is_ok_and(|it| it.is_object());
+        let parse_object = |json: &str| convert_json(&RawValue::from_string(json.to_owned()).ok()?).ok();
+        arguments.as_str().filter(is_object).and_then(parse_object).unwrap_or(arguments)
+    }
+
+    pub(crate) fn has_object_arguments(&self) -> bool {
+        self.get_parsed_arguments().kind() == ValueKind::Map
+    }
+
+    /// Returns the function's name and the JSON text of its arguments. An object has the spacing that a grammar enforces.
+    pub(crate) fn get_function(&self) -> (String, String) {
+        let arguments = self.get_parsed_arguments();
         let json =
-            arguments.as_str().map_or_else(|| serde_json::to_string(&arguments).unwrap_or_default(), str::to_owned);
-        (get_field("name").to_string(), json)
+            arguments.as_str().map_or_else(|| format_default_json(&arguments).unwrap_or_default(), str::to_owned);
+        (self.get_function_field("name").to_string(), json)
+    }
+
+    fn with_arguments(&self, arguments: Value) -> Self {
+        let function = Value::from_pairs([("name", self.get_function_field("name")), ("arguments", arguments)]);
+        let fields = ["id", "type"].map(|key| (key, self.0.get_attr(key).unwrap_or_default()));
+        Self(Value::from_pairs(fields.into_iter().filter(|(_, it)| !it.is_undefined()).chain([("function", function)])))
     }
 
     /// Returns the call with its arguments as an object, as templates expect them, if their text is one.
-    pub fn parse_arguments(&self) -> Self {
-        let (name, json) = self.get_function();
-        // Parsing into a `serde_json::Value` bounds the nesting depth.
-        let is_object = serde_json::from_str::<serde_json::Value>(&json).is_ok_and(|value| value.is_object());
-        let arguments =
-            RawValue::from_string(json).ok().filter(|_| is_object).and_then(|json| convert_json(&json).ok());
-        let Some(arguments) = arguments else { return self.clone() };
-        let function = Value::from_pairs([("name", Value::from(name)), ("arguments", arguments)]);
-        let fields = ["id", "type"].map(|key| (key, self.0.get_attr(key).unwrap_or_default()));
-        Self(Value::from_pairs(fields.into_iter().filter(|(_, it)| !it.is_undefined()).chain([("function", function)])))
+    pub(crate) fn parse_arguments(&self) -> Self {
+        let is_text = self.get_function_field("arguments").as_str().is_some();
+        if is_text { self.with_arguments(self.get_parsed_arguments()) } else { self.clone() }
+    }
+
+    /// Returns the call with the keys of its arguments in the order of `schema`.
+    pub(crate) fn order_arguments(&self, schema: &serde_json::Value) -> Self {
+        self.with_arguments(order_keys(&self.get_parsed_arguments(), schema, schema))
     }
 }
 

@@ -8,15 +8,18 @@ use crate::prepare::PrepareOptions;
 use crate::selection::{CorpusFiles, list_files};
 use crate::source::Format;
 
-/// The rules by which a corpus is selected, parsed and cut.
-#[derive(Clone, Copy, Default, PartialEq)]
+/// The rules by which a corpus is selected, parsed and cut, in the order of their releases.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub(crate) enum Rules {
-    #[default]
-    Current,
-    /// Releases 0.2.0 and 0.3.0. See [`crate::version_3`].
-    Version3,
     /// Drops blank lines by default, and encodes each part of a long document as a separate text.
     Version1,
+    /// Releases 0.2.0 and 0.3.0. See [`crate::version_3`].
+    Version3,
+    /// Releases 0.4.0 and 0.5.0. They pass tool calls and their results to the template as written, add no stop token
+    /// to a reply, ignore `fix_mistral_regex` and some fields of a conversation, and detect only strict JSON.
+    Version5,
+    #[default]
+    Current,
 }
 
 pub(crate) fn select_files(options: &PrepareOptions) -> Result<CorpusFiles, DataError> {

@@ -47,7 +47,7 @@ pub(crate) fn encode_answered_chat(
     messages: &[ChatMessage],
 ) -> Result<AnsweredTokens, DataError> {
     let prompt = tokenizer.encode_chat(&messages[..messages.len() - 1])?;
-    let tokens = tokenizer.encode_rendered_chat(&tokenizer.render_chat(messages, false)?)?;
+    let tokens = tokenizer.encode_rendered_chat(&tokenizer.render_chat(messages, None, false)?)?;
     let reply_index = prompt.iter().zip(&tokens).take_while(|(left, right)| left == right).count();
     Ok(AnsweredTokens { tokens, reply_index })
 }

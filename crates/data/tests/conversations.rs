@@ -115,7 +115,7 @@ fn malformed_conversations_are_refused_with_their_line() {
             json!({"messages": [{"role": "assistant", "content": "a", "reasoning_content": "b"}]}),
             "reasoning_content is not",
         ),
-        (json!({"messages": first_record["messages"], "tools": [{"type": "function"}]}), "tools is not supported"),
+        (json!({"messages": first_record["messages"], "tools": [{"type": "function"}]}), "tools[0] is invalid"),
         (json!({"text": "a document"}), "both text and messages"),
     ] {
         let fixture = Fixture::new();
@@ -151,14 +151,19 @@ fn reply_that_opens_the_block_of_the_generation_prompt_is_accepted() {
 }
 
 #[test]
-fn tool_calls_reach_the_template_as_written_or_are_refused() {
+fn tool_calls_keep_their_key_order_and_digits_or_are_refused() {
     let function = r#"{"arguments": {"path": 12345678901234567890123, "content": [0.1]}, "name": "f"}"#;
     let line = format!(
         r#"{{"messages": [{{"role": "user", "content": "1"}}, {{"role": "assistant", "tool_calls": [{{"function": {function}}}]}}]}}"#
     );
+    let call = "<tool_call>\n{\"name\": \"f\", \"arguments\": {\"path\": 12345678901234567890123, \"content\": [0.1]}}\n</tool_call>";
+    assert_eq!(encode_line(SIMPLE_TEMPLATE, &line).unwrap()[0], format!("u:1;a:{call};"));
+
+    // A call that is no target reaches the template, as in a chat without tools.
     let template =
         SIMPLE_TEMPLATE.replace(";", "{% for call in message.tool_calls %}{{ call.function | tojson }}{% endfor %};");
-    assert_eq!(encode_line(&template, &line).unwrap()[0], format!("u:1;a:{function};"));
+    let line = line.replace("}]}]}", r#"}], "weight": 0}, {"role": "assistant", "content": "2"}]}"#);
+    assert_eq!(encode_line(&template, &line).unwrap()[0], format!("u:1;a:{function};a:2;"));
     let error = encode_line(SIMPLE_TEMPLATE, &line).unwrap_err();
     assert!(error.contains("chat.jsonl:1: messages[1]: tool_calls would be ignored"), "{error}");
 }
@@ -266,4 +271,41 @@ fn check_unique_targets(format_version: u32) {
         all_targets.extend(targets);
     }
     assert_eq!(all_targets.len(), replies.concat().chars().count());
+}
+
+#[test]
+fn call_that_the_api_cannot_return_is_refused() {
+    let parameters = json!({"type": "object", "properties": {"a": {"type": "integer"}}, "required": ["a"]});
+    let tools = json!([{"type": "function", "function": {"name": "f", "parameters": parameters}}]);
+    for (name, arguments, tools, expected_error) in [
+        ("f", "[1]", &Value::Null, "the arguments of f are [1], expected a JSON object"),
+        ("f g", "{}", &Value::Null, "the name \"f g\" must have"),
+        ("g", "{}", &tools, "tools has no function g"),
+        ("f", "{}", &tools, "the arguments {} do not match the parameters of f"),
+        ("f", r#"{"a":"1"}"#, &tools, "do not match the parameters of f"),
+    ] {
+        let reply = json!({"role": "assistant", "tool_calls": [{"function": {"name": name, "arguments": arguments}}]});
+        let record = json!({"messages": [{"role": "user", "content": "1"}, reply], "tools": tools});
+        let error = encode_line(SIMPLE_TEMPLATE, record).unwrap_err();
+        assert!(error.contains("messages[1]: tool_calls[0]: ") && error.contains(expected_error), "{error}");
+    }
+}
+
+#[test]
+fn every_conversation_is_one_document_with_unchanged_targets() {
+    let fixture = Fixture::new();
+    let records = (1..40).map(|length| create_record(&[("user", "1"), ("assistant", &"2".repeat(length % 13))]));
+    let mut dataset = prepare_records(&fixture, &Vec::from_iter(records), write_tokenizer(&fixture, SIMPLE_TEMPLATE));
+    for (separator, sequence_length) in [(b'|', 7), (b'|', 32), (b'|', 61), (b'u', 32)] {
+        let [unmasked, masked] = [None, Some(separator.into())].map(|token| {
+            dataset.set_document_separator(token);
+            dataset.read_training_sequences(&[1; 32], 0..100, sequence_length).unwrap()
+        });
+        assert_eq!(masked.targets, unmasked.targets);
+        for (inputs, original) in masked.inputs.chunks(sequence_length).zip(unmasked.inputs.chunks(sequence_length)) {
+            // A conversation starts with `u`, which needs no second separator.
+            let expected = format_tokens(original).replace(";u", if separator == b'u' { ";u" } else { "|u" });
+            assert_eq!(format_tokens(inputs)[..sequence_length - 1], expected[..sequence_length - 1]);
+        }
+    }
 }

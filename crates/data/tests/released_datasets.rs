@@ -1,4 +1,4 @@
-//! A dataset that release 0.3.0 has prepared is recognized, repaired and read.
+//! A dataset that an earlier release has prepared is recognized, repaired and read.
 
 use std::fs;
 use std::path::Path;
@@ -34,4 +34,19 @@ fn dataset_of_conversations_keeps_its_tokens() {
         PrepareOptions { corpus: vec![fixture.join("model/config.json")], format: "text".parse().ok(), ..options };
     let options = PrepareOptions { tokenizer: Some(directory.into()), ..options };
     assert_eq!(prepare_dataset(&options, new_directory.path()).unwrap().tokenizer, Some(stored_tokenizer));
+}
+
+/// The fixture's `manifest.json` is the output of `prepare --corpus chat.jsonl --tokenizer model` of release 0.5.0. Its
+/// conversations have tool calls, results out of order, ignored fields, and a template that ends no reply.
+#[test]
+fn dataset_with_tool_calls_keeps_its_tokens() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/v38/conversations");
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let corpus = vec![fixture.join("chat.jsonl")];
+    let options = PrepareOptions { corpus, tokenizer: Some(fixture.join("model")), ..Default::default() };
+    assert!(prepare_dataset(&options, directory).is_err());
+    fs::copy(fixture.join(DatasetManifest::FILE_NAME), directory.join(DatasetManifest::FILE_NAME)).unwrap();
+    assert_eq!(prepare_dataset(&options, directory).unwrap(), DatasetManifest::read(&fixture).unwrap());
+    assert!(Dataset::open(directory).unwrap().read_training_sequences(&[1; 32], 0..8, 40).unwrap().has_targets());
 }

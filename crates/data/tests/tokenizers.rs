@@ -178,3 +178,14 @@ fn byte_level_token_outside_the_alphabet_is_refused_unless_it_is_added() {
         }
     }
 }
+
+#[test]
+fn byte_level_decoder_inside_a_sequence_gives_the_same_bytes() {
+    let fixture = Fixture::new();
+    let step = json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": false});
+    let model = json!({"type": "BPE", "vocab": {"ä": 0, "¸": 1, "Ń": 2}, "merges": []});
+    let definition = json!({"version": "1.0", "model": model, "decoder": {"type": "Sequence", "decoders": [step]}});
+    let tokenizer = Arc::new(Tokenizer::load(&fixture.write_file("tokenizer.json", definition.to_string())).unwrap());
+    assert_eq!([0, 1, 2].map(|token| tokenizer.get_token_bytes(token)).concat(), "中".as_bytes());
+    assert_eq!(decode_stream(&tokenizer, &[], &[0, 1, 2]), "中");
+}

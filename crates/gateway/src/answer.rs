@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use shapeshift_data::{StreamDecoder, Tokenizer};
+use shapeshift_data::{CALL_START, StreamDecoder, Tokenizer};
 
 use crate::backend::{GeneratedToken, GenerationEvent, Outcome, TokenSource};
 use crate::deadline::Deadline;
@@ -16,7 +16,7 @@ use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
 use crate::schema_checks::RequestGrammar;
 use crate::stop::StopMatcher;
-use crate::tool_calls::{CALL_START, CallParser, FunctionCall, ParsedText};
+use crate::tool_calls::{CallParser, FunctionCall, ParsedText};
 
 /// The result of one token.
 pub(crate) struct Delta {

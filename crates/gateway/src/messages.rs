@@ -1,6 +1,6 @@
 //! Validates and tokenizes the `messages` of a chat. Every field either reaches the prompt or is refused.
 
-use shapeshift_data::{MessageError, MessageFields, Tokenizer, ToolCall, check_rendered_fields};
+use shapeshift_data::{ChatPrompt, MessageError, MessageFields, Tokenizer, ToolCall};
 
 use crate::error::ApiError;
 use crate::parameters::Parameters;
@@ -20,16 +20,15 @@ pub(crate) fn take_messages(
     let messages = messages.into_iter().enumerate().map(|(index, fields)| fields.into_message(index));
     let messages = messages.collect::<Result<Vec<_>, _>>().map_err(convert_message_error)?;
     let tool_calls = messages.iter().flat_map(|message| message.tool_calls.clone()).collect();
-    let (prompt, messages) = match tools {
-        None => (tokenizer.encode_chat(&messages), messages),
-        Some(tools) => {
-            let messages = tools.convert_messages(tokenizer, messages);
-            (tools.encode_chat(tokenizer, &messages), messages)
-        }
-    };
-    let prompt = prompt.map_err(|error| ApiError::for_invalid_value("messages", error))?;
-    check_rendered_fields(tokenizer, &messages, true).map_err(convert_message_error)?;
-    Ok((prompt, tool_calls))
+    let prompt =
+        ChatPrompt::new(tokenizer, &messages, tools.map(|it| &it.definitions)).map_err(convert_message_error)?;
+    drop(messages);
+    if prompt.ignores_tools() {
+        let message = "tools would be ignored by the model's chat template; omit it";
+        return Err(ApiError::for_parameter("unsupported_parameter", "tools", message));
+    }
+    prompt.check_rendered_fields(None).map_err(convert_message_error)?;
+    Ok((prompt.encode_tokens().map_err(|error| ApiError::for_invalid_value("messages", error))?, tool_calls))
 }
 
 fn convert_message_error(MessageError { index, field, reason, is_unsupported }: MessageError) -> ApiError {

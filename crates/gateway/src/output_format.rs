@@ -2,11 +2,12 @@
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shapeshift_data::{Tokenizer, find_inexact_number};
+use shapeshift_data::{
+    ARGUMENTS_PREFIX, CALL_END, CALL_START, NAME_PREFIX, Tokenizer, find_inexact_number, format_schema,
+};
 
 use crate::error::ApiError;
 use crate::parameters::Parameters;
-use crate::tool_calls::{ARGUMENTS_PREFIX, CALL_END, CALL_START, NAME_PREFIX};
 use crate::tools::{ToolChoice, Tools};
 
 /// Bounds the compact JSON text of `tools`, and that of `response_format`.
@@ -54,18 +55,6 @@ pub(crate) fn check_schema_limits(name: &str, value: &Value) -> Result<(), ApiEr
     (byte_count <= MAX_SCHEMA_BYTES).then_some(()).ok_or_else(|| ApiError::for_invalid_value(name, message))
 }
 
-/// Returns the Lark expression for the instances of `schema`. Unless `is_strict`, unsupported keywords are ignored.
-///
-/// The only whitespace follows commas and colons, as in chat templates. A model could otherwise repeat it forever.
-fn format_schema(mut schema: serde_json::Map<String, Value>, is_strict: bool) -> String {
-    let options = json!({
-        "item_separator": ", ", "key_separator": ": ", "whitespace_flexible": false,
-        "lenient": !is_strict, "coerce_one_of": !is_strict,
-    });
-    schema.insert("x-guidance".into(), options);
-    format!("%json {}", Value::Object(schema))
-}
-
 /// Returns the expression for `response_format`, unless that allows any text.
 pub(crate) fn take_response_format(parameters: &mut Parameters) -> Result<Option<FormatExpression>, ApiError> {
     let (name, expected) =
@@ -83,24 +72,44 @@ pub(crate) fn take_response_format(parameters: &mut Parameters) -> Result<Option
     Ok(Some(FormatExpression { text: format_schema(schema, is_strict), is_strict }))
 }
 
-/// Returns the rules for an answer that may call `tools`, or else match `format`.
-fn format_tool_rules(tools: &Tools, format: Option<&str>, allows_several_calls: bool) -> String {
+/// Returns the rules for free text, with calls anywhere in it. Special tokens, such as tags for reasoning, are text too.
+fn format_text_rules(tokenizer: &Tokenizer, allows_several_calls: bool) -> String {
+    let hidden_tokens = tokenizer.list_hidden_tokens();
+    let ranges = hidden_tokens.chunk_by(|left, right| left + 1 == *right);
+    let ranges = Vec::from_iter(ranges.map(|range| format!("{}-{}", range[0], range[range.len() - 1])));
+    let parts = [
+        (!ranges.is_empty()).then(|| format!("TEXT <[{}]>", ranges.join(","))),
+        allows_several_calls.then(|| "opening call".to_owned()),
+    ];
+    let parts = Vec::from_iter(parts.into_iter().flatten());
+    let repetition = if parts.is_empty() { String::new() } else { format!("({})* ", parts.join(" | ")) };
+    let last_part = if allows_several_calls { "TEXT" } else { "(TEXT | opening call)" };
+    format!("start: {repetition}{last_part}\nopening[lazy]: TEXT {}\nTEXT: /(.|\\n)*/\n", json!(CALL_START))
+}
+
+/// Returns the rules for an answer that may call `tools`, or else match `format`. After a call, a model can always end its
+/// answer as the chat template has taught it to.
+fn format_tool_rules(tokenizer: &Tokenizer, tools: &Tools, format: Option<&str>) -> String {
     let quote = |text: &str| json!(text).to_string();
-    let (start, separator) = (quote(CALL_START), quote(&format!("\n{CALL_START}")));
-    let mut rules = match (&tools.choice, format) {
-        (ToolChoice::Auto, None) => {
-            format!("start: TEXT | opening calls\nopening[lazy]: TEXT {start}\nTEXT: /(.|\\n)*/\n")
-        }
-        (ToolChoice::Auto, Some(format)) => format!("start: reply | {start} calls\nreply: {format}\n"),
-        _ => format!("start: {start} calls\n"),
+    // A model that may continue after a call must be able to stop instead.
+    let allows_several_calls =
+        tools.allows_parallel_calls && !matches!(tools.choice, ToolChoice::Function(_)) && tokenizer.can_end_reply();
+    let format_call_rules = || {
+        let stop_string = tokenizer.get_chat_stop_string().map_or(String::new(), |text| format!(" | {}", quote(text)));
+        let (call, space) = (format!("SPACE? {} call", quote(CALL_START)), "SPACE: /[ \\n]{1,2}/");
+        let calls = if allows_several_calls { format!("({call})+ (SPACE{stop_string})?") } else { call };
+        format!("calls: {calls}\n{space}\n")
     };
-    rules += &if allows_several_calls { format!("calls: call ({separator} call)*\n") } else { "calls: call\n".into() };
+    let mut rules = match (&tools.choice, format) {
+        (ToolChoice::Auto, None) => format_text_rules(tokenizer, allows_several_calls),
+        (ToolChoice::Auto, Some(format)) => format!("start: reply | calls\nreply: {format}\n{}", format_call_rules()),
+        _ => format!("start: calls\n{}", format_call_rules()),
+    };
     let mut alternatives = Vec::new();
     for (index, function) in tools.list_callable_functions().enumerate() {
         let prefix = quote(&format!("{NAME_PREFIX}{}{ARGUMENTS_PREFIX}", function.name));
         alternatives.push(format!("{prefix} arguments_{index}"));
-        rules +=
-            &format!("arguments_{index}: {}\n", format_schema(function.get_schema(), function.strict == Some(true)));
+        rules += &format!("arguments_{index}: {}\n", function.format_arguments_rule());
     }
     format!("{rules}call: ({}) {}\n", alternatives.join(" | "), quote(CALL_END))
 }
@@ -115,13 +124,7 @@ pub(crate) fn format_grammar(
         (tools.filter(|tools| tools.choice != ToolChoice::None), format.map(|it| it.text.as_str()));
     let (parameter_name, format_rule_name, text) = match tools {
         None => ("response_format", "start", format!("start: {}\n", expression?)),
-        Some(tools) => {
-            // Without a stop token, a model that may continue after a call could never end its answer.
-            let allows_several_calls = tools.allows_parallel_calls
-                && !matches!(tools.choice, ToolChoice::Function(_))
-                && !tokenizer.get_stop_tokens().is_empty();
-            ("tools", "reply", format_tool_rules(tools, expression, allows_several_calls))
-        }
+        Some(tools) => ("tools", "reply", format_tool_rules(tokenizer, tools, expression)),
     };
     let functions = tools.into_iter().flat_map(Tools::list_callable_functions).enumerate();
     let strict_rules = functions

@@ -115,7 +115,7 @@ impl CompletionRequest {
         let source = grammar_source.as_ref().map(|source| &source.text);
         if tools.is_some() || source.is_some() {
             // The order of their keys changes the prompt and the grammar.
-            let json = serde_json::json!([tools.as_ref().map(|tools| &tools.definitions), source]).to_string();
+            let json = serde_json::json!([tools.as_ref().map(|tools| &tools.definitions.values), source]).to_string();
             digest = blake3::keyed_hash(&digest, json.as_bytes()).into();
         }
         let (prompt_name, prompts, top_count, echoes_prompt) = match endpoint {

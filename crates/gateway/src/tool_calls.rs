@@ -1,14 +1,6 @@
-//! The text of a tool call, and its extraction from an answer that the grammar has kept to that format.
+//! Extracts tool calls from an answer that the grammar has kept to their format.
 
-pub(crate) const CALL_START: &str = "<tool_call>";
-pub(crate) const NAME_PREFIX: &str = "\n{\"name\": \"";
-pub(crate) const ARGUMENTS_PREFIX: &str = "\", \"arguments\": ";
-/// The arguments cannot contain it, because their JSON has no line break.
-pub(crate) const CALL_END: &str = "}\n</tool_call>";
-
-pub(crate) fn format_call(name: &str, arguments: &str) -> String {
-    format!("{CALL_START}{NAME_PREFIX}{name}{ARGUMENTS_PREFIX}{arguments}{CALL_END}")
-}
+use shapeshift_data::{ARGUMENTS_PREFIX, CALL_END, CALL_START, NAME_PREFIX};
 
 #[derive(Debug, PartialEq)]
 pub(crate) struct FunctionCall {
@@ -28,7 +20,7 @@ pub(crate) struct ParsedText {
     pub(crate) character_count: usize,
 }
 
-/// Withholds a call, and the line break before it, until it is complete.
+/// Withholds a call, and the whitespace before it, until it is complete.
 pub(crate) struct CallParser {
     withheld_text: String,
     /// False once the answer has begun as JSON, whose strings may contain anything.
@@ -47,25 +39,24 @@ impl CallParser {
         self.withheld_text += text;
         let (mut parsed, mut rest) = (ParsedText::default(), self.withheld_text.as_str());
         if !self.allows_leading_text && self.call_count == 0 {
-            self.is_active &= rest.is_empty() || rest.starts_with('<');
+            self.is_active &= rest.trim_start().chars().next().is_none_or(|character| character == '<');
         }
         while let Some((before, call)) = rest.split_once(CALL_START).filter(|_| self.is_active)
             && let Some((call, after)) = call.split_once(CALL_END)
             && let Some((name, arguments)) =
                 call.strip_prefix(NAME_PREFIX).and_then(|it| it.split_once(ARGUMENTS_PREFIX))
         {
-            parsed.content += before.strip_suffix('\n').unwrap_or(before);
+            parsed.content += before.trim_end();
             parsed.calls.push(FunctionCall { index: self.call_count, name: name.into(), arguments: arguments.into() });
             (self.call_count, rest) = (self.call_count + 1, after);
         }
-        let may_start_call = |index: &usize| {
-            let suffix = rest[*index..].strip_prefix('\n').unwrap_or(&rest[*index..]);
-            suffix.starts_with(CALL_START) || CALL_START.starts_with(suffix)
-        };
-        let start_index = rest.char_indices().map(|(index, _)| index).find(may_start_call);
+        let may_start_call =
+            |index: &usize| rest[*index..].starts_with(CALL_START) || CALL_START.starts_with(&rest[*index..]);
+        let start_index = rest.match_indices('<').map(|(index, _)| index).find(may_start_call).unwrap_or(rest.len());
         let (content, withheld) =
-            rest.split_at(start_index.filter(|_| self.is_active && !is_last).unwrap_or(rest.len()));
-        parsed.content += content;
+            rest.split_at(if self.is_active && !is_last { rest[..start_index].trim_end().len() } else { rest.len() });
+        // The whitespace that ends an answer with calls belongs to the chat template.
+        parsed.content += if self.call_count > 0 { content.trim_end() } else { content };
         parsed.character_count = self.withheld_text.drain(..self.withheld_text.len() - withheld.len()).count();
         parsed
     }
@@ -73,6 +64,8 @@ impl CallParser {
 
 #[cfg(test)]
 mod tests {
+    use shapeshift_data::format_call;
+
     use super::*;
 
     #[test]

@@ -34,6 +34,7 @@ impl StageZero {
         let settings = &driver.settings;
         let open_store = |url| HttpSource::new(url, settings.s3_config_path.as_deref()).map(Arc::new);
         let locations = DatasetLocations {
+            document_separator: genesis.config.model.document_separator,
             digest: genesis.dataset_digest,
             name_prefix: String::new(),
             own_directory: driver.directory.get_dataset_path(),

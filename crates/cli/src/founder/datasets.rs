@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
-use shapeshift_data::{Dataset, DatasetManifest, HuggingFaceTokenizer, get_hash_file_name};
+use shapeshift_data::{Dataset, DatasetManifest, HuggingFaceTokenizer};
 use shapeshift_node::locate_dataset;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::amendments::{Mixture, ScheduledChange};
+use shapeshift_protocol::ledger::serving::ServingConfig;
 use shapeshift_protocol::version::Digest;
 
 use crate::corpus::{fit_config_to_dataset, warn_of_split_conversations};
@@ -37,7 +38,7 @@ impl FromStr for WeightedDataset {
 }
 
 /// `first_directory` has the manifest of the genesis's dataset. Unless `is_uploaded`, it receives each of the other
-/// `datasets` as a subdirectory. The change also sets the chat template of their conversations, if the run has another.
+/// `datasets` as a subdirectory. The change also sets the chat template of their conversations.
 pub fn install_mixture(
     genesis: &Genesis,
     datasets: &[WeightedDataset],
@@ -76,9 +77,14 @@ pub fn install_mixture(
     }
     mixture.validate()?;
     ensure!(templates.len() <= 1, "the datasets of a mixture must be prepared with the same --chat-template");
-    let present_template = genesis.config.serving.chat_template.clone().or(first_template);
-    let template = templates.pop_first().filter(|template| *template != present_template);
-    let settings = template.map(|text| (CHAT_TEMPLATE_SETTING.to_owned(), text.unwrap_or_else(|| "none".to_owned())));
+    // Only the ledger knows the template at the change's first step, so the change always sets it. Without the setting,
+    // the API takes the dataset's own, which may exceed the setting's limit.
+    let fits_setting = |text: &String| text.len() <= ServingConfig::MAX_CHAT_TEMPLATE_BYTES;
+    let format_setting = |template: Option<String>| match template {
+        Some(text) if fits_setting(&text) || Some(&text) != first_template.as_ref() => text,
+        _ => "none".to_owned(),
+    };
+    let settings = templates.pop_first().map(|template| (CHAT_TEMPLATE_SETTING.to_owned(), format_setting(template)));
     for (manifest, directory, digest) in new_datasets {
         link_dataset(&manifest, directory, &locate_dataset(first_directory, genesis.dataset_digest, digest))?;
     }
@@ -92,22 +98,9 @@ fn split_chat_template(manifest: &DatasetManifest) -> (Option<HuggingFaceTokeniz
     (tokenizer, template)
 }
 
-fn link_file(source_path: &Path, path: &Path) -> std::io::Result<()> {
-    let _ = std::fs::remove_file(path);
-    std::fs::hard_link(source_path, path).or_else(|_| std::fs::copy(source_path, path).map(drop))
-}
-
 fn link_dataset(manifest: &DatasetManifest, directory: &Path, destination: &Path) -> anyhow::Result<()> {
     Dataset::open(directory)?;
-    std::fs::create_dir_all(destination).with_context(|| format!("cannot create {}", destination.display()))?;
-    for file in manifest.find_missing_files(destination) {
-        let hash_file_name = Some(get_hash_file_name(&file.hash)).filter(|name| directory.join(name).exists());
-        for name in hash_file_name.into_iter().chain([file.name]) {
-            let path = destination.join(&name);
-            link_file(&directory.join(&name), &path).with_context(|| format!("cannot write {}", path.display()))?;
-        }
-    }
-    manifest.write(destination)?;
+    manifest.link_files(directory, destination)?;
     eprintln!(
         "The dataset is in {}. A member of stage 0 must find that subdirectory in its --dataset or --dataset-url.",
         destination.display()

@@ -1,5 +1,6 @@
 //! The text that each token contributes to an answer under a grammar.
 
+use llguidance::toktrie::TokTrie;
 use serde::{Deserialize, Serialize};
 
 use super::{GrammarError, convert_error};
@@ -43,6 +44,10 @@ impl GrammarVocabulary {
                 "the model's tokenizer supports no grammar, because its decoder changes the text of {mismatch_count} \
                  of its {token_count} tokens; expected a byte-level or SentencePiece decoder"
             )));
+        }
+        // A grammar allows these only where it names their IDs.
+        for token in tokenizer.list_hidden_tokens() {
+            token_bytes[token as usize] = [&[TokTrie::SPECIAL_TOKEN_MARKER], format!("<{token}>").as_bytes()].concat();
         }
         Ok(Self { token_bytes, stop_tokens })
     }

@@ -49,6 +49,8 @@ pub(crate) struct DatasetStatus {
 /// Where a node finds the dataset.
 #[derive(Clone)]
 pub(crate) struct DatasetLocations {
+    /// The run's `model.document_separator`.
+    pub document_separator: Option<u32>,
     /// The manifest's digest in the ledger.
     pub digest: [u8; 32],
     /// Precedes the names of its files in requests: nothing for the genesis's dataset, and otherwise `DIGEST/`.
@@ -162,6 +164,7 @@ impl DatasetLoader {
         let list_object_stores = Box::new(move || sources.list_object_stores());
         let served_files = Arc::new(ServedFiles::new(manifest.clone(), self.reader.clone(), list_object_stores));
         self.exchange.served_datasets.lock().insert(self.locations.name_prefix.clone(), Arc::downgrade(&served_files));
+        let document_separator = self.locations.document_separator;
         let mut replication = Replication::plan(
             self.locations,
             manifest.clone(),
@@ -179,6 +182,7 @@ impl DatasetLoader {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         };
+        dataset.set_document_separator(document_separator);
         let (identity, tokenizer) =
             self.exchange.tokenizer.get_or_init(|| (manifest.tokenizer.clone(), dataset.get_tokenizer()));
         if *identity == manifest.tokenizer {

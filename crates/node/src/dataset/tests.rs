@@ -26,6 +26,7 @@ async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
         let client = PeerClient::new(peers, Box::new(move |_, message| drop(outgoing.try_send((key, message)))));
         let own_directory = root.join(name);
         let locations = DatasetLocations {
+            document_separator: None,
             digest,
             name_prefix: String::new(),
             own_directory,
@@ -184,6 +185,7 @@ fn background_copies_share_one_disk_limit_with_the_stored_files() {
     let stored_file = create_manifest(0).get_shard_file(&create_manifest(0).validation[0]);
     std::fs::File::create(root.path().join(stored_file.name)).unwrap().set_len(stored_file.byte_count).unwrap();
     let locations = DatasetLocations {
+        document_separator: None,
         digest: [0; 32],
         name_prefix: String::new(),
         own_directory: root.path().to_owned(),
