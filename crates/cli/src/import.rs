@@ -37,6 +37,14 @@ pub fn resolve_draft_model(source: &str) -> anyhow::Result<std::path::PathBuf> {
     Ok(std::path::absolute(model.get_directory())?)
 }
 
+/// Returns whether [`resolve_draft_model`] may have returned `directory` for `source`. A downloaded model that has left the
+/// cache does not count, so it is downloaded again.
+pub fn is_directory_of(directory: &Path, source: &str) -> bool {
+    let repository_name = format!("models--{}", source.replace('/', "--"));
+    std::path::absolute(source).is_ok_and(|path| path == directory)
+        || (directory.is_dir() && directory.ancestors().nth(2).is_some_and(|path| path.ends_with(repository_name)))
+}
+
 /// Writes the stages and the tokenizer of `source` into `output_directory`, and returns `config` with their model.
 ///
 /// The run only serves unless `--steps` or `training.steps` is given. `user_seed` fixes the data order of fine-tuning.

@@ -26,6 +26,7 @@ const QUEUE_CAPACITY: usize = 4096;
 const MAX_DOWNLOAD_COUNT: usize = 8;
 const IDLE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(16);
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 
 /// Returns the name of a stage's file in the output directory of `shapeshift import`.
@@ -62,13 +63,20 @@ pub(crate) fn start_import(driver: &Driver, genesis: Arc<Genesis>, stage_index: 
             }
             handle.post_call(|driver| driver.state.import_wait_reason = None);
         }
-        exchange.serve_stages().await;
+        let clear_wait_reason = async {
+            wait_for_initial_save(&handle).await;
+            handle.post_call(|driver| driver.state.import_wait_reason = None);
+        };
+        tokio::join!(exchange.serve_stages(), clear_wait_reason);
     });
 }
 
+fn lacks_save(driver: &mut Driver) -> bool {
+    driver.node.get_ledger().is_none_or(|ledger| ledger.saved.is_none())
+}
+
 async fn is_unsaved(handle: &NodeHandle) -> bool {
-    let is_unsaved = |driver: &mut Driver| driver.node.get_ledger().is_none_or(|ledger| ledger.saved.is_none());
-    handle.call_driver(is_unsaved).await.unwrap_or(false)
+    handle.call_driver(lacks_save).await.unwrap_or(false)
 }
 
 async fn wait_for_initial_save(handle: &NodeHandle) {
@@ -105,20 +113,29 @@ impl ImportExchange {
                 Err(error @ NodeError::Io { .. }) => format!("this node cannot obtain its imported stage: {error}"),
                 result => return result,
             };
-            self.handle.post_call(|driver| driver.state.import_wait_reason = Some(reason));
+            self.report_wait_reason(reason);
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         let value_count = Layout::new(&self.genesis.config.model, stage_index).get_value_count() as u64;
         let max_bytes = 2 * value_count * size_of::<f64>() as u64 + MAX_HEADER_BYTES;
+        let (name, mut retry_delay) = (get_stage_file_name(stage_index), POLL_INTERVAL);
         loop {
-            let bytes = self.channel.fetch_file(&get_stage_file_name(stage_index), max_bytes).await;
+            let bytes = self.channel.fetch_file(&name, max_bytes).await;
             let genesis = self.genesis.clone();
-            match run_blocking(move || verify_stage(&genesis.config, stage_index, bytes)).await {
+            let reason = match run_blocking(move || verify_stage(&genesis.config, stage_index, bytes)).await {
                 Ok(bytes) => return Ok(bytes),
-                Err(reason) => tracing::warn!(reason, "the downloaded stage is invalid"),
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
+                Err(reason) => reason,
+            };
+            tracing::warn!(reason, "the downloaded stage is invalid");
+            self.report_wait_reason(format!("{name} in the --import of a first voter is invalid: {reason}"));
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = MAX_DOWNLOAD_RETRY_DELAY.min(2 * retry_delay);
         }
+    }
+
+    /// No reason outlasts the initial save.
+    fn report_wait_reason(&self, reason: String) {
+        self.handle.post_call(|driver| driver.state.import_wait_reason = lacks_save(driver).then_some(reason));
     }
 
     async fn serve_stages(&mut self) {
@@ -129,7 +146,7 @@ impl ImportExchange {
             let mut reply = FileMessage::Unavailable;
             if request_times.len() < MAX_DOWNLOAD_COUNT
                 && let Some(path) = self.find_permitted_file(peer, &name).await
-                && let Ok(chunk) = run_blocking(move || read_chunk(&path, name, offset)).await
+                && let Some(chunk) = self.read_stage_chunk(path, name, offset).await
             {
                 // The last chunk and a request for the size leave no download in progress.
                 if matches!(&chunk, FileMessage::Chunk { bytes, .. } if bytes.len() == CHUNK_SIZE) {
@@ -139,6 +156,14 @@ impl ImportExchange {
             }
             (self.channel.send_message)(peer, reply);
         }
+    }
+
+    async fn read_stage_chunk(&self, path: PathBuf, name: String, offset: u64) -> Option<FileMessage> {
+        let read_file = move || read_chunk(&path, name, offset).map_err(NodeError::describe_io("read", &path));
+        let result = run_blocking(read_file).await;
+        result
+            .map_err(|error| self.report_wait_reason(format!("this node cannot send an imported stage: {error}")))
+            .ok()
     }
 
     /// Returns the path of `name` if that is the file of the stage in `peer`'s certificate.

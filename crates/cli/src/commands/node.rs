@@ -19,7 +19,7 @@ use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::device::DeviceOption;
 use crate::exit_code::InvalidOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
-use crate::import::resolve_draft_model;
+use crate::import::{is_directory_of, resolve_draft_model};
 use crate::limit_options::LimitOptions;
 use crate::node_process::run_node;
 use crate::progress::print_error_line;
@@ -131,7 +131,10 @@ impl Arguments {
         settings.region = self.region.clone().or(settings.region.take());
         settings.uplink_bits_per_second = self.uplink.map(|rate| rate.0).or(settings.uplink_bits_per_second);
         settings.http = self.http.or(settings.http);
-        if let Some(source) = &self.draft_model {
+        // As with `update_path`, only a new model is checked. The node drafts from n-grams without its files.
+        let is_stored =
+            |source: &str| settings.draft_model_directory.as_deref().is_some_and(|it| is_directory_of(it, source));
+        if let Some(source) = self.draft_model.as_deref().filter(|source| !is_stored(source)) {
             settings.draft_model_directory = (!source.is_empty()).then(|| resolve_draft_model(source)).transpose()?;
         }
         update_path(&mut settings.tensorboard_directory, &self.tensorboard)?;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use reqwest::header::{CONTENT_RANGE, RANGE};
 use reqwest::redirect::Policy;
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Client, Response, StatusCode, Url};
 use shapeshift_data::{DatasetFile, DatasetManifest, Shard};
 
 use super::remote::FileRange;
@@ -19,6 +19,7 @@ use crate::file_transfer::CHUNK_TIMEOUT;
 
 /// A slower response fails, so that the read continues with a peer. All prefetching threads together need 2 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 4 << 10;
+const MAX_ERROR_BYTES: u64 = 64 << 10;
 
 /// The number of concurrent requests of a [`ShardScan`].
 const SCAN_BATCH_SIZE: usize = 16;
@@ -97,25 +98,57 @@ impl HttpSource {
         let client = self.client.clone().map_err(io::Error::other)?;
         let request = client.get(url).header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         let timeout = CHUNK_TIMEOUT + Duration::from_secs((range.end - range.start) / MIN_BYTES_PER_SECOND);
-        let mut response = request.timeout(timeout).send().await.map_err(convert_error)?;
+        let response = request.timeout(timeout).send().await.map_err(convert_error)?;
         let content_range = response.headers().get(CONTENT_RANGE).and_then(|value| value.to_str().ok());
         let file_byte_count = content_range.and_then(|value| value.rsplit_once('/')?.1.parse().ok());
-        let (StatusCode::PARTIAL_CONTENT, Some(file_byte_count)) = (response.status(), file_byte_count) else {
-            let status = response.status();
-            // Without the permission to list a bucket, S3 answers 403 for a missing key.
-            let is_missing = [StatusCode::FORBIDDEN, StatusCode::NOT_FOUND, StatusCode::GONE].contains(&status);
-            let kind = if is_missing { MISSING_OBJECT_ERROR } else { io::ErrorKind::Other };
-            return Err(io::Error::new(kind, format!("the status is {status}, expected 206 with Content-Range")));
-        };
-        let mut bytes = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
-            bytes.extend_from_slice(&chunk);
-            if bytes.len() as u64 > range.end - range.start {
-                return Err(io::Error::other(format!("the response exceeds the requested range {range:?}")));
+        let (status, max_byte_count) = (response.status(), range.end - range.start);
+        let describe_status = || format!("the status is {status}, expected 206 with Content-Range");
+        match (status, file_byte_count) {
+            (StatusCode::PARTIAL_CONTENT, Some(file_byte_count)) => {
+                let bytes = read_body(response, max_byte_count).await?;
+                let describe_excess =
+                    || io::Error::other(format!("the response exceeds the requested range {range:?}"));
+                Ok(FileRange { bytes: bytes.ok_or_else(describe_excess)?, file_byte_count })
             }
+            // A server may answer a range that covers the whole file like a request without one.
+            (StatusCode::OK, _) if range.start == 0 => {
+                let bytes =
+                    read_body(response, max_byte_count).await?.ok_or_else(|| io::Error::other(describe_status()))?;
+                Ok(FileRange { file_byte_count: bytes.len() as u64, bytes })
+            }
+            // Without the permission to list a bucket, S3 answers `AccessDenied` for a missing key. Its other codes
+            // concern the credentials or the clock, and say nothing about the file.
+            (StatusCode::FORBIDDEN, _) => match read_error_code(response).await? {
+                Some(code) if code != "AccessDenied" => {
+                    Err(io::Error::other(format!("{}: {code:.60}", describe_status())))
+                }
+                _ => Err(io::Error::new(MISSING_OBJECT_ERROR, describe_status())),
+            },
+            (StatusCode::NOT_FOUND | StatusCode::GONE, _) => {
+                Err(io::Error::new(MISSING_OBJECT_ERROR, describe_status()))
+            }
+            _ => Err(io::Error::other(describe_status())),
         }
-        Ok(FileRange { bytes, file_byte_count })
     }
+}
+
+/// Returns `None` if the body exceeds `max_byte_count`.
+async fn read_body(mut response: Response, max_byte_count: u64) -> io::Result<Option<Vec<u8>>> {
+    let mut bytes = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+        bytes.extend_from_slice(&chunk);
+        if bytes.len() as u64 > max_byte_count {
+            return Ok(None);
+        }
+    }
+    Ok(Some(bytes))
+}
+
+/// Returns the code in the body of an error of S3. The rest of that body may hold a credential.
+async fn read_error_code(response: Response) -> io::Result<Option<String>> {
+    let body = read_body(response, MAX_ERROR_BYTES).await?.unwrap_or_default();
+    let text = String::from_utf8_lossy(&body);
+    Ok(text.split_once("<Code>").map(|(_, rest)| rest.chars().take_while(char::is_ascii_alphanumeric).collect()))
 }
 
 /// Checks cyclically that a store serves each shard of one dataset with the expected size.
@@ -181,5 +214,45 @@ impl ShardScan {
         self.next_index = (self.next_index + batch_length) % shard_count.max(1);
         self.found_count = shard_count.min(self.found_count + batch_length);
         Ok(self.found_count == shard_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    async fn request_range(status: u16, body: &str, range: Range<u64>) -> io::Result<FileRange> {
+        let (listener, response) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), format!("HTTP/1.0 {status} A\r\n\r\n{body}"));
+        let source = HttpSource::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+        std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            stream.write_all(response.as_bytes())
+        });
+        source.read_range("file", range).await
+    }
+
+    #[tokio::test]
+    async fn status_200_is_accepted_only_for_a_range_that_covers_the_file() {
+        let FileRange { bytes, file_byte_count } = request_range(200, "abc", 0..8).await.unwrap();
+        assert_eq!((&bytes[..], file_byte_count), (&b"abc"[..], 3));
+        for range in [0..2, 1..8] {
+            assert!(request_range(200, "abc", range).await.is_err_and(|it| it.to_string().contains("expected 206")));
+        }
+    }
+
+    #[tokio::test]
+    async fn refused_credentials_do_not_mean_a_missing_file() {
+        for (code, is_missing) in
+            [("AccessDenied", true), ("InvalidAccessKeyId", false), ("RequestTimeTooSkewed", false)]
+        {
+            let error = request_range(403, &format!("<Error><Code>{code}</Code></Error>"), 0..1).await.err().unwrap();
+            assert_eq!(error.kind() == MISSING_OBJECT_ERROR, is_missing, "{error}");
+            assert!(is_missing || error.to_string().contains(code), "{error}");
+        }
     }
 }
