@@ -55,7 +55,7 @@ that reaches any running member, or is dialed by one, still finds the voters:
 
 Nobody dials an evicted member, except former members of stage 0, and after a [recovery](consensus.md#signed-restarts) all former vetted members. If its invitation's contacts and those in `contacts.json` have all left, it needs a new
 invitation for the same key. A member that still has its ledger keeps it, and asks the voters to record the new invitation. If they refuse, it continues
-with a warning in `status`.
+with a warning in `status`. A vetted member's earlier invitations stay valid for it, so its older backups do too.
 
 ## Home networks and the relay
 
@@ -143,12 +143,15 @@ batch. `init` and `local` refuse a run that exceeds a remaining limit, and name 
 ## Congestion control
 
 A node estimates its uplink from the acknowledgements on all connections and keeps the estimate while idle, so a burst
-starts at the link's rate. The planner uses the same estimate. It is the highest rate that the uplink has recently
-carried, so a node that never fills its link reports too little, or nothing.
+starts at the link's rate. The estimate is the highest rate that the uplink has recently carried. The planner gets it only after an
+overload, or after three trains of at least 200 ms have queued without raising it by a tenth. That confirmation ends if the estimate soon grows by half,
+or after an idle time of 100 times the link's busy time, and at least a minute. `--uplink` and `--max-upload` are always reported as upper limits. A working
+replica without a report counts as four times faster than the median report, and at least 100 Mbit/s ([journal](../uplink-evidence.md)).
 
 | Condition | Response |
 | --- | --- |
 | A process starts | It has 32 KB in flight over all connections, and doubles that every round trip while no queue forms. With `--uplink`, it starts at that rate, with up to 100 ms of it in flight. |
+| An unconfirmed estimate grows by a quarter, or has paced long trains for 1 s | It is discarded, and only the bytes in flight are limited until the link is measured again. |
 | All paths are delayed by over 22 ms plus four packets, or loss exceeds 3% | It sends below the estimate until the queue is empty. |
 | That lasts for 0.6 s | The estimate falls to the delivered rate. Timeouts grow with the delay, so overload causes no dials or resends. |
 | The node receives at over a fifth of its uplink's rate, so acknowledgements may wait in its downlink | It keeps its highest estimate. A further 200 ms of delay only holds it at 92% of that ([journal](../rehearsal.md#symmetric-links)). |

@@ -215,9 +215,10 @@ impl Network {
         self.shared.peers.get_link_statistics()
     }
 
-    /// Returns [`Traffic::uplink_bits_per_second`] without visiting every connection.
+    /// Returns a rate that the node cannot exceed: its upload limit, or that of an uplink which it has recently filled.
+    /// [`Traffic::uplink_bits_per_second`] may be a mere lower bound instead.
     pub fn get_uplink_bits_per_second(&self) -> Option<u64> {
-        self.shared.scheduler.get_uplink_bits_per_second()
+        self.shared.scheduler.get_confirmed_bits_per_second()
     }
 
     /// Returns the address from which `peer`'s packets arrive, unless all pass through a relay.

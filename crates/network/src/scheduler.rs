@@ -105,8 +105,18 @@ impl Scheduler {
 
     /// Returns the measured uplink rate, capped by the upload limit.
     pub fn get_uplink_bits_per_second(&self) -> Option<u64> {
-        let measured = self.estimator.as_ref().and_then(|estimator| estimator.lock().get_measured_rate());
-        let rate = measured.unwrap_or(f64::INFINITY).min(self.get_rate_limit());
+        self.limit_rate(self.estimator.as_ref().and_then(|estimator| estimator.lock().get_measured_rate()))
+    }
+
+    /// Returns the lower of the confirmed uplink rate and the upload limit.
+    pub fn get_confirmed_bits_per_second(&self) -> Option<u64> {
+        let now = Instant::now().into_std();
+        self.limit_rate(self.estimator.as_ref().and_then(|estimator| estimator.lock().get_confirmed_rate(now)))
+    }
+
+    /// Returns the lower of `bytes_per_second` and the upload limit, in bits per second.
+    fn limit_rate(&self, bytes_per_second: Option<f64>) -> Option<u64> {
+        let rate = bytes_per_second.unwrap_or(f64::INFINITY).min(self.get_rate_limit());
         rate.is_finite().then_some((rate * 8.0) as u64)
     }
 

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Acknowledgement, Deliveries};
+use super::{Acknowledgement, Deliveries, saturation::Delivery};
 
 /// A train ends after this long, or when a link at half the capacity would have sent all of it.
 const MAX_TRAIN_DURATION: Duration = Duration::from_millis(400);
@@ -26,10 +26,15 @@ const UNTIMED_BYTES: u64 = 3000;
 const LOSS_DETECTION_DURATION: Duration = Duration::from_millis(30);
 /// A train exceeded a rate if a link at that rate would have queued its last packet for this many seconds.
 const MIN_EXCESS_SECONDS: f64 = 0.03;
+/// The same for `Delivery::is_excess`. Pacing rarely lets a queue grow much longer.
+const MIN_QUEUE_SECONDS: f64 = 0.015;
 /// The number of trains that must exceed the highest bound, without raising it, before it counts as the capacity.
 const EXCESS_TRAIN_COUNT: u64 = 3;
 /// Excess on two paths within this time is attributed to their common bottleneck.
 const SHARED_EXCESS_DURATION: Duration = Duration::from_secs(1);
+/// On the uplink, a smaller train is no excess train, because any delay of its acknowledgement would make it one.
+const MIN_EXCESS_TRAIN_BYTES: u64 = 24_000;
+const MAX_UNCONFIRMED_SECONDS: f64 = 1.0;
 const SIGNIFICANT_INCREASE: f64 = 1.25;
 /// Bounds expire after one or two windows of at least this length. A window ends only on excess trains, so nothing
 /// expires while the sender is idle or slow.
@@ -52,6 +57,14 @@ struct PendingBound {
     deliveries: Deliveries,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Saturation {
+    /// The lower bound that became the capacity.
+    rate: f64,
+    /// The bytes of long trains that pacing has limited since then, without a confirmation.
+    limited_bytes: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct CapacityFilter {
     train: TrainPosition,
@@ -71,6 +84,8 @@ pub(super) struct CapacityFilter {
     /// One peer's slow downlink cannot explain the excess since the last bound was applied.
     is_excess_shared: bool,
     is_saturated: bool,
+    /// Set with `is_saturated`, unless the capacity was declared.
+    saturation: Option<Saturation>,
     pub has_token_bucket: bool,
     /// Only the uplink's estimate sets the pacing rate, so only there does an error in a bound cause a larger one.
     pub is_uplink: bool,
@@ -90,6 +105,7 @@ impl CapacityFilter {
             last_excess: None,
             is_excess_shared: false,
             is_saturated: false,
+            saturation: None,
             has_token_bucket: false,
             is_uplink: false,
         }
@@ -109,6 +125,30 @@ impl CapacityFilter {
     pub fn set_capacity(&mut self, now: Instant, rate: f64) {
         (self.max_rates, self.window_start_time) = ([0.0, rate], now);
         (self.pending_bound, self.confirmation, self.is_saturated) = (None, None, true);
+        self.saturation = None;
+    }
+
+    /// Like `set_capacity`, for a rate that `discard_unconfirmed_capacity` may discard.
+    pub fn set_measured_capacity(&mut self, now: Instant, rate: f64) {
+        self.set_capacity(now, rate);
+        self.saturation = Some(Saturation { rate, limited_bytes: 0 });
+    }
+
+    pub fn has_measured_capacity(&self) -> bool {
+        self.saturation.is_some()
+    }
+
+    /// Forgets a measured capacity that has since grown significantly, or has limited the sender for
+    /// `MAX_UNCONFIRMED_SECONDS`. Pacing at a false capacity can keep all trains too slow to raise it. Returns whether
+    /// it did.
+    pub fn discard_unconfirmed_capacity(&mut self, delivery: &Delivery) -> bool {
+        let lower_bound = self.get_lower_bound();
+        let Some(Saturation { rate, limited_bytes }) = &mut self.saturation else { return false };
+        *limited_bytes += if delivery.is_busy(lower_bound / 2.0) { delivery.acked_bytes } else { 0 };
+        if lower_bound > SIGNIFICANT_INCREASE * *rate || *limited_bytes as f64 > MAX_UNCONFIRMED_SECONDS * lower_bound {
+            (self.saturation, self.is_saturated, self.excess_train_count) = (None, false, 0);
+        }
+        self.saturation.is_none()
     }
 
     pub fn record_sent(&mut self, now: Instant, byte_count: u64) -> TrainPosition {
@@ -122,13 +162,13 @@ impl CapacityFilter {
     }
 
     /// `position` is that of the acknowledgement's newest packet.
-    pub fn record_ack(&mut self, now: Instant, position: TrainPosition, ack: &Acknowledgement) {
+    pub fn record_ack(&mut self, now: Instant, position: TrainPosition, ack: &Acknowledgement) -> Option<Delivery> {
         self.apply_pending_bound(now);
         if position.start_time > self.acked_train.0 {
             self.acked_train = (position.start_time, Deliveries::default());
         }
         self.acked_train.1.acked_bytes += ack.byte_count;
-        let Some(max_delay) = ack.max_delay else { return };
+        let max_delay = ack.max_delay?;
         let byte_count = position.byte_count.saturating_sub(UNTIMED_BYTES) as f64;
         let send_duration = ack.packet.send_time - position.start_time;
         let is_burst = self.has_token_bucket && position.byte_count < MAX_TOKEN_BUCKET_BYTES;
@@ -147,12 +187,26 @@ impl CapacityFilter {
         bound.rate = bound.rate.max(rate);
         bound.deliveries.acked_bytes += ack.byte_count;
         let excess_seconds = byte_count / bound.rate.max(self.get_lower_bound()) - send_duration.as_secs_f64();
-        if excess_seconds > MIN_EXCESS_SECONDS {
+        let is_large = !self.is_uplink || self.is_saturated || position.byte_count >= MIN_EXCESS_TRAIN_BYTES;
+        if excess_seconds > MIN_EXCESS_SECONDS && is_large {
             let previous = self.last_excess.replace((position.start_time, ack.path_id));
             self.excess_train_count += u64::from(previous.is_none_or(|(time, _)| time < position.start_time));
             self.is_excess_shared |= self.is_fastest_path(ack.path_id)
                 || previous.is_some_and(|(time, id)| id != ack.path_id && now - time < SHARED_EXCESS_DURATION);
         }
+        // The pending bound includes lost bytes.
+        let has_loss = self.acked_train.1.lost_bytes > 0;
+        let is_excess = match has_loss {
+            true => byte_count / self.get_lower_bound() - send_duration.as_secs_f64() > MIN_QUEUE_SECONDS,
+            false => excess_seconds.min(ack.delay.as_secs_f64()) > MIN_QUEUE_SECONDS,
+        };
+        Some(Delivery {
+            start_time: position.start_time,
+            duration: send_duration + max_delay,
+            rate: byte_count / duration.as_secs_f64(),
+            acked_bytes: ack.byte_count,
+            is_excess,
+        })
     }
 
     /// Returns the bound from a delivery of `byte_count` in `duration`, whose last packet was queued for `delay`.
@@ -194,7 +248,9 @@ impl CapacityFilter {
         self.max_rates[1] = self.max_rates[1].max(rate);
         let is_excess_shared = std::mem::take(&mut self.is_excess_shared);
         if self.excess_train_count >= EXCESS_TRAIN_COUNT {
-            self.is_saturated = true;
+            if !std::mem::replace(&mut self.is_saturated, true) {
+                self.saturation = Some(Saturation { rate: self.get_lower_bound(), limited_bytes: 0 });
+            }
             if is_excess_shared && now - self.window_start_time > WINDOW {
                 (self.max_rates, self.window_start_time, self.excess_train_count) = ([self.max_rates[1], 0.0], now, 0);
             }

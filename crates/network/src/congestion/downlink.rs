@@ -38,6 +38,10 @@ impl DownlinkLoad {
         }
     }
 
+    pub fn discard_capacity(&mut self) {
+        self.peak_capacity = 0.0;
+    }
+
     /// Returns the uplink capacity to assume, if the downlink is busy.
     pub fn get_retained_capacity(&self) -> Option<f64> {
         let receive_rate = self.recent_bytes / RECEIVE_TIME_CONSTANT_SECONDS;

@@ -10,6 +10,7 @@ mod downlink;
 mod overload;
 mod path;
 mod random_loss;
+mod saturation;
 #[cfg(test)]
 mod tests;
 mod uplink;

@@ -98,6 +98,11 @@ impl Simulation {
         self.estimator.lock().get_measured_rate().unwrap() / self.link_rate
     }
 
+    /// Returns the rate that the planner gets, as a fraction of `link_rate`.
+    fn get_relative_report(&self) -> Option<f64> {
+        Some(self.estimator.lock().get_confirmed_rate(self.now)? / self.link_rate)
+    }
+
     /// Idles, then delivers `byte_count` bytes in messages that take turns among `path_indices`.
     fn send_burst(&mut self, path_indices: &[usize], byte_count: u64) -> BurstReport {
         self.now += Duration::from_secs(2);
@@ -369,4 +374,74 @@ fn limits_the_window_to_one_round_trip_after_a_collision_at_the_downlink() {
     assert!((1.0..1.2).contains(&count_window_round_trips(&mut simulation, 3.0)));
     simulation.now += Duration::from_secs(30);
     assert!(count_window_round_trips(&mut simulation, 1.0) > 2.0);
+}
+
+/// Sends `burst_count` bursts of up to `max_bytes` to receivers that pause for up to 80 ms at a time.
+fn send_bursts_to_busy_receivers(simulation: &mut Simulation, burst_count: usize, max_bytes: u64) -> Vec<Option<f64>> {
+    let send_burst = |_| {
+        let random = &mut simulation.random;
+        let mut end = 0;
+        let create_pause = |_| {
+            let start = end + random.random_range(1..40);
+            end = start + random.random_range(0..80);
+            [start, end]
+        };
+        simulation.receiver_pauses = (0..40).map(create_pause).collect();
+        let byte_count = random.random_range(max_bytes / 4..max_bytes);
+        simulation.send_burst(&[0, 1], byte_count);
+        simulation.get_relative_report()
+    };
+    (0..burst_count).map(send_burst).collect()
+}
+
+#[test]
+fn delayed_short_trains_are_not_reported_as_a_capacity() {
+    for (seed, max_bytes) in (0..10).flat_map(|seed| [20_000, 100_000, 400_000].map(|bytes| (seed, bytes))) {
+        let mut simulation = Simulation { random: StdRng::seed_from_u64(seed), ..Simulation::new(100.0, &[80, 160]) };
+        let mut reports = send_bursts_to_busy_receivers(&mut simulation, 20, 20_000);
+        reports.extend(send_bursts_to_busy_receivers(&mut simulation, 30, max_bytes));
+        let is_false = |report: &Option<f64>| report.is_some_and(|fraction| fraction < 0.5);
+        assert!(!reports.iter().any(is_false), "seed = {seed}, max_bytes = {max_bytes}: {reports:?}");
+    }
+}
+
+#[test]
+fn filled_uplink_is_reported_despite_delays_and_short_buffers() {
+    for (seed, megabits) in (0..4).flat_map(|seed| [0.3, 2.0, 10.0, 50.0].map(|megabits| (seed, megabits))) {
+        let mut simulation =
+            Simulation { random: StdRng::seed_from_u64(seed), ..Simulation::new(megabits, &[80, 160]) };
+        if seed == 0 && megabits >= 10.0 {
+            simulation.buffer_duration = Duration::from_millis(20);
+        }
+        let max_bytes = (2.0 * simulation.link_rate).max(200e3) as u64;
+        let reports = send_bursts_to_busy_receivers(&mut simulation, 12, max_bytes);
+        let is_true = |report: &Option<f64>| report.is_some_and(|fraction| (0.6..1.3).contains(&fraction));
+        assert!(reports[8..].iter().all(is_true), "seed = {seed}, megabits = {megabits}: {reports:?}");
+    }
+}
+
+#[test]
+fn report_of_an_idle_uplink_expires_later_each_time_that_it_is_confirmed() {
+    let mut simulation = Simulation::new(2.0, &[80]);
+    let count_retained_minutes = |simulation: &mut Simulation, busy_seconds| {
+        simulation.send_for_seconds(&[0], busy_seconds);
+        let is_retained = |_: &u32| {
+            simulation.now += Duration::from_secs(60);
+            simulation.get_relative_report().is_some()
+        };
+        (0..1000).take_while(is_retained).count()
+    };
+    let minutes = [4.0, 60.0].map(|busy_seconds| count_retained_minutes(&mut simulation, busy_seconds));
+    assert!(minutes[0] < 5 && (20..120).contains(&minutes[1]), "minutes = {minutes:?}");
+}
+
+#[test]
+fn estimate_from_delayed_trains_does_not_throttle_later_bursts() {
+    for seed in 0..10 {
+        let mut simulation = Simulation { random: StdRng::seed_from_u64(seed), ..Simulation::new(100.0, &[80, 80]) };
+        send_bursts_to_busy_receivers(&mut simulation, 20, 20_000);
+        simulation.jitter = Duration::from_millis(60);
+        let reports = [(); 7].map(|()| simulation.send_burst(&[0, 1], 600_000));
+        assert!(reports[6].utilization > 0.25, "seed = {seed}: {reports:?}");
+    }
 }

@@ -8,6 +8,7 @@ use super::{
     downlink::DownlinkLoad,
     overload::{Overload, OverloadDetector},
     random_loss::RandomLossDetector,
+    saturation::SaturationEvidence,
 };
 use crate::parity::LossyUplink;
 
@@ -72,6 +73,7 @@ struct Congestion {
 #[derive(Debug)]
 pub(crate) struct UplinkEstimator {
     filter: CapacityFilter,
+    evidence: SaturationEvidence,
     overload: OverloadDetector,
     /// The capacity before the present overload lowered it.
     previous_capacity: Option<f64>,
@@ -108,6 +110,7 @@ impl UplinkEstimator {
         filter.is_uplink = true;
         Self {
             filter,
+            evidence: SaturationEvidence::default(),
             overload: OverloadDetector::default(),
             previous_capacity: None,
             sustained_rate: 0.0,
@@ -169,7 +172,12 @@ impl UplinkEstimator {
         } else if delay < WINDOW_GROWTH_DELAY && now >= self.growth_resume_time {
             self.window_bytes = self.window_bytes.max(2 * ack.packet.in_flight_bytes);
         }
-        self.filter.record_ack(now, ack.packet.position, &ack);
+        if let Some(delivery) = self.filter.record_ack(now, ack.packet.position, &ack) {
+            self.evidence.record_delivery(now, delivery, self.filter.get_lower_bound());
+            if !self.evidence.is_confirmed(now) && self.filter.discard_unconfirmed_capacity(&delivery) {
+                self.downlink.discard_capacity();
+            }
+        }
         if let Some(overload) = self.overload.record_ack(now, ack, self.get_overload_threshold()) {
             self.apply_overload(now, overload, (now - ack.packet.send_time).saturating_sub(ack.delay));
         } else if !self.overload.is_overloaded {
@@ -207,6 +215,11 @@ impl UplinkEstimator {
         self.get_measured_rate().unwrap_or(INITIAL_RATE).max(MIN_RATE)
     }
 
+    /// Returns the estimate in bytes per second, if long trains have recently failed to exceed it.
+    pub fn get_confirmed_rate(&self, now: Instant) -> Option<f64> {
+        self.evidence.is_confirmed(now).then(|| self.get_measured_rate().unwrap_or(self.filter.get_lower_bound()))
+    }
+
     /// Returns the capacity in bytes per second, once the node has filled the uplink or reached `INITIAL_RATE`.
     pub fn get_measured_rate(&self) -> Option<f64> {
         self.downlink.get_retained_capacity().or(self.get_filtered_rate())
@@ -229,6 +242,8 @@ impl UplinkEstimator {
             Some(congestion) if now - congestion.time < threshold.div_f64(1.0 - DRAIN_GAIN) => {
                 self.get_drain_rate(delay)
             }
+            // Only excess trains confirm a capacity.
+            _ if self.filter.has_measured_capacity() && !self.evidence.is_confirmed(now) => capacity * MAX_GAIN,
             Some(congestion) if capacity < GROWTH_RATIO * congestion.capacity => {
                 let busy_seconds = (self.sent_offset - congestion.offset) as f64 / capacity;
                 capacity * MAX_GAIN.min(STEADY_GAIN + GAIN_PER_SECOND * busy_seconds)
@@ -339,7 +354,8 @@ impl UplinkEstimator {
                 self.filter.has_token_bucket = (0.85..1.15).contains(&ratio);
             }
             self.previous_capacity.get_or_insert(capacity.min(self.filter.get_lower_bound()));
-            self.filter.set_capacity(now, overload.delivery_rate);
+            self.filter.set_measured_capacity(now, overload.delivery_rate);
+            self.evidence.confirm_rate(now, overload.delivery_rate);
             self.downlink.record_overload(overload.delivery_rate);
             let window_bytes = (overload.delivery_rate * (base_rtt + WINDOW_MARGIN).as_secs_f64()) as u64;
             self.window_bytes = self.window_bytes.min(window_bytes).max(MIN_WINDOW_BYTES);

@@ -31,6 +31,9 @@ const UPLINK_SAMPLE_COUNT: usize = 32;
 const MAX_OUTLIER_SPACING: usize = 8;
 /// A replica whose uplink is this many times slower than the median gets no work merely to measure its processor.
 const MAX_PROBE_SLOWDOWN: f64 = 8.0;
+/// A replica that has worked without filling its uplink is assumed to be this many times faster than the median report.
+/// If it is slower, the additional work measures it, whereas nothing would correct a low guess.
+const UNSATURATED_UPLINK_SPEEDUP: f64 = 4.0;
 /// Packet headers, acknowledgements and parity.
 const WIRE_OVERHEAD_FACTOR: f64 = 1.13;
 /// Muon's iterations take as long as the passes of this many tokens for each channel of the model's width.
@@ -88,6 +91,19 @@ impl Estimates {
             .or(self.claimed_values.get(&member_id))
             .copied()
             .unwrap_or(self.assumed_value)
+    }
+
+    /// Sets the upload times of the `members` without a report. Only an uplink that traffic has filled has one.
+    pub fn assume_unsaturated_uplinks(&mut self, members: &[MemberId], performances: &Performances) {
+        let default_value = Quantity::UploadByteSeconds.get_default_value();
+        let Some(median) = find_quantile(self.measured_values.values().copied(), 0.5) else { return };
+        let unsaturated_value = default_value.min(median / UNSATURATED_UPLINK_SPEEDUP);
+        let has_worked = |id: &&MemberId| performances.get(id).is_some_and(|it| it.microbatch_seconds.is_some());
+        self.claimed_values = members.iter().filter(has_worked).map(|id| (*id, unsaturated_value)).collect();
+        // A few reports come from the slow links, and say nothing about a newcomer's.
+        if 2 * self.measured_values.len() <= members.len() {
+            self.assumed_value = self.assumed_value.min(default_value);
+        }
     }
 
     /// Adds the claims of `members`, unless they are all about equal.
@@ -205,12 +221,7 @@ impl MeasurementHistory {
             (0..ledger.get_stage_count()).map(|index| ledger.get_available_replicas(index).collect()).collect();
         let all_members = members.concat();
         let mut uplinks = self.estimate_values(Quantity::UploadByteSeconds, &all_members, performances);
-        // Light traffic on fast links measures no uplink, so work would not measure a missing one either.
-        let are_uplinks_measurable = 2 * uplinks.measured_values.len() > all_members.len();
-        // The few reports then come from the slow links, and say nothing about the others.
-        if !are_uplinks_measurable {
-            uplinks.assumed_value = uplinks.assumed_value.min(Quantity::UploadByteSeconds.get_default_value());
-        }
+        uplinks.assume_unsaturated_uplinks(&all_members, performances);
         let median_byte_seconds = find_quantile(all_members.iter().map(|id| uplinks.get_value(*id)), 0.5);
         let max_probe_byte_seconds = MAX_PROBE_SLOWDOWN * median_byte_seconds.unwrap_or_default();
         let round_trips = RoundTrips::new(performances);
@@ -232,11 +243,10 @@ impl MeasurementHistory {
                 let reported = performances.get(&member_id).map_or(&[][..], |known| &known.round_trips);
                 let mut links = round_trips.list_links(reported, next_members);
                 links.extend(regions.list_assumed_links(member_id, reported, next_members));
-                let has_measurements = compute_times.measured_values.contains_key(&member_id)
-                    && (uplinks.measured_values.contains_key(&member_id) || !are_uplinks_measurable);
                 ReplicaCost {
                     member_id,
-                    is_measured: has_measurements || uplinks.get_value(member_id) > max_probe_byte_seconds,
+                    is_measured: compute_times.measured_values.contains_key(&member_id)
+                        || uplinks.get_value(member_id) > max_probe_byte_seconds,
                     compute_seconds: compute_times.get_value(member_id),
                     forward_upload_seconds: forward_bytes * byte_seconds,
                     backward_upload_seconds: backward_bytes * byte_seconds,

@@ -10,7 +10,7 @@ use super::groups::get_group_size;
 const MAX_ROUND_COUNT: usize = 4;
 /// Shorter ranges would be dominated by rounding.
 const MIN_RANGE_LENGTH: usize = 16;
-/// Enough for a compute time. The replica's gradient then measures its uplink.
+/// Enough for a compute time.
 const PROBE_MICROBATCH_COUNT: usize = 4;
 
 /// Gives each replica one equal range of the batch. A replica then has the fewest neighbors.

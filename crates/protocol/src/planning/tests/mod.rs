@@ -196,6 +196,25 @@ fn believe_a_small_difference_only_if_it_persists() {
 }
 
 #[test]
+fn assume_that_a_replica_which_never_fills_its_uplink_is_faster_than_those_which_do() {
+    let members: Vec<_> = (0..8).map(MemberId).collect();
+    for (report_count, rate) in (1..7).flat_map(|count| [1e5, 1e7, 1e8].map(|rate| (count, rate))) {
+        let create_report = |index| Performance {
+            uplink_bytes_per_second: (index < report_count).then_some(rate),
+            microbatch_seconds: (index < 7).then_some(0.01),
+            ..Default::default()
+        };
+        let reports: Vec<_> = (0..8).map(create_report).collect();
+        let performances = members.iter().copied().zip(&reports).collect();
+        let mut uplinks =
+            MeasurementHistory::default().estimate_values(Quantity::UploadByteSeconds, &members, &performances);
+        uplinks.assume_unsaturated_uplinks(&members, &performances);
+        let [saturated, unsaturated, newcomer] = [0, 6, 7].map(|index| uplinks.get_value(members[index]));
+        assert!(2.0 * unsaturated < saturated && unsaturated <= newcomer, "{report_count} reports of {rate}");
+    }
+}
+
+#[test]
 fn believe_every_uplink_of_uneven_machines_but_no_single_outlier() {
     let members: Vec<_> = (0..8).map(MemberId).collect();
     let mut history = MeasurementHistory::default();
