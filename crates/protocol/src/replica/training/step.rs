@@ -64,6 +64,14 @@ pub(in crate::replica) struct StepScope {
 }
 
 impl StepScope {
+    /// Whether `member_id` receives the broadcast of this step's update without contributing to it.
+    fn is_passive_recipient(&self, context: &Context, member_id: MemberId) -> bool {
+        let contributors = self.routes.get_owners(context.stage_index);
+        !contributors.is_empty()
+            && !contributors.contains(&member_id)
+            && context.ledger.get_update_recipients(context.stage_index).any(|id| id == member_id)
+    }
+
     pub fn get_parent_digest(&self) -> Option<Digest> {
         self.parent.as_ref().map(|(version, _)| version.digest)
     }
@@ -335,16 +343,16 @@ impl StepWork {
             }
             // An offer would start a download of the whole update, which competes with the sums that are in transit.
             (StepBody::ReductionRequest { revision, shard_indices, .. }, _)
-                if !shard_indices.is_empty()
+                if (!shard_indices.is_empty() || scope.is_passive_recipient(context, sender))
                     && self.finished_revision.is_some_and(|(finished, time)| {
                         finished == revision && !context.is_delivery_overdue(sender, time)
                     }) => {}
             (StepBody::ReductionRequest { revision, contribution_indices, shard_indices }, reduction) => {
                 let reduction = reduction.as_ref().filter(|reduction| reduction.revision == revision);
-                // A participant of the running reduction gets its broadcast. Offers to all of them would be quadratic.
-                if self.is_update_known
-                    || reduction.is_none_or(|reduction| !reduction.get_participants().contains(&sender))
-                {
+                // Offers to all recipients of the broadcast would be quadratic. One that misses it repeats its request.
+                let gets_broadcast = scope.is_passive_recipient(context, sender)
+                    || reduction.is_some_and(|reduction| reduction.get_participants().contains(&sender));
+                if self.is_update_known || !gets_broadcast {
                     self.successor_waiters.insert(sender, revision);
                 }
                 if let Some(reduction) = reduction {
