@@ -72,7 +72,12 @@ impl Controls {
         let traffic =
             MonthlyTraffic::read(&directory).or_else(|error| (!has_cap).then(Default::default).ok_or(error))?;
         let state = Mutex::new(State { settings, traffic, counted_bytes: 0 });
-        Ok(Arc::new(Self { directory, identity, state, write_lock: Mutex::default(), changed: Notify::new() }))
+        let controls = Self { directory, identity, state, write_lock: Mutex::default(), changed: Notify::new() };
+        // The file must have its block before the disk is full.
+        if has_cap {
+            controls.write_traffic();
+        }
+        Ok(Arc::new(controls))
     }
 
     pub fn get_settings(&self) -> NodeSettings {

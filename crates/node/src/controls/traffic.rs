@@ -1,5 +1,7 @@
 //! The bytes that a node has sent and received in a calendar month, across its processes.
 
+use std::io::Write;
+
 use chrono::{DateTime, Local};
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +42,17 @@ impl MonthlyTraffic {
         }
     }
 
+    /// The next process of a capped node must find the count, so on a full disk this overwrites the file's present block.
     pub fn write(&self, directory: &NodeDirectory) -> Result<(), NodeError> {
-        write_json(&directory.get_traffic_path(), self)
+        let path = directory.get_traffic_path();
+        // The contents are shorter than a sector, so a crash cannot tear them.
+        let overwrite_file = || {
+            let mut file = std::fs::File::options().write(true).open(&path)?;
+            let (text, previous_length) = (serde_json::to_string(self)?, file.metadata()?.len() as usize);
+            file.write_all(format!("{text:previous_length$}").as_bytes())?;
+            file.sync_data()
+        };
+        write_json(&path, self).or_else(|error| overwrite_file().map_err(|_| error))
     }
 
     /// Returns the traffic of the month of `now`.
@@ -51,5 +62,27 @@ impl MonthlyTraffic {
 
     pub fn add_bytes(&mut self, now: DateTime<Local>, byte_count: u64) {
         (self.byte_count, self.month) = (self.get_byte_count(now).saturating_add(byte_count), format_month(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controls::Controls;
+    use crate::settings::{Limits, NodeSettings};
+
+    #[test]
+    fn count_of_a_capped_node_is_stored_although_no_file_can_be_created() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = NodeDirectory(temporary_directory.path().into());
+        let limits = Limits { monthly_traffic_bytes: Some(1 << 30), ..Limits::default() };
+        let settings = NodeSettings { limits, ..NodeSettings::default() };
+        let identity = shapeshift_protocol::PublicKey([1; 32]);
+        let open_controls = || Controls::open(directory.clone(), identity, settings.clone()).unwrap();
+        let controls = open_controls();
+        std::fs::create_dir(directory.get_traffic_path().with_added_extension("partial")).unwrap();
+        controls.state.lock().traffic.add_bytes(Local::now(), 1 << 30);
+        controls.write_traffic();
+        assert!(open_controls().get_state().pause_reason.is_some());
     }
 }
