@@ -112,7 +112,13 @@ async fn wait_in_standby(
     let standby = Standby::new(controls.clone());
     let wait_for_start = async {
         if needs_approval {
-            let invitation = wait_for_approval(options, |activity| standby.set_activity(activity)).await?;
+            let invitation = loop {
+                standby.wait_for_resumption().await;
+                let report_activity = |activity| standby.set_activity(activity);
+                if let Some(invitation) = wait_for_approval(options, report_activity, standby.wait_for_pause()).await? {
+                    break invitation;
+                }
+            };
             controls.clone().apply_changes(vec![ControlChange::Invitation(invitation.to_string())]).await?;
             options.invitation = Some(invitation);
         }

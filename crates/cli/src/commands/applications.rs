@@ -11,7 +11,7 @@ use shapeshift_protocol::Ledger;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::{ApplicationToken, InvitationTerms, InvitationToken};
-use shapeshift_protocol::ledger::recovery::parse_generation_id;
+use shapeshift_protocol::ledger::recovery::{format_generation_id, parse_generation_id};
 use shapeshift_protocol::metering::format_unix_time;
 
 use crate::founder::{
@@ -23,6 +23,7 @@ use crate::runtime::block_on;
 
 /// How far another founder's clock may be ahead, in seconds.
 const MAX_CLOCK_SKEW: u64 = 3600;
+const SECONDS_PER_DAY: u64 = 86_400;
 
 /// The command connects to the run's voters, so it needs no node.
 #[derive(clap::Args)]
@@ -120,7 +121,8 @@ fn print_applications(applications: &[Application], is_json: bool) {
     eprintln!("Applications: {}. Each applicant has written its own name.", applications.len());
 }
 
-/// Adds this founder's signature to the queue's invitation if that has the expected terms, and otherwise issues a new one.
+/// Adds this founder's signature to the queue's invitation, or issues a new one if no founder has signed. Fails if the
+/// signed one exceeds `validity` or names another `generation`, because a new one would discard its signatures.
 fn sign_approval(
     signer: &InvitationSigner,
     genesis: &Genesis,
@@ -131,10 +133,21 @@ fn sign_approval(
         (signer, &application.state)
         && let Ok(mut token) = invitation.parse::<InvitationToken>()
         && let terms = token.get_terms()
-        && terms
-            == (InvitationTerms { generation, ..InvitationTerms::new(application.identity, true, terms.expires_at) })
-        && (get_unix_time()..=compute_expiry_time(validity).saturating_add(MAX_CLOCK_SKEW)).contains(&terms.expires_at)
+        && let expected_terms = InvitationTerms::new(application.identity, true, terms.expires_at)
+        && terms == (InvitationTerms { generation: terms.generation, ..expected_terms })
+        && let Some(remaining_seconds) = terms.expires_at.checked_sub(get_unix_time())
+        && token.verify_signatures(genesis).is_err_and(|error| error.valid_count > 0)
     {
+        ensure!(
+            terms.generation == generation
+                && terms.expires_at <= compute_expiry_time(validity).saturating_add(MAX_CLOCK_SKEW),
+            "a founder has approved {} with an invitation that expires at {}; nothing was signed. To add your signature, \
+             pass --expires-in {}d --generation {}",
+            application.identity,
+            format_unix_time(terms.expires_at),
+            remaining_seconds.div_ceil(SECONDS_PER_DAY),
+            format_generation_id(terms.generation)
+        );
         return founders.sign_invitation(genesis, &mut token).map(|()| token);
     }
     signer.issue_invitation(genesis, Some(application.identity), Vec::new(), generation, validity)

@@ -24,6 +24,50 @@ fn spawn_applicant(workspace: &Workspace, token: &str, name: &str, ip: &str) -> 
 }
 
 #[test]
+fn paused_applicant_closes_its_socket_and_applies_again_later() {
+    let workspace = Workspace::new();
+    let _voters = start_voters(&workspace, "--replicas 2 --steps 1000000", "");
+    let token = workspace.run_successfully(&format!("invite --applications {FIRST_FOUNDER}"));
+    let ip = "127.0.77.1";
+    let (_alice, key) = spawn_applicant(&workspace, &token, "alice", ip);
+    let has_socket = || std::fs::read_to_string("/proc/net/udp").unwrap().contains("014D007F:");
+    assert!(has_socket());
+    workspace.run_successfully("pause --data-dir alice");
+    wait_for(&format!("the end of all sockets on {ip}"), || (!has_socket()).then_some(()));
+    for founder in [FIRST_FOUNDER, SECOND_FOUNDER] {
+        workspace.run_successfully(&format!("applications approve {key} {founder}"));
+    }
+    workspace.run_successfully("resume --data-dir alice");
+    workspace.wait_for_status("alice", |status| status["is_registered"] == true);
+}
+
+#[test]
+fn second_approval_keeps_the_first_and_a_backup_needs_no_queue() {
+    let workspace = Workspace::new();
+    let _voters = start_voters(&workspace, "--replicas 2 --steps 1000000", "");
+    let token = workspace.run_successfully(&format!("invite --applications {FIRST_FOUNDER}"));
+    let (alice, key) = spawn_applicant(&workspace, &token, "alice", "127.0.0.1");
+    workspace.run_successfully(&format!("applications approve {key} --expires-in 30d {FIRST_FOUNDER}"));
+    let options = "--expires-in 30d --generation 0";
+    workspace.assert_failure(&format!("applications approve {key} {SECOND_FOUNDER}"), options);
+    workspace.run_successfully(&format!("applications approve {key} {options} {SECOND_FOUNDER}"));
+    workspace.wait_for_status("alice", |status| status["is_registered"] == true);
+
+    drop(alice);
+    std::fs::create_dir(workspace.get_path("restored")).unwrap();
+    for name in ["identity.key", "node.json"] {
+        let [source, target] = ["alice", "restored"].map(|it| workspace.get_path(&format!("{it}/{name}")));
+        std::fs::copy(source, target).unwrap();
+    }
+    for index in 0..3 {
+        std::fs::remove_file(workspace.get_path(&format!("voter-{index}/applications.json"))).unwrap();
+    }
+    let _alice = workspace.spawn_process("node --data-dir restored");
+    let has_answer = |it: &Value| it["is_registered"] == true || it["activity"].to_string().contains("pending");
+    assert_eq!(workspace.wait_for_status("restored", has_answer)["is_registered"], true);
+}
+
+#[test]
 fn founders_and_a_vetter_decide_from_a_queue_that_marks_shared_networks() {
     let workspace = Workspace::new();
     let voters = start_voters(&workspace, "--replicas 2 --steps 1000000", "");

@@ -8,8 +8,8 @@ use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::admission::InvitationToken;
 
 use super::{
-    Application, ApplicationState, Decision, MAX_DECISION_COUNT, REVIEW_DOMAIN, Reply, Request, decode_message,
-    encode_message,
+    Application, ApplicationState, CONCURRENT_APPROVAL_ERROR, Decision, MAX_DECISION_COUNT, REVIEW_DOMAIN, Reply,
+    Request, decode_message, encode_message,
 };
 use crate::contact_client::ContactClient;
 use crate::error::NodeError;
@@ -26,20 +26,39 @@ async fn send_request(client: &mut ContactClient, request: &Request) -> Vec<Repl
     client.query_contacts(encode_message(id, request), RETRY_INTERVAL, decode_reply).await.into_values().collect()
 }
 
-/// Applies with the token and the name in `options.settings`, and returns the approved invitation.
+/// Applies with the token and the name in `options.settings`, and returns the approved invitation. Returns `None` if
+/// `interruption` ends first. In both cases it has closed its connections.
 pub async fn wait_for_approval(
+    options: &StartOptions,
+    report_activity: impl Fn(String),
+    interruption: impl Future<Output = ()>,
+) -> Result<Option<InvitationToken>, NodeError> {
+    let mut client = ContactClient::bind(options).await?;
+    let result = tokio::select! {
+        result = poll_application(&mut client, options, report_activity) => result.map(Some),
+        () = interruption => Ok(None),
+    };
+    client.network.close().await;
+    result
+}
+
+async fn poll_application(
+    client: &mut ContactClient,
     options: &StartOptions,
     report_activity: impl Fn(String),
 ) -> Result<InvitationToken, NodeError> {
     let (settings, identity) = (&options.settings, options.secret_key.get_public_key());
     let (token, name) = (settings.application_token.clone(), settings.applicant_name.clone());
-    let request = Request::Apply { token: token.unwrap_or_default(), name: name.unwrap_or_default() };
+    let (token, name, invitation) = (token.unwrap_or_default(), name.unwrap_or_default(), settings.invitation.clone());
+    let request = Request::Apply { token, name, invitation };
     let (run_id, contacts) = options.get_run_contacts()?;
-    let mut client = ContactClient::bind(options).await?;
+    let parse_invitation = |text: &str| {
+        text.parse::<InvitationToken>().ok().filter(|token| token.run_id == run_id && token.redeem(identity).is_ok())
+    };
     let mut poll_interval = POLL_INTERVALS[0];
     let result = loop {
         let (mut states, mut refusals, mut deferral) = (Vec::new(), Vec::new(), None);
-        for reply in send_request(&mut client, &request).await {
+        for reply in send_request(client, &request).await {
             match reply {
                 Reply::Application(state) => states.push(state),
                 Reply::Refused(reason) => refusals.push(reason),
@@ -49,22 +68,25 @@ pub async fn wait_for_approval(
         }
         let activity = match (states.into_iter().max(), deferral, refusals.pop()) {
             (Some(ApplicationState::Approved { invitation } | ApplicationState::Joined { invitation }), ..) => {
-                match invitation.parse::<InvitationToken>() {
-                    Ok(token) if token.run_id == run_id && token.redeem(identity).is_ok() => break Ok(token),
-                    _ => "a contact has sent an invalid invitation".to_owned(),
+                match parse_invitation(&invitation) {
+                    Some(token) => break Ok(token),
+                    None => "a contact has sent an invalid invitation".to_owned(),
                 }
             }
             (Some(ApplicationState::Rejected), ..) => break Err("a founder has rejected it".to_owned()),
             (Some(state), ..) => format!("{state}; tell the founders that {identity} is your key"),
             (None, Some(reason), _) => reason.escape_debug().to_string(),
             (None, None, Some(reason)) => break Err(reason.escape_debug().to_string()),
-            (None, None, None) => format!("none of the token's {} contacts has answered", contacts.len()),
+            // A member whose contacts have all left returns through the members that dial it.
+            (None, None, None) => match settings.invitation.as_deref().and_then(parse_invitation) {
+                Some(token) => break Ok(token),
+                None => format!("none of the token's {} contacts has answered", contacts.len()),
+            },
         };
         report_activity(format!("applying: {activity}"));
         tokio::time::sleep(poll_interval).await;
         poll_interval = POLL_INTERVALS[1].min(poll_interval.mul_f64(1.1));
     };
-    client.network.close().await;
     let mut token = result.map_err(NodeError::ApplicationRefused)?;
     // The node trusts the relays of its invitation, whose contacts nobody signs.
     token.contacts = contacts.to_vec();
@@ -120,7 +142,7 @@ impl ReviewSession {
         Ok(applications)
     }
 
-    /// Returns the decisions that no contact has stored, each with a reason.
+    /// Returns the decisions that no contact has stored, or that conflict with one that a contact has, each with a reason.
     pub async fn send_decisions(
         &mut self,
         decisions: &[(PublicKey, Decision)],
@@ -136,6 +158,9 @@ impl ReviewSession {
                 // A contact that has the application says more than "it has not applied".
                 let reasons: Option<Vec<_>> = replies.iter().map(find_reason).collect();
                 let reason = reasons.and_then(|reasons| reasons.into_iter().max_by_key(String::len));
+                // Concurrent approvals may each be the first at another contact.
+                let conflict = replies.iter().filter_map(find_reason).find(|it| it == CONCURRENT_APPROVAL_ERROR);
+                let reason = conflict.or(reason);
                 failures.extend(reason.map(|reason| (*identity, reason.escape_debug().to_string())));
             }
         }

@@ -23,6 +23,7 @@ const MAX_NAME_BYTES: usize = 200;
 /// Covers a token with the largest list of contacts, and a batch of [`MAX_DECISION_COUNT`] decisions.
 pub(crate) const MAX_REQUEST_BYTES: usize = 128 << 10;
 const MAX_DECISION_COUNT: usize = 64;
+const CONCURRENT_APPROVAL_ERROR: &str = "another founder has signed at the same time; repeat the command";
 
 /// Checks the text by which an applicant identifies itself to the founders.
 pub fn validate_applicant_name(name: &str) -> Result<(), String> {
@@ -37,8 +38,8 @@ pub fn validate_applicant_name(name: &str) -> Result<(), String> {
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Request {
-    /// From the applicant's own identity, until it has an invitation.
-    Apply { token: String, name: String },
+    /// From the applicant's own identity, until it has joined. `invitation` is from an earlier approval.
+    Apply { token: String, name: String, invitation: Option<String> },
     /// From a temporary identity, which a founder or a vetter has signed. Without decisions, it lists the queue.
     Review { reviewer: PublicKey, signature: Signature, decisions: Vec<(PublicKey, Decision)> },
 }

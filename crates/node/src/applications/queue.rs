@@ -8,7 +8,9 @@ use shapeshift_protocol::Ledger;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::{ApplicationToken, InvitationError, InvitationToken, QuorumError};
 
-use super::{Application, ApplicationState, Decision, Neighbors, Reply, validate_applicant_name};
+use super::{
+    Application, ApplicationState, CONCURRENT_APPROVAL_ERROR, Decision, Neighbors, Reply, validate_applicant_name,
+};
 
 pub(super) const FORMAT_VERSION: u32 = 1;
 /// The limits on undecided applications: in all, from one subnet, and of those whose address a relay hides.
@@ -74,13 +76,23 @@ impl AddressIndex {
 }
 
 /// Returns the state that `text` gives the application of `identity`, or why it can never admit that identity.
-fn check_invitation(ledger: &Ledger, identity: PublicKey, text: &str, now: u64) -> Result<ApplicationState, String> {
+pub(super) fn check_invitation(
+    ledger: &Ledger,
+    identity: PublicKey,
+    text: &str,
+    now: u64,
+) -> Result<ApplicationState, String> {
     let token = text.parse::<InvitationToken>().map_err(|error| error.to_string())?;
     let (terms, invitation) = (token.get_terms(), text.to_owned());
     if terms.key != identity || !terms.is_vetted || text.len() > MAX_INVITATION_BYTES {
         return Err(format!("the token is not a vetted invitation for {identity}"));
     }
-    if ledger.find_member_id(&identity).is_some_and(|id| ledger.admission.get_invitation(id) == Some(terms)) {
+    let redemption = token.redeem(identity).map_err(|error| error.to_string())?;
+    let is_own_invitation = |member_id| {
+        ledger.admission.get_invitation(member_id) == Some(terms)
+            || ledger.verify_member_invitation(member_id, &redemption).is_ok()
+    };
+    if ledger.find_member_id(&identity).is_some_and(is_own_invitation) {
         return Ok(ApplicationState::Joined { invitation });
     }
     let check_token = || {
@@ -90,7 +102,7 @@ fn check_invitation(ledger: &Ledger, identity: PublicKey, text: &str, now: u64) 
             ledger.check_spendable(identity, &terms)?;
             ledger.check_operator(identity, &terms, now)?;
         }
-        ledger.verify_redemption(identity, &token.redeem(identity)?)
+        ledger.verify_redemption(identity, &redemption)
     };
     match check_token() {
         Ok(()) => Ok(ApplicationState::Approved { invitation }),
@@ -210,9 +222,15 @@ impl Queue {
                 Ok(())
             }
             (Decision::Approve(_), ApplicationState::Approved { .. } | ApplicationState::Joined { .. }) => Ok(()),
-            (Decision::Approve(text), _) => {
-                entry.is_decided = !check_invitation(ledger, identity, &text, now)?.is_undecided();
-                entry.invitation = Some(text);
+            (Decision::Approve(text), stored_state) => {
+                let state = check_invitation(ledger, identity, &text, now)?;
+                if let ApplicationState::PartlySigned { signature_count: stored_count, .. } = stored_state
+                    && matches!(state, ApplicationState::PartlySigned { signature_count, .. } if signature_count <= stored_count)
+                    && state != stored_state
+                {
+                    return Err(CONCURRENT_APPROVAL_ERROR.into());
+                }
+                (entry.is_decided, entry.invitation) = (!state.is_undecided(), Some(text));
                 Ok(())
             }
         }
@@ -313,6 +331,21 @@ mod tests {
         assert_eq!(fixture.queue.entries.len(), MAX_ENTRY_COUNT);
         fixture.queue.remove_silent_entries(NOW + (MAX_SILENT_DAYS + 1) * SECONDS_PER_DAY);
         assert!(fixture.queue.entries.values().all(|entry| entry.is_decided));
+    }
+
+    #[test]
+    fn concurrent_approval_does_not_replace_a_signature() {
+        let mut fixture = Fixture::new();
+        fixture.send_application(1, None, NOW);
+        // A repeated request succeeds.
+        (0..2).for_each(|_| fixture.decide(1, fixture.create_approval(1, 1)).unwrap());
+        let stored_queue = fixture.queue.clone();
+        for expires_at in [NOW + 10, NOW + 11] {
+            let mut token = InvitationToken::new_vetted(&fixture.ledger.genesis, create_identity(1), expires_at);
+            token.sign(&fixture.ledger.genesis, &fixture.founders[1]).unwrap();
+            assert_eq!(fixture.decide(1, Decision::Approve(token.to_string())), Err(CONCURRENT_APPROVAL_ERROR.into()));
+        }
+        assert_eq!(fixture.queue, stored_queue);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use shapeshift_protocol::Ledger;
 use shapeshift_protocol::identity::PublicKey;
 use tokio::sync::mpsc;
 
-use super::queue::{FORMAT_VERSION, Queue};
+use super::queue::{FORMAT_VERSION, Queue, check_invitation};
 use super::{MAX_DECISION_COUNT, REVIEW_DOMAIN, Reply, Request, decode_message, encode_message};
 use crate::dataset::run_blocking;
 use crate::directory::{read_json, write_json};
@@ -76,7 +76,13 @@ fn handle_batch(path: &Path, ledger: &Ledger, requests: Vec<(Sender, (u64, Reque
 
 fn handle_request(queue: &mut Queue, ledger: &Ledger, sender: Sender, request: Request, now: u64) -> Reply {
     let (reviewer, signature, decisions) = match request {
-        Request::Apply { token, name } => return queue.handle_application(ledger, sender, &token, name, now),
+        Request::Apply { token, name, invitation } => {
+            // The queue may have lost the entry of an approved applicant or of a member.
+            return match invitation.map(|text| check_invitation(ledger, sender.0, &text, now)) {
+                Some(Ok(state)) if !state.is_undecided() => Reply::Application(state),
+                _ => queue.handle_application(ledger, sender, &token, name, now),
+            };
+        }
         Request::Review { reviewer, signature, decisions } => (reviewer, signature, decisions),
     };
     let is_founder = ledger.genesis.founders.contains(&reviewer);

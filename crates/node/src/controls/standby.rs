@@ -68,6 +68,12 @@ impl Standby {
         *self.activity.lock() = activity;
     }
 
+    pub async fn wait_for_pause(&self) {
+        while self.controls.get_state().pause_reason.is_none() {
+            self.controls.wait_for_poll().await;
+        }
+    }
+
     /// Returns once no reason for the pause remains.
     pub async fn wait_for_resumption(&self) {
         while self.controls.get_state().pause_reason.is_some() {
