@@ -21,12 +21,24 @@ With 5%, a true capacity was confirmed too late in `fills_a_link_with_jitter_and
 An overload also confirms, because a sender that its window limits has no excess. A confirmation expires in proportion to its evidence, which bounds both the life
 of an error and the cost of measuring a slow link again. A padding probe for idle links was not built: it needs a new message, and measures one peer's downlink.
 
+## Results
+
+Four stages of six replicas with undeclared uplinks of 4, 15 and 100 Mbit/s, on three cores of a shared and heavily loaded machine. The runs alternated, and
+cover the 24 s after the first save. The ranges overlap, so they show no loss and establish no gain.
+
+| Build | Saved tokens/s |
+| --- | --- |
+| Before | 22,400, 17,100, 27,300 |
+| After | 31,200, 29,100, 19,300 |
+
+Of 48 identical replicas on two cores, 2 had under a third of a share in one run, against 13 to 23 before. None was idle, and the largest share was 1.3 times the equal one.
+
 ## What failed
 
 - **Filtering only the report.** Shares were equal, but throughput fell from about 9,700 to 2,800 tokens/s in one run each. The planner had been avoiding the
   nodes that a false estimate throttled to about 0.5 Mbit/s. Trains below 24 KB now set no capacity, and pacing discards an unconfirmed one.
 - **Discarding it in the filter alone.** The copy that is retained for a busy downlink kept pacing at the false rate, and some 4 Mbit/s links were unconfirmed after 20 s.
-- **Renewal by short trains** left one of 48 replicas with a fifth of a share for the whole measurement, presumably because noise renewed a false confirmation.
+- **Renewal by short trains** left one of 48 replicas with a fifth of a share for the whole measurement, presumably because noise renewed a false confirmation. Only long trains renew one now, but the next run still had two such replicas.
 
 ## Limits
 
