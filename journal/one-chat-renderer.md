@@ -24,3 +24,6 @@ The options below were compared by reasoning. Only the chosen ones were built, e
 difference when the separator is `eos_token`. Under the plain template, an answer starts with the space after `Assistant:`.
 
 **Wrong guess.** The test was to use the ordinary harness. The gateway starts its own executable as a grammar worker, so the test needs its own `main`.
+
+The first grammar for `required` allowed any two whitespace characters between calls. SmolLM2-135M-Instruct then started a new paragraph
+after its call, and was left with another call as its best choice. Now only one line break separates calls, and a second one ends the answer.

@@ -63,8 +63,8 @@ as Qwen's do, receives `tools`. For any other, the gateway describes the tools i
 if the template has no such role. In such a chat it also turns calls and results into text. Only training teaches a model when
 to call a tool.
 
-With `tool_choice` `auto` and no `response_format`, text and special tokens may precede and follow each call. Otherwise only two
-spaces or line breaks may, and the model can stop after each call. Whitespace before a call, or at the end of an answer with calls, is
+With `tool_choice` `auto` and no `response_format`, text and special tokens may precede and follow each call. Otherwise one line
+break separates calls, and two spaces or line breaks may precede the first or end the answer. Whitespace before a call, or at the end of an answer with calls, is
 not returned. The two tags are ordinary text in every answer, even if the tokenizer declares them special, unless it has
 `split_special_tokens`.
 

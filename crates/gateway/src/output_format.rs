@@ -96,9 +96,10 @@ fn format_tool_rules(tokenizer: &Tokenizer, tools: &Tools, format: Option<&str>)
         tools.allows_parallel_calls && !matches!(tools.choice, ToolChoice::Function(_)) && tokenizer.can_end_reply();
     let format_call_rules = || {
         let stop_string = tokenizer.get_chat_stop_string().map_or(String::new(), |text| format!(" | {}", quote(text)));
-        let (call, space) = (format!("SPACE? {} call", quote(CALL_START)), "SPACE: /[ \\n]{1,2}/");
-        let calls = if allows_several_calls { format!("({call})+ (SPACE{stop_string})?") } else { call };
-        format!("calls: {calls}\n{space}\n")
+        // Only one line break can lead to another call, so a model that starts a new paragraph ends its answer.
+        let further_calls = format!(" ({} call)* (SPACE{stop_string})?", quote(&format!("\n{CALL_START}")));
+        let further_calls = if allows_several_calls { &further_calls } else { "" };
+        format!("calls: SPACE? {} call{further_calls}\nSPACE: /[ \\n]{{1,2}}/\n", quote(CALL_START))
     };
     let mut rules = match (&tools.choice, format) {
         (ToolChoice::Auto, None) => format_text_rules(tokenizer, allows_several_calls),

@@ -15,7 +15,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use shapeshift_data::{
-    Dataset, GRAMMAR_WORKER_COMMAND, Grammar, PrepareOptions, Tokenizer, prepare_dataset, run_grammar_worker,
+    Dataset, GRAMMAR_WORKER_COMMAND, Grammar, PrepareOptions, Tokenizer, format_call, prepare_dataset,
+    run_grammar_worker,
 };
 use shapeshift_gateway::{GatewayConfig, GeneratedToken};
 
@@ -254,6 +255,17 @@ async fn what_the_template_skips_is_converted_or_refused() {
     );
 }
 
+async fn blank_line_after_a_required_call_ends_the_answer() {
+    let backend = ScriptedBackend { context_length: Some(8192), ..ScriptedBackend::from_text("a") };
+    let server = Server::start_gateway(backend, GatewayConfig::default()).await;
+    let body =
+        json!({"messages": [{"role": "user", "content": "Go."}], "tools": create_tools(), "tool_choice": "required"});
+    server.post_json("/v1/chat/completions", body).await;
+    let grammar = server.backend.requests.lock().unwrap().remove(0).grammar.unwrap();
+    let tokens = Vec::from_iter(format!("{}\n\n", format_call("get_time", "{}")).bytes().map(u32::from));
+    assert!(grammar.compute_mask(0, &tokens, &[], &|| false).unwrap().is_none());
+}
+
 async fn parsed_answer_can_be_sent_back() {
     let create_body = |parsed| json!({"messages": [{"role": "assistant", "content": "{\"a\": 1}", "parsed": parsed}]});
     let expected = request_prompt(GENERIC_TEMPLATE, create_body(Value::Null)).await.unwrap();
@@ -270,6 +282,10 @@ fn main() -> std::io::Result<()> {
         (
             "what_the_template_skips_is_converted_or_refused",
             what_the_template_skips_is_converted_or_refused().boxed_local(),
+        ),
+        (
+            "blank_line_after_a_required_call_ends_the_answer",
+            blank_line_after_a_required_call_ends_the_answer().boxed_local(),
         ),
         ("parsed_answer_can_be_sent_back", parsed_answer_can_be_sent_back().boxed_local()),
         ("every_taught_reply_is_returned_by_the_api", every_taught_reply_is_returned_by_the_api().boxed_local()),
