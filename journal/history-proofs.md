@@ -8,7 +8,7 @@ functions each had their own answer to "is it an ancestor".
 keeps everything:
 
 1. Its ledger is an ancestor, or a first ledger without any entry whose base is one.
-2. The founders have signed a loss that covers it. It first makes its ledger, its locked entry and the list of lost proposals durable.
+2. The founders have signed a loss that covers it, and it knows of no later restart, which may have returned to its history. It first makes its ledger, its locked entry and the list of lost proposals durable.
 
 The options below were reasoned, except where they have numbers.
 
@@ -33,7 +33,7 @@ both only for a converted ledger that has no proposal which the successor lacks.
 | Case | It follows if |
 | --- | --- |
 | It precedes the recorded ranges | Its saved version does not contradict the successor's |
-| Releases up to 0.4.0 stored entries before they confirmed them | It exceeds the base by at most 32 entries of the base's own coordinator process. A restore from backups starts another process |
+| Releases up to 0.4.0 stored entries before they confirmed them | The upgrade accepts no loss, and it exceeds the base by at most 32 entries of the base's own coordinator process. A restore from backups starts another process |
 
 ## The simulation
 
@@ -45,6 +45,9 @@ checker records every state of every node, and uses none of the nodes' verdicts:
 - Every halted node conflicts with a history that its own has not superseded, or precedes two.
 - Once all nodes have met, at most one history commits.
 - After the founders' last recovery, each node has or lists every proposal that it had.
+
+Under the rules of release 0.5.0, 49 of 100 seeds fail: 7 give up entries without a signed loss, and 42 stop earlier, at a list that is out of order.
+A seed takes 0.8 s of one core.
 
 It has no network faults, charges or joiners. The scripted tests in `rival_histories` run under the same checker.
 

@@ -9,10 +9,15 @@ the seal's base. A first voter whose clock was ahead had the same effect.
 the digest of a history's results also covered only the number of its proposals, so two different deposits looked alike.
 
 **Fix.** Ancestry is [exact](lineage-takes-rival-for-descendant.md). The seal has the lower median of the answering members' clocks, and the digest covers
-every proposal's ID and the saved version's digests. A ledger without an endorsement, such as a converted one, counts as committed when its node
-first had it, whereas it had no bound at all.
+every proposal's ID and the saved version's digests. A converted ledger has no endorsement, and so had no bound at all, which a tester of
+departures showed too. It now keeps the time of 0.5.0's endorsement. One of an older release counts as committed when its node first had it.
 
-**Cost.** A converted node with lost entries that was down during the recovery halts, and needs a second one. With two answers, one clock that is
+**Found in this fix** by a tester of forks: at first 0.5.0's time was dropped too, so a straggler of a signed loss halted after the upgrade. And the
+[exception for unconfirmed entries](../history-proofs.md#ledgers-of-earlier-releases) also applied to an upgrade with `--accept-loss`, which gave up
+three confirmed charges from after the seal.
+
+**Cost.** A node of a release up to 0.4.0 with lost entries that was down during the recovery halts, and needs a second one. With two answers, one clock that is
 behind halts nodes needlessly.
 
-**Tests.** `rival_histories::shorter_rival_of_the_base_keeps_its_work_from_after_the_seal` and `first_voter_whose_clock_is_ahead_does_not_extend_the_accepted_loss`.
+**Tests.** `rival_histories::shorter_rival_of_the_base_keeps_its_work_from_after_the_seal` and `first_voter_whose_clock_is_ahead_does_not_extend_the_accepted_loss`;
+the migration's `converted_ledger_keeps_the_time_of_its_last_endorsement`, and the ledger's `upgrade_continues_stragglers_of_earlier_releases_unless_their_contents_differ`.

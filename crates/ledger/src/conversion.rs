@@ -16,6 +16,11 @@ impl Ledger {
         self.is_converted
     }
 
+    /// Returns the Unix time in milliseconds at which release 0.5.0 has committed the last entry, if it has.
+    pub fn get_released_commit_time(&self) -> Option<u64> {
+        self.history.released_commit_time_ms
+    }
+
     /// Whether this ledger awaits the upgrade from a release up to 0.4.0, which had no validators and checked no versions.
     pub(crate) fn has_raft_rules(&self) -> bool {
         self.is_migrated
@@ -50,6 +55,11 @@ impl LedgerConverter<'_> {
     /// Releases up to 0.5.0 did not record which proposals were deposits, so each one that may have been counts as one.
     pub fn record_deposit_ids(&mut self) {
         self.0.list_account_proposal_ids().into_iter().for_each(|id| self.0.metering.record_deposit_id(id));
+    }
+
+    /// Keeps the time of the endorsement that the conversion drops. See [`Ledger::get_released_commit_time`].
+    pub fn set_commit_time(&mut self, unix_time_ms: Option<u64>) {
+        self.0.history.released_commit_time_ms = unix_time_ms;
     }
 
     pub fn seal_account_names(&mut self) {

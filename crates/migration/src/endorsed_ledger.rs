@@ -2,7 +2,7 @@
 
 use shapeshift_protocol::encoding::decode_versioned;
 use shapeshift_protocol::ledger::{Ledger, LedgerConverter};
-use shapeshift_protocol::message::EntryBatch;
+use shapeshift_protocol::message::{EntryBatch, Snapshot};
 
 use crate::MigrationError;
 use crate::replay_check::ReplayCheck;
@@ -11,10 +11,11 @@ use crate::replay_check::ReplayCheck;
 ///
 /// A refusal that a later release has added does not apply while a ledger awaits its upgrade. So the release has refused
 /// each proposal that the replay refuses.
-pub fn migrate_endorsed_ledger(snapshot: &[u8], batches: &[EntryBatch]) -> Result<Ledger, MigrationError> {
-    let mut ledger = decode_versioned::<Ledger>(snapshot)?.validate_snapshot()?;
+pub fn migrate_endorsed_ledger(snapshot: &Snapshot, batches: &[EntryBatch]) -> Result<Ledger, MigrationError> {
+    let mut ledger = decode_versioned::<Ledger>(&snapshot.bytes)?.validate_snapshot()?;
     LedgerConverter(&mut ledger).require_upgrade();
     LedgerConverter(&mut ledger).record_deposit_ids();
+    let mut endorsement = snapshot.endorsement.as_ref();
     for batch in batches {
         if !batch.continues_ledger(&ledger) {
             break;
@@ -25,6 +26,9 @@ pub fn migrate_endorsed_ledger(snapshot: &[u8], batches: &[EntryBatch]) -> Resul
             let results = ledger.apply_commands(entry.index, &entry.bytes, commands);
             check.check_results(&ledger, &results)?;
         }
+        endorsement = Some(&batch.endorsement);
     }
+    let commit_time_ms = endorsement.map(|endorsement| endorsement.compute_commit_time(&ledger));
+    LedgerConverter(&mut ledger).set_commit_time(commit_time_ms);
     Ok(ledger)
 }

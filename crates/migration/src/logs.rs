@@ -39,7 +39,7 @@ pub fn migrate_contents(mut contents: StoredContents) -> Result<StoredContents, 
         && let Ok(StoredRecord::State(snapshot)) = decode_versioned(record)
         && is_outdated(&snapshot)?
     {
-        *record = encode_converted_ledger(&migrate_endorsed_ledger(&snapshot.bytes, &[])?);
+        *record = encode_converted_ledger(&migrate_endorsed_ledger(&snapshot, &[])?);
     }
     for record in contents.logs.get_mut("certificate.log").into_iter().flatten() {
         let Ok(mut certificate) = read_value(record) else { continue };
@@ -61,7 +61,7 @@ fn migrate_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, Mi
     }
     match StoredLedger::from_contents(contents)? {
         Some(stored) if is_outdated(&stored.snapshot)? => {
-            migrate_endorsed_ledger(&stored.snapshot.bytes, &stored.batches).map(Some)
+            migrate_endorsed_ledger(&stored.snapshot, &stored.batches).map(Some)
         }
         _ => Ok(None),
     }

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use shapeshift_formats::released_genesis::insert_later_settings;
 use shapeshift_migration::{ReleasedEntry, ReleasedLedger, migrate_contents, migrate_ledger};
 use shapeshift_protocol::encoding::{TAGGED_FORMAT, decode_versioned, encode_versioned};
-use shapeshift_protocol::feed::LEDGER_LOG_NAME;
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal, ProposalTerms};
 use shapeshift_protocol::ledger::{Command, Entry, Ledger, MemberId, Registration};
 use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
@@ -162,6 +162,15 @@ fn all_nodes_of_each_release_have_the_same_members_and_await_the_upgrade() {
             }
         }
     }
+}
+
+/// A node compares it with the seal of a recovery that has accepted a loss.
+#[test]
+fn converted_ledger_keeps_the_time_of_its_last_endorsement() {
+    let stored = StoredLedger::from_contents(&read_fixture_contents("v38/crashed", 0)).unwrap().unwrap();
+    let endorsement = stored.batches.last().map(|it| &it.endorsement).or(stored.snapshot.endorsement.as_ref()).unwrap();
+    let commit_time_ms = read_fixture_ledger("v38/crashed", 0).get_released_commit_time();
+    assert!(endorsement.certificate.votes.iter().any(|vote| Some(vote.unix_time_ms) == commit_time_ms));
 }
 
 #[test]

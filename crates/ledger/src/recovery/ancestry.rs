@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::LedgerId;
+use super::{LedgerId, extract_generation_number};
 use crate::version::Digest;
 use crate::{Ledger, Lineage};
 
@@ -128,10 +128,13 @@ impl Ledger {
     }
 
     /// Whether `own` exceeds the base of the upgrade only by a few entries of the base's coordinator process. A run that
-    /// is restored from backups has another process.
+    /// is restored from backups has another process. Only an upgrade that accepts no loss shows that they are unconfirmed.
     fn lacks_only_unconfirmed_entries(&self, own: &Self) -> bool {
-        self.history.restarts.first().is_some_and(|RestartRecord { base, .. }| {
+        self.history.restarts.first().is_some_and(|RestartRecord { base, generation_id }| {
+            let generation = Some(extract_generation_number(*generation_id));
+            let upgrade = self.admission.list_recoveries().find(|it| it.get_recovery_generation() == generation);
             own.is_migrated
+                && upgrade.is_some_and(|upgrade| !upgrade.accepts_loss())
                 && (base.index + 1..=base.index + MAX_UNCONFIRMED_ENTRY_COUNT).contains(&own.index)
                 && own.get_lineage().get_last_range().get_prefix(base.index) == *base.get_last_range()
         })

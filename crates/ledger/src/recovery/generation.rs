@@ -190,7 +190,7 @@ impl Ledger {
         // The generations in between may have begun from this history too.
         let generation_count = generation - self.get_generation_number();
         (self.index, self.restart_seal) = (generation * GENERATION_SPAN, None);
-        (self.is_migrated, self.is_converted) = (false, false);
+        (self.is_migrated, self.is_converted, self.history.released_commit_time_ms) = (false, false, None);
         self.next_epoch += generation_count * SKIPPED_EPOCH_COUNT;
         self.generation_epoch = self.next_epoch;
         self.attempt += generation_count * SKIPPED_NUMBER_COUNT;

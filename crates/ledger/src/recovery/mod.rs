@@ -37,4 +37,6 @@ pub(crate) struct HistoryRecord {
     restarts: Vec<RestartRecord>,
     #[serde(default, skip_serializing_if = "is_default")]
     executions: Segmented<Vec<Execution>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub released_commit_time_ms: Option<u64>,
 }

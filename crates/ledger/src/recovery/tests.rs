@@ -102,6 +102,8 @@ fn upgrade_continues_stragglers_of_earlier_releases_unless_their_contents_differ
     straggler.execute_proposal(&sign_action(&straggler, 2, FounderAction::Pause), 0).unwrap();
     assert!(!first.continues_history(&convert_ledger(straggler)));
 
+    let lossy = restart_ledger(&convert_ledger(base.clone()), 1, true);
+    assert!(!lossy.continues_history(&convert_ledger(extend_ledger(&base, 2, 1, 0))));
     for (entry_count, index_increment, is_expected) in [(2, 1, true), (1, 2, false), (40, 1, false)] {
         let later = convert_ledger(extend_ledger(&base, entry_count, index_increment, 0));
         assert_eq!(

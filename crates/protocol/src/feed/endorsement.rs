@@ -65,6 +65,11 @@ pub(crate) fn are_signers_trusted(signers: impl Iterator<Item = NodeId>, trusted
 }
 
 impl Endorsement {
+    /// Returns the median clock of the validators that have committed the last entry of `ledger`, in milliseconds.
+    pub fn compute_commit_time(&self, ledger: &Ledger) -> u64 {
+        create_chain_tip(ledger, Some(self)).get_next_time()
+    }
+
     /// Whether the header covers the other fields, if `committee` has decided it.
     pub(crate) fn matches_header(&self, committee: &Committee) -> bool {
         self.header.state_digest == hash_endorsed_state(self.state, self.state_digest, committee)

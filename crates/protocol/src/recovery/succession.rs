@@ -2,7 +2,7 @@
 
 use super::RecoveryRole;
 use crate::context::Context;
-use crate::feed::{LedgerFeed, create_chain_tip};
+use crate::feed::LedgerFeed;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::ledger::recovery::RestartDocument;
@@ -31,8 +31,8 @@ impl RecoveryRole {
     fn is_within_accepted_loss(&self, identity: &PublicKey, feed: &LedgerFeed, document: &RestartDocument) -> bool {
         let ledger = feed.get_ledger();
         let commit_time_ms = match feed.get_endorsement() {
-            Some(endorsement) => create_chain_tip(ledger, Some(endorsement)).get_next_time(),
-            None => self.suspension.get_ledger_time_ms(),
+            Some(endorsement) => endorsement.compute_commit_time(ledger),
+            None => ledger.get_released_commit_time().unwrap_or(self.suspension.get_ledger_time_ms()),
         };
         let loss = document.seal.as_ref().and_then(|seal| seal.accepted_loss.as_ref());
         loss.is_some_and(|loss| loss.covers_ledger(identity, ledger, commit_time_ms))

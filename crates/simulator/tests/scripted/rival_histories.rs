@@ -322,8 +322,11 @@ fn node_does_not_pass_through_a_recovery_from_which_the_founders_have_returned()
     run.run_only(&minority);
     run.recover_run(&minority, (1, None), true).unwrap();
     let snapshot = run.cluster.create_snapshot(run.find_ledger(minority[0]).unwrap());
+    // The node gets no entry after the first seal, so that loss covers its ledger.
+    run.cluster.interceptor = Box::new(move |_, recipient, message| {
+        recipient != index || (matches!(message, Message::Recovery(_)) && !carries_ledger(message))
+    });
     run.run_only(&majority);
-    run.cluster.interceptor = Box::new(move |_, recipient, message| recipient != index || !carries_ledger(message));
     run.recover_run(&majority, (2, None), true).unwrap();
     let (peer, message) = (run.cluster.nodes[minority[0]].identity, Message::Feed(FeedMessage::Snapshot(snapshot)));
     run.cluster.handle_input(index, Input::Message { peer, message });
