@@ -14,7 +14,8 @@ starting a generation, but it also refused recoveries that needed no such key.
 **If the recovery needs the replaced key,** following it would return a stolen key's authority over the run, and until release 0.5.0 both sides
 continued. Now the recovered side stops. The other answers its document with the signed replacements, and a node halts once more than `f`
 operators have shown replacements after which its own restart lacks a majority. The present founders then choose a history. One such
-answer does not suffice, because a coordinator sees a replacement before it commits.
+answer does not suffice, because a coordinator sees a replacement before it commits. A tester of forks found that the first version
+missed the case in which the recovered side had replaced a founder too, because it read only changes that continued its own.
 
 **Tests.** The scripted `forks::generation_that_has_replaced_a_founder_follows_a_recovery_of_the_other_founders` and
 `recovery_that_needs_a_replaced_founder_halts_once_it_meets_the_other_history`.

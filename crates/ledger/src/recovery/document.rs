@@ -124,7 +124,7 @@ impl RestartDocument {
             self.founder_changes.strip_prefix(&ledger.amendments.founder_changes[..]).unwrap_or_default();
         self.get_first_voter().is_some()
             && self.proposal.run_id == ledger.get_run_id()
-            && apply_founder_changes(ledger, later_changes).is_some_and(|genesis| {
+            && apply_founder_changes(&ledger.genesis, later_changes).is_some_and(|genesis| {
                 let mut founder_sets = genesis.list_founder_sets().take(later_changes.len() + 1);
                 founder_sets.any(|founders| self.proposal.verify_signatures(founders).is_ok())
             })
@@ -148,16 +148,18 @@ impl RestartDocument {
 }
 
 impl Ledger {
-    /// Whether the founders have signed `founder_changes`, which this ledger lacks and after which they have not
-    /// authorized its generation.
+    /// Whether the founders have signed `founder_changes`, which another history has executed, and they replace a founder
+    /// without whom this ledger's generation is not authorized.
     pub fn is_restart_revoked_by(&self, founder_changes: &[Proposal]) -> bool {
-        let later_changes = founder_changes.strip_prefix(&self.amendments.founder_changes[..]).unwrap_or_default();
-        let genesis = apply_founder_changes(self, later_changes).filter(|_| !later_changes.is_empty());
-        let restart = self.admission.find_last_recovery().zip(genesis);
-        restart.is_some_and(|(proposal, genesis)| proposal.verify_signatures(&genesis).is_err())
+        let original = self.genesis.list_founder_sets().last().filter(|_| !founder_changes.is_empty());
+        let genesis = original.and_then(|original| apply_founder_changes(original, founder_changes));
+        self.admission.find_last_recovery().zip(genesis).is_some_and(|(proposal, genesis)| {
+            proposal.verify_signatures(&genesis).is_err()
+                && genesis.verify_with_any_founders(|founders| proposal.verify_signatures(founders)).is_ok()
+        })
     }
 }
 
-fn apply_founder_changes(ledger: &Ledger, changes: &[Proposal]) -> Option<Genesis> {
-    changes.iter().try_fold((*ledger.genesis).clone(), |genesis, change| genesis.apply_founder_change(change).ok())
+fn apply_founder_changes(genesis: &Genesis, changes: &[Proposal]) -> Option<Genesis> {
+    changes.iter().try_fold(genesis.clone(), |genesis, change| genesis.apply_founder_change(change).ok())
 }

@@ -247,7 +247,16 @@ fn generation_that_has_replaced_a_founder_follows_a_recovery_of_the_other_founde
 /// The other side sees the same as if a former voter had the replaced key and the signature of one other founder.
 #[test]
 fn recovery_that_needs_a_replaced_founder_halts_once_it_meets_the_other_history() {
+    [false, true].into_iter().for_each(assert_halt_after_founder_replacement);
+}
+
+/// With `is_repeated`, the recovered side has replaced that founder too.
+fn assert_halt_after_founder_replacement(is_repeated: bool) {
     let (mut cluster, newcomers) = replace_founder_during_recovery(0);
+    if is_repeated {
+        let (old_key, new_key) = (cluster.run.founders[0].get_public_key(), cluster.run.create_key().get_public_key());
+        cluster.execute_action(2, FounderAction::ReplaceFounder { old_key, new_key });
+    }
     cluster.partition.clear();
     cluster.wait_until(|cluster| is_halted(cluster, 2));
     cluster.restart_node(2);

@@ -375,6 +375,24 @@ fn lost_proposals_are_listed_in_commit_order_up_to_the_locked_one() {
     assert_eq!(list_reported_losses(&run.cluster, locked), ids);
 }
 
+/// It never receives the new ledger, so it cannot tell which of its proposals that lacks.
+#[test]
+#[should_panic(expected = "known issue: a node that exits lists no lost proposal")]
+fn known_issue_node_whose_admission_is_lost_lists_its_lost_proposals() {
+    let (mut run, minority, _) = form_run(5, NO_EVICTION);
+    let mut others = run.list_nodes();
+    others.retain(|index| ![minority[0], minority[2]].contains(index));
+    run.run_only(&others);
+    let joiner = run.cluster.invite_node(true);
+    let id = run.commit_proposal(others[0]).unwrap();
+    assert!(run.run_until(TIMEOUT, |run| run.find_ledger(joiner).is_some_and(|ledger| ledger.has_executed_id(id))));
+    run.run_only(&[minority[0], minority[2]]);
+    run.recover_run(&minority, (1, None), true).unwrap();
+    run.cluster.restart_node(joiner);
+    let has_list = |run: &HistoryRun| run.cluster.read_disk(joiner).logs.contains_key("lost-proposals.log");
+    assert!(run.run_until(TIMEOUT, has_list), "known issue: a node that exits lists no lost proposal");
+}
+
 #[test]
 fn node_keeps_its_ledger_until_it_can_archive_it() {
     let (mut run, minority, majority) = form_run(3, NO_EVICTION);
