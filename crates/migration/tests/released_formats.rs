@@ -279,7 +279,8 @@ fn deposit_in_a_released_snapshot_does_not_count_again_as_a_top_up() {
         String::from_utf8(read_fixture_file("v38/finished", "proposal.txt")).unwrap().parse().unwrap();
     // Release 0.5.0 has recorded only the execution.
     ledger.record_execution(&deposit);
-    let mut ledger = shapeshift_migration::migrate_endorsed_ledger(&ledger.to_bytes(), &[]).unwrap();
+    let snapshot = shapeshift_protocol::message::Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
+    let mut ledger = shapeshift_migration::migrate_endorsed_ledger(&snapshot, &[]).unwrap();
     let founders = [0, 1].map(|index| {
         let text = read_fixture_file("v38/finished", &format!("cluster/founders/founder-{index}.key"));
         SecretKey::from_bytes(hex::FromHex::from_hex(text.trim_ascii().strip_prefix(b"secret1_").unwrap()).unwrap())
