@@ -108,6 +108,14 @@ fn bare_quorum_with_intact_disks_resumes_after_its_wait() {
     cluster.wait_for_steps(2);
 }
 
+/// A restarted node has no entries to send, so an absent member needs a snapshot.
+fn restart_validators(cluster: &mut TestCluster) {
+    for index in cluster.list_validators() {
+        cluster.restart_node(index);
+        cluster.wait_until(|cluster| cluster.is_serving(index));
+    }
+}
+
 #[test]
 fn evicted_minorities_catch_up_from_snapshots() {
     let mut cluster = TestCluster::form(create_config(2, 9));
@@ -115,11 +123,7 @@ fn evicted_minorities_catch_up_from_snapshots() {
     let absent = Vec::from_iter((0..2).flat_map(|stage_index| cluster.list_replicas(stage_index)[5..].to_vec()));
     absent.iter().for_each(|index| cluster.stop_node(*index));
     cluster.wait_until(|cluster| cluster.list_validators().len() == 10);
-    // A restarted node has no entries to send.
-    for index in cluster.list_validators() {
-        cluster.restart_node(index);
-        cluster.wait_until(|cluster| cluster.is_serving(index));
-    }
+    restart_validators(&mut cluster);
     absent.iter().for_each(|index| cluster.restart_node(*index));
     let newcomer = cluster.invite_node(true);
     cluster.wait_until(|cluster| absent.iter().chain([&newcomer]).all(|index| cluster.is_serving(*index)));
@@ -141,4 +145,16 @@ fn late_member_follows_a_recovery_whose_named_voter_has_crashed_before_the_first
     assert!(cluster.pass_read_barrier(voters[0]) && cluster.ledger.ratifications.awaits_first_ratification());
     cluster.restart_node(late);
     cluster.wait_until(|cluster| cluster.get_process(late).unwrap().get_ledger().unwrap().get_generation_number() == 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: backups that no running node exposes fork the ledger after the wait")]
+fn known_issue_restored_and_lagging_nodes_wait_without_a_limit() {
+    let (mut cluster, outdated, _) = restore_and_lag(false);
+    outdated.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.run_for(Duration::from_secs(60));
+    assert!(
+        outdated.iter().all(|index| !cluster.get_status(*index).is_registered),
+        "known issue: backups that no running node exposes fork the ledger after the wait"
+    );
 }
