@@ -249,8 +249,9 @@ def test_troubleshooting_quotes_existing_messages() -> None:
     assert [message for message, pattern in patterns.items() if not re.search(pattern, source)] == []
 
 
-def test_limitations_name_every_expected_failure() -> None:
+def test_known_issues_and_limitations_name_every_expected_failure() -> None:
     test_names = set(re.findall(r"fn (known_issue_\w+)", read_rust_sources("crates/**/*.rs")))
     for path in ROOT.glob("tests/python/*.py"):
         test_names.update(re.findall(r"def (test_known_issue_\w+)", path.read_text()))
-    assert set(re.findall(r"`(\w*known_issue_\w+)`", (DOCS_DIRECTORY / "limitations.md").read_text())) == test_names
+    text = (ROOT / "README.md").read_text() + (DOCS_DIRECTORY / "limitations.md").read_text()
+    assert set(re.findall(r"`(\w*known_issue_\w+)`", text)) == test_names
