@@ -39,8 +39,10 @@ fn store_extended_ledger(directory: &NodeDirectory, mut ledger: Ledger) {
         ledger.record_execution(&proposal);
     }
     let (mut store, _) = Store::open(OsFileSystem::open(directory.get_state_path()).unwrap()).unwrap();
+    let voters = ledger.get_generation().voters;
     let converter = &mut LedgerConverter(&mut ledger);
     converter.require_upgrade();
+    converter.set_released_voters(&voters);
     converter.ratify_members();
     let record = StoredRecord::State(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: None }));
     store.append_log("ledger.log", &encode_versioned(&record), true).unwrap();
