@@ -80,12 +80,17 @@ the code of its time; [docs/](../docs) describes the present.
 - [Continuing after the loss of a region](lost-regions.md)
 - [Naming the bottleneck](bottleneck.md)
 - [Commands carry evidence](command-evidence.md)
-- [One protocol version](one-protocol-version.md)
-- [The upgrade from 0.5.0](upgrade-from-endorsed-ledgers.md), and [the order of its steps](pending-rule-changes.md)
+- [One protocol version](one-protocol-version.md), and [the order of its steps](pending-rule-changes.md)
+- [The upgrade from 0.5.0](upgrade-from-endorsed-ledgers.md)
 - [Election timing](consensus-elections.md)
 - [Tendermint, or signatures on top of Raft](bft-engine.md)
 - [The switch to Tendermint: storage, catch-up, restarts and upgrades](tendermint-switch.md)
 - [The cost of 80 validators](vote-aggregation.md)
+- [Timeouts that adapt across heights](adaptive-timeouts.md)
+- [Relays for blocks](block-relays.md)
+- [Empty and old disks](lost-votes.md)
+- [A node replaces its history only with proof](history-proofs.md)
+- [One rule for departures](departure-rule.md)
 - [Tests that the switch changed](switch-tests.md)
 - [One committee instead of five quorum protocols](ratifications.md)
 - [Failover on long links](failover.md)
@@ -99,6 +104,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Why symmetric links idle](full-links.md)
 - [The slowest replica, and the limit of whole sequences](step-skew.md)
 - [Congestion control and priorities](congestion-control.md)
+- [When an uplink's estimate counts as its capacity](uplink-evidence.md)
 - [Why single transfers took seconds](path-windows.md)
 - [Retransmissions on lossy links](double-parity.md)
 - [Send credits and chunked tensors](send-credits.md)
@@ -129,6 +135,8 @@ the code of its time; [docs/](../docs) describes the present.
 - [Published models](published-models.md)
 - [Prefix caches, growing reservations and the queue](prefix-caches.md)
 - [Tool calls and JSON](tools-and-json.md)
+- [Grammar workers](grammar-workers.md)
+- [One renderer for the API and for `prepare`](one-chat-renderer.md)
 - [Importing Qwen and Mistral](qwen-and-mistral.md)
 - [Draft models](draft-models.md)
 - [Replicated charges, permanent statements and a gateway's authority](replicated-charges.md)
