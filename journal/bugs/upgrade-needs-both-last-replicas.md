@@ -8,7 +8,7 @@ refused.
 **Cause.** The upgrade needed more than half of every stage. Release 0.4.0 confirmed an entry on more than half of a stage, so
 half intersects that.
 
-**Fix.** Half of every stage suffices.
+**Fix.** Half of every stage suffices, with [more than half of one](two-halves-upgrade-separately.md).
 
 **Cost.** An even stage no longer tolerates an old disk among those that answer, like an odd one.
 

@@ -106,13 +106,15 @@ impl Ledger {
     /// The caller includes the entry that they may have precommitted.
     /// The silent validators and `f` faulty ones must not be a quorum, which holds exactly if a quorum has answered.
     pub fn rules_out_later_entries(&self, has_answered: impl Fn(MemberId) -> bool) -> bool {
-        // Releases up to 0.4.0 confirmed an entry on more than half of some stage, which every half intersects.
+        // Releases up to 0.4.0 confirmed an entry on more than half of some stage, which every half intersects. More
+        // than half of one stage also intersects the members of any other upgrade.
         if self.has_raft_rules() {
-            let has_half = |stage_index| {
+            let compare_with_half = |stage_index| {
                 let replicas = self.get_quorum_replicas(stage_index).filter(|id| self.admission.is_active(*id));
-                2 * replicas.clone().filter(|id| has_answered(*id)).count() >= replicas.count()
+                (2 * replicas.clone().filter(|id| has_answered(*id)).count()).cmp(&replicas.count())
             };
-            return (0..self.get_stage_count()).all(has_half);
+            let orderings = Vec::from_iter((0..self.get_stage_count()).map(compare_with_half));
+            return orderings.iter().all(|it| it.is_ge()) && orderings.iter().any(|it| it.is_gt());
         }
         let (answer_count, quorum) = self.count_validator_votes(has_answered);
         // A single stage's quorum exceeds its majority only to tolerate one faulty validator, for which a majority suffices.

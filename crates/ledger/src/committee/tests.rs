@@ -147,6 +147,18 @@ fn upgrade_from_raft_needs_half_of_every_stage() {
 }
 
 #[test]
+fn disjoint_members_cannot_both_upgrade_from_raft() {
+    for (stage_count, replica_count) in [(2, 3), (2, 4), (3, 4)] {
+        let mut ledger = create_ledger(stage_count, replica_count);
+        ledger.is_migrated = true;
+        let can_upgrade = |mask: u32| ledger.rules_out_later_entries(|member_id| mask >> member_id.0 & 1 == 1);
+        for mask in 0..1 << (stage_count * replica_count) {
+            assert!(!(can_upgrade(mask) && can_upgrade(!mask)), "mask={mask:b}");
+        }
+    }
+}
+
+#[test]
 fn replay_keeps_the_validators_that_an_earlier_release_had_in_a_recovered_forming_run() {
     let mut ledger = create_ledger(2, 3);
     (ledger.next_epoch, ledger.generation_epoch) = (1_000_000, 1_000_000);
