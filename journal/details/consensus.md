@@ -51,7 +51,8 @@ state: the hash chain of all entries, the digest of the ledger, and the next com
 ## Objections
 
 A validator also votes against a valid new block in the cases below. More than `n - q` objections replace the coordinator. No validator
-objects to a block that a quorum has prevoted, so objections cannot affect safety.
+objects to a block that a quorum has prevoted, so objections cannot affect safety. Validators tell stage 0 whose eviction they would
+refuse, and the coordinator proposes none that would fail.
 
 | The block | Without the objection, a coordinator could |
 | --- | --- |

@@ -21,8 +21,12 @@ pub(crate) struct VoteMonitor {
     consent_times: BTreeMap<PublicKey, Instant>,
     /// The term of the coordinator that each voter does not reach, and when it said so.
     complaints: BTreeMap<PublicKey, (u64, Instant)>,
+    /// When each witness last received a vote of the validators that are not live.
+    witnessed_votes: BTreeMap<MemberId, BTreeMap<MemberId, Instant>>,
     /// When this node last sent its own notices.
     pub notice_time: Option<Instant>,
+    /// When this node last checked whether it is a witness.
+    pub witness_time: Option<Instant>,
 }
 
 impl VoteMonitor {
@@ -39,6 +43,47 @@ impl VoteMonitor {
         self.complaints.insert(peer, (term, now));
     }
 
+    /// Returns the contents of `ControlMessage::VoteWitness`.
+    pub fn list_vote_ages(&self, ledger: &Ledger, now: Instant) -> Vec<(MemberId, u32)> {
+        let member_ids =
+            ledger.list_validators().filter(|id| !ledger.is_live(*id) && self.protects_member(ledger, *id, now));
+        member_ids.map(|id| (id, (now - self.vote_times[&ledger.members[&id].public_key]).as_millis() as u32)).collect()
+    }
+
+    pub fn record_witness(
+        &mut self,
+        ledger: &Ledger,
+        witness_id: MemberId,
+        vote_ages: Vec<(MemberId, u32)>,
+        now: Instant,
+    ) {
+        if ledger.is_validator(witness_id) {
+            let ages = vote_ages.into_iter().filter(|(member_id, _)| ledger.is_validator(*member_id));
+            let times = ages.filter_map(|(id, age)| Some((id, now.checked_sub(Duration::from_millis(age.into()))?)));
+            self.witnessed_votes.insert(witness_id, times.collect());
+        }
+    }
+
+    /// Whether the witnesses' objections would defeat an entry of the coordinator `own_id` that evicts `member_id`. Those
+    /// of all members count, because one entry may evict several.
+    pub fn predicts_refused_eviction(
+        &self,
+        ledger: &Ledger,
+        own_id: MemberId,
+        member_id: MemberId,
+        now: Instant,
+    ) -> bool {
+        let is_recent = |time: &Instant| now - *time < get_protection_duration(ledger);
+        let would_approve = |id: &MemberId| {
+            *id == own_id
+                || (self.vote_times.get(&ledger.members[id].public_key).is_some_and(is_recent)
+                    && !self.witnessed_votes.get(id).is_some_and(|times| times.values().any(is_recent)))
+        };
+        self.witnessed_votes.values().any(|times| times.get(&member_id).is_some_and(is_recent))
+            && !self.consent_times.contains_key(&ledger.members[&member_id].public_key)
+            && ledger.list_validators().filter(would_approve).count() < ledger.get_committee().get_quorum()
+    }
+
     /// Whether a majority of stage 0 does not reach the coordinator of `term`.
     pub fn has_majority_complaint(&self, ledger: &Ledger, term: u64) -> bool {
         let has_complained =
@@ -48,6 +93,7 @@ impl VoteMonitor {
 
     pub fn remove_expired_peers(&mut self, now: Instant) {
         self.vote_times.retain(|_, time| now - *time < MAX_PROTECTION_DURATION);
+        self.witnessed_votes.retain(|_, times| times.values().any(|time| now - *time < MAX_PROTECTION_DURATION));
         self.complaints.retain(|_, (_, time)| now - *time < 3 * NOTICE_INTERVAL);
         self.consent_times.retain(|_, time| now - *time < MAX_PROTECTION_DURATION);
     }

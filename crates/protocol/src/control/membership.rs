@@ -447,10 +447,12 @@ impl Membership {
 
         let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &leavers);
         let dataset_sources = select_dataset_sources(ledger, &leavers);
-        let is_present = |id: &MemberId| {
-            ledger.admission.is_active(*id)
-                && (!is_absent(*id) || context.environment.vote_monitor.protects_member(ledger, *id, now))
+        let votes = &context.environment.vote_monitor;
+        let is_protected = |id| {
+            votes.protects_member(ledger, id, now)
+                || votes.predicts_refused_eviction(ledger, context.member_id, id, now)
         };
+        let is_present = |id: &MemberId| ledger.admission.is_active(*id) && (!is_absent(*id) || is_protected(*id));
         let stays = |id: &MemberId| {
             (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id)) && is_present(id)
         };

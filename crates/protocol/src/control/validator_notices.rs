@@ -10,7 +10,7 @@ const MIN_REPLAY_DURATION: Duration = Duration::from_secs(10);
 
 /// Consents to this node's eviction if it is leaving, if its disk has failed, or if its stage waits for its long replay.
 /// A voter also complains about the coordinator of `overdue_term`, which may commit with the other stages although it
-/// is cut off from stage 0.
+/// is cut off from stage 0. Every validator tells stage 0 whose eviction it would refuse.
 pub(crate) fn notify_validators(
     context: &mut Context,
     health: Health,
@@ -33,6 +33,22 @@ pub(crate) fn notify_validators(
         monitor.notice_time = Some(now);
         for notice in consent.into_iter().chain(complaint) {
             ledger.list_validators().for_each(|id| context.send(id, Message::Control(notice.clone())));
+        }
+    }
+    report_witnessed_votes(context);
+}
+
+fn report_witnessed_votes(context: &mut Context) {
+    let Context { ledger, now, member_id, .. } = *context;
+    let monitor = &mut context.environment.vote_monitor;
+    if monitor.witness_time.is_some_and(|time| now - time < NOTICE_INTERVAL) {
+        return;
+    }
+    monitor.witness_time = Some(now);
+    let vote_ages = monitor.list_vote_ages(ledger, now);
+    if !vote_ages.is_empty() && ledger.is_validator(member_id) {
+        for voter_id in ledger.list_validators().filter(|id| ledger.is_voter(*id) && *id != member_id) {
+            context.send(voter_id, Message::Control(ControlMessage::VoteWitness(vote_ages.clone())));
         }
     }
 }

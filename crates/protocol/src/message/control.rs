@@ -51,6 +51,9 @@ pub enum ControlMessage {
     PresenceRequest { ledger_index: u64 },
     /// The answer, once the sender's disk has that index.
     Presence(Presence),
+    /// To the validators of stage 0, from one that would object to the eviction of these validators, which are not live.
+    /// Each has the age of its last vote in milliseconds.
+    VoteWitness(Vec<(MemberId, u32)>),
 }
 
 /// The state of a member's process and disk.

@@ -63,6 +63,9 @@ impl Participant {
                 context.environment.vote_monitor.record_complaint(peer, term, context.now)
             }
             ControlMessage::EvictionConsent => context.environment.vote_monitor.record_consent(peer, context.now),
+            ControlMessage::VoteWitness(vote_ages) => {
+                context.environment.vote_monitor.record_witness(context.ledger, sender, vote_ages, context.now)
+            }
             ControlMessage::PresenceRequest { ledger_index } => {
                 self.answer_presence_request(environment, sender, ledger_index)
             }

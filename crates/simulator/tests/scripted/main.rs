@@ -41,6 +41,7 @@ mod operators;
 mod placement;
 mod reachability;
 mod recovery;
+mod refused_evictions;
 mod rejoining;
 mod relaying;
 mod replaced_versions;
