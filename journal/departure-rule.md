@@ -56,6 +56,27 @@ after a random delay. A monthly cap is money, so its last percent bounds the wai
 A paused process has no network, so it cannot apply the rule. It reads the result that its predecessor has stored. A missing result counts
 as a failure, which also covers a crash and a full disk.
 
+## Pauses without a confirmation
+
+The first version equated "may pause" with "the directory can be deleted". A node that was offline, or whose run had stopped admitting,
+therefore never paused, although its process was of no use to the run. A pause keeps the directory, so it now has a third outcome,
+`PausePhase::Unconfirmed`: the process stops, the result is stored as a failure, and an exit returns 1.
+
+| Option while admission is stopped | Outcome |
+| --- | --- |
+| Waive the two thirds for exits too | Not built: validators that return would find a deleted signer, and admission would never resume |
+| Waive them for a removal as soon as the ledger lists a third as not live | Not built: a removal during a short outage would do the same |
+| Waive them for a pause after 20 s, and for a removal after the eviction timeout | Chosen |
+
+A start must tell an unconfirmed pause from a crash during a deferred one. A third value in the result's file would make a node with a
+full disk restart forever, so the process passes a hidden `--restarted` to its successor instead. Any other start repeats the handover.
+
+An offline node cannot know that others have paused during the same outage. If a stage's replicas all do that, the run stops until one
+resumes, and loses nothing.
+
+The founders need no override for a member that withholds a dataset. A timeout could not tell it from a slow upload of the only copy, and a
+change of the dataset without a first step already ends the wait, also with pinned checkpoints.
+
 ## The seeded check
 
 Every seed that ends without a recovery or a lasting partition, and with two thirds of its validators, must now admit a volunteer too.

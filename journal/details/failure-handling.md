@@ -65,6 +65,8 @@ are present. The coordinator does the same before it evicts a leaving validator 
 | A leaver or the target of a removal or revocation is a dataset's last source | It stays a replica until another member has a whole copy or a URL that serves it. The last source of a further dataset, or one leaver with a partial copy, stays only if the other voters are a majority. |
 | A removal or revocation would take the last copy of the saved version or a checkpoint, the validators' quorum, or the two thirds of a committee that counts on the target | The coordinator withholds it, and `status` on the coordinator and on the submitting node says so |
 | The target has sent no heartbeat for the eviction timeout | Its copies and its signature are given up. Only the quorum still delays the removal |
+| A third of a committee has been absent for the eviction timeout | Admission is stopped with the target too, so it delays no removal. A leaver still waits, because the absent validators may return |
+| The target runs, but withholds a dataset | The removal waits until the founders give another member a copy, or replace the dataset for all steps |
 | A stage has no available replica | Its vetted learners are sources too, such as a member that returns with the saved version or a backup |
 
 ## Broken links

@@ -22,10 +22,14 @@ Every start compares a few milliseconds of training with fixed digests, and fail
 The node hands its work over, frees its memory and its GPU, and sends nothing. A pause survives a restart.
 
 A pause, a schedule and the monthly cap follow the [rule for leaving](#leaving-and-returning). While the run needs the node, it
-keeps working and repeats the handover, although a gateway stops answering at once. `pause` then exits with 1 after 30 s, and stays
-stored. Only a cap that is wholly spent pauses the node without a handover.
+keeps working and repeats the handover. A gateway closes its API only during each handover. `pause` exits with 1 after 30 s, and stays
+stored. A node that is started during its pause without having handed over, for example after a crash, first works until it can.
 
-A node that is paused without a handover, for example because it was started paused after a crash, warns in `status`, and exits with 1.
+In three cases a node pauses without a confirmed handover. It then warns in `status`, and exits with 1.
+
+- Its monthly cap is wholly spent.
+- It has reached no coordinator for 20 s, and its last ledger does not show that the run needs it.
+- After 20 s, it waits only for an admission that lacks two thirds of the validators with this node too.
 
 ## Limits
 

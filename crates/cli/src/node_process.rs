@@ -21,6 +21,8 @@ const SIGNAL_DELIVERY_DELAY: Duration = Duration::from_millis(10);
 const FILE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a graceful leave may take before the process exits anyway.
 pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a restart without a handover waits for a gateway's charges to commit.
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an exit without a handover waits for the write of a gateway's uncommitted charges.
 const CHARGE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -77,10 +79,10 @@ async fn confirm_stored_charges(
 }
 
 /// Says that the run may need this node because of `reason`, and exits with code 1.
-async fn exit_without_handover(reason: String, advice: &'static str) -> ! {
+async fn exit_without_handover(reason: String) -> ! {
     tracing::error!(reason, "stopped without a handover");
     let message = format!(
-        "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and {advice}, because the run \
+        "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, because the run \
          may need this copy."
     );
     write_with_timeout(move || print_error_line(&message)).await;
@@ -100,6 +102,7 @@ enum StandbyOutcome {
 async fn wait_in_standby(
     options: &mut StartOptions,
     controls: &Arc<Controls>,
+    is_restart: bool,
     display: Option<&StatusDisplay>,
     signals: &mut StopSignals,
 ) -> anyhow::Result<StandbyOutcome> {
@@ -109,7 +112,7 @@ async fn wait_in_standby(
         return Ok(StandbyOutcome::Start);
     }
     tracing::info!(needs_approval, reason, "in standby");
-    let standby = Standby::new(controls.clone());
+    let standby = Standby::new(controls.clone(), is_restart);
     let wait_for_start = async {
         if needs_approval {
             let invitation = loop {
@@ -135,10 +138,11 @@ async fn wait_in_standby(
     }
 }
 
-/// Starts a departure after `preparation`: on a signal, or with a `restart_reason` that a later signal clears. Returns once
-/// the process should no longer wait for the handover.
+/// Starts a departure after `preparation` on a signal, or `pause` with a `restart_reason` that a later signal clears. Returns
+/// once the process should no longer wait for the handover.
 async fn leave_on_request(
     preparation: impl Future<Output = ()> + Send + 'static,
+    pause: impl Future<Output = ()>,
     handle: &NodeHandle,
     monitor: &ControlMonitor,
     signals: &mut StopSignals,
@@ -146,27 +150,32 @@ async fn leave_on_request(
 ) -> String {
     *restart_reason = signals.run_until_signal(monitor.wait_for_restart()).await;
     tracing::info!(reason = restart_reason, "leaving");
-    let (first_handle, input) = (handle.clone(), if restart_reason.is_some() { Input::Pause } else { Input::Leave });
-    let first_request = tokio::spawn(async move {
-        preparation.await;
-        first_handle.send_input(input);
-    });
     let timeout_outcome = format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over.");
-    if restart_reason.is_some() {
-        *restart_reason = signals.run_until_signal(monitor.wait_for_forced_restart(LEAVE_TIMEOUT)).await;
+    if let Some(reason) = restart_reason.clone() {
+        let wait_for_restart = async {
+            tokio::select! {
+                () = pause => reason,
+                reason = monitor.wait_for_forced_restart(LEAVE_TIMEOUT) => reason,
+            }
+        };
+        *restart_reason = signals.run_until_signal(wait_for_restart).await;
         if restart_reason.is_some() {
+            let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, preparation).await;
             return timeout_outcome;
         }
-        let handle = handle.clone();
-        tokio::spawn(async move { first_request.await.map(|()| handle.send_input(Input::Leave)) });
     }
+    let handle = handle.clone();
+    tokio::spawn(async move {
+        preparation.await;
+        handle.send_input(Input::Leave);
+    });
     tokio::select! {
         signal = signals.wait_for_signal() => format!("Stopped by a second {signal}."),
         () = tokio::time::sleep(LEAVE_TIMEOUT) => timeout_outcome,
     }
 }
 
-pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow::Result<()> {
+pub async fn run_node(mut options: StartOptions, restarter: Restarter, is_restart: bool) -> anyhow::Result<()> {
     tokio::spawn(crate::process_tuning::purge_heap_under_pressure());
     let mut signals = StopSignals::register()?;
     let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
@@ -174,11 +183,11 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     write_with_timeout(move || print_line(&format!("Identity {identity}"))).await;
     let display = has_status_line.then(StatusDisplay::start_thread).transpose()?;
     let controls = Controls::open(options.directory.clone(), identity, options.settings.clone())?;
-    let standby_outcome = wait_in_standby(&mut options, &controls, display.as_ref(), &mut signals).await;
+    let standby_outcome = wait_in_standby(&mut options, &controls, is_restart, display.as_ref(), &mut signals).await;
     if !matches!(standby_outcome, Ok(StandbyOutcome::Start)) {
         StatusDisplay::stop_thread(display).await;
         if let StandbyOutcome::Stop { handover_failure: Some(reason) } = standby_outcome? {
-            exit_without_handover(reason, "start it again outside its pause").await;
+            exit_without_handover(reason).await;
         }
         write_with_timeout(|| print_line("Stopped. Start the node with the same --data-dir to continue.")).await;
         return Ok(());
@@ -188,11 +197,11 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
     let node = StartedNode::start(options, controls).await?;
     let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
     let (preparation, exclusion_reason) = (node.prepare_departure(), node.get_exclusion_reason());
-    let (monitor, mut restart_reason) = (node.create_control_monitor(), None);
+    let (monitor, pause, mut restart_reason) = (node.create_control_monitor(), node.prepare_pause(), None);
     let mut node_task = tokio::spawn(node.run_to_exit());
     let (outcome, is_driver_running) = tokio::select! {
         result = &mut node_task => (result?.map(|()| "Left the run.".to_owned()), false),
-        outcome = leave_on_request(preparation, &handle, &monitor, &mut signals, &mut restart_reason) => (Ok(outcome), true),
+        outcome = leave_on_request(preparation, pause, &handle, &monitor, &mut signals, &mut restart_reason) => (Ok(outcome), true),
         Some(never) = async { Some(display.as_ref()?.show_status_line(&handle).await) } => match never {},
     };
     let _ = tokio::join!(
@@ -221,7 +230,7 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter) -> anyhow
         }
     }
     if let Some(reason) = failure {
-        exit_without_handover(reason, "start it again").await;
+        exit_without_handover(reason).await;
     }
     write_with_timeout(move || print_line(&format!("{outcome} Start the node with the same --data-dir to return.")))
         .await;

@@ -199,6 +199,11 @@ impl StartedNode {
         async move { inference.stop_http_and_settle().await }
     }
 
+    /// Returns a future that requests a pause, and ends if the process may stop without a confirmed handover.
+    pub fn prepare_pause(&self) -> impl Future<Output = ()> + use<> {
+        crate::controls::drive_pause(self.get_handle(), self.0.inference.clone())
+    }
+
     /// Runs the event loop until the node has left the run or fails, then closes its connections.
     pub async fn run_to_exit(self) -> Result<(), NodeError> {
         let (network, http_shutdown) = (self.0.transport.network.clone(), self.prepare_http_shutdown());

@@ -136,6 +136,24 @@ pub enum Input {
     Leave,
     /// Like `Leave`, but the node keeps working while the run needs it, and repeats the handover until it succeeds.
     Pause,
+    /// Like `Pause`, for a node that serves HTTP. Each handover is preceded by [`PausePhase::Draining`].
+    GatewayPause,
+    /// Ends [`PausePhase::Draining`].
+    HttpStopped,
+}
+
+/// What a pending pause requires of the driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PausePhase {
+    /// The node works, and a gateway serves its clients.
+    Deferred,
+    /// The driver stops the HTTP server, commits its charges, and then sends `Input::HttpStopped`.
+    Draining,
+    /// `Output::Exit` follows, unless the handover is cancelled.
+    HandingOver,
+    /// Nothing can confirm the handover, and the run gains nothing from this process. The driver may stop it, but the run
+    /// may need its directory.
+    Unconfirmed,
 }
 
 /// Bytes of `Priority::Tensor` messages to one peer.

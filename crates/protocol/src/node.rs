@@ -16,7 +16,8 @@ use crate::feed::{SnapshotDownloads, SnapshotUploads, read_endorsed_ledger};
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::io::{
-    ExitReason, FOLLOWER_TICK_INTERVAL, Input, JobResult, NodeOptions, Output, StoredContents, TICK_INTERVAL,
+    ExitReason, FOLLOWER_TICK_INTERVAL, Input, JobResult, NodeOptions, Output, PausePhase, StoredContents,
+    TICK_INTERVAL,
 };
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
@@ -286,12 +287,12 @@ impl Node {
         match (&mut self.participant, &mut self.applicant, input) {
             (Some(participant), _, input) => participant.handle(environment, input),
             (None, Some((applicant, _)), Input::Tick) => applicant.handle_tick(environment),
-            (None, Some((_, contents)), input @ (Input::Leave | Input::Pause))
+            (None, Some((_, contents)), input @ (Input::Leave | Input::Pause | Input::GatewayPause))
                 if has_stored_version(contents) || environment.held_datasets.had_shards_without_ledger =>
             {
                 self.deferred_departure = Some(input)
             }
-            (None, Some((applicant, _)), Input::Leave | Input::Pause) => {
+            (None, Some((applicant, _)), Input::Leave | Input::Pause | Input::GatewayPause) => {
                 applicant.request_exit(environment, ExitReason::Left)
             }
             (None, Some((applicant, _)), Input::Message { peer, message: Message::Admission(message) }) => {
@@ -326,6 +327,11 @@ impl Node {
 
     pub fn get_ledger(&self) -> Option<&Ledger> {
         self.participant.as_ref().map(Participant::get_ledger)
+    }
+
+    /// Returns `None` without a pending pause, and while the node has no ledger.
+    pub fn get_pause_phase(&self) -> Option<PausePhase> {
+        self.participant.as_ref()?.get_pause_phase()
     }
 
     /// Returns the result of the last `Input::QueryLedgers`, once that has finished.

@@ -283,7 +283,9 @@ impl Participant {
             }
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.request_departure(environment),
-            Input::Pause => self.request_pause(environment),
+            Input::Pause => self.request_pause(environment, false),
+            Input::GatewayPause => self.request_pause(environment, true),
+            Input::HttpStopped => self.finish_draining(environment),
             Input::RefreshStageMetrics => self.metrics_poller.send_due_request(context, &self.group),
             Input::Links { .. } | Input::MemoryLimits(_) | Input::AddressesChanged(_) => {}
         }

@@ -96,6 +96,9 @@ pub struct Arguments {
     allow_slow: bool,
     #[command(flatten)]
     limits: LimitOptions,
+    /// The node passes this when it restarts itself.
+    #[arg(long, hide = true)]
+    restarted: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -103,13 +106,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let mut directory_option = std::ffi::OsString::from("--data-dir=");
         directory_option.push(&arguments.data_dir);
         // The first command's options would undo `limit`.
-        Restarter::new(&["node".as_ref(), &directory_option]).context("cannot prepare this process's restarts")?
+        Restarter::new(&["node".as_ref(), &directory_option, "--restarted".as_ref()])
+            .context("cannot prepare this process's restarts")?
     };
     crate::process_tuning::configure_node_memory();
     raise_process_limits();
+    let is_restart = arguments.restarted;
     let (options, _lock) = prepare_directory(arguments)?;
     crate::logging::log_to_file(&options.directory.get_log_path())?;
-    block_on(run_node(options, restarter)).inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
+    block_on(run_node(options, restarter, is_restart))
+        .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
 }
 
 /// Stores the `given` path, and returns it if it is new. Only then is it checked: a service repeats its options at

@@ -132,6 +132,9 @@ fn paused_holder_exits_successfully_only_after_a_handover() {
     holder.kill_process();
     wait_until("`local` to reap the node", || workspace.read_nodes().iter().all(|it| it.pid != holder.pid));
     workspace.run_successfully(&format!("pause --data-dir {directory}"));
+    // Without a coordinator, nothing confirms the handover that follows the start.
+    let peers = workspace.read_nodes();
+    peers.iter().for_each(|peer| peer.send_signal(Signal::STOP));
     let mut process = workspace.restart_node(&holder);
     let status = workspace.wait_for_status(directory, |status| status["is_standby"] == true);
     assert!(status["warnings"].to_string().contains("the run may need this node"), "{status}");
@@ -139,10 +142,11 @@ fn paused_holder_exits_successfully_only_after_a_handover() {
     assert_eq!(process.wait_for_exit().code(), Some(1), "{}", process.read_output());
     assert!(process.read_output().contains("Keep its --data-dir"));
 
-    workspace.run_successfully(&format!("resume --data-dir {directory}"));
+    peers.iter().for_each(|peer| peer.send_signal(Signal::CONT));
+    workspace.wait_for_progress("cluster");
     let mut process = workspace.restart_node(&holder);
-    workspace.wait_for_available_replica(directory);
-    workspace.run_successfully(&format!("pause --data-dir {directory}"));
+    let status = workspace.wait_for_status(directory, |status| status["is_standby"] == true);
+    assert_eq!(status["handover_wait_reason"], Value::Null, "{status}");
     send_signal(process.get_id(), Signal::INT);
     process.wait_for_success();
 }

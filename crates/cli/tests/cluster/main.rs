@@ -9,6 +9,7 @@ mod boundaries;
 mod checkpoints;
 mod controls;
 mod corrupt_files;
+mod deferred_pauses;
 mod devices;
 mod disks;
 mod doctor;

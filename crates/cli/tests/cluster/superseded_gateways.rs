@@ -9,7 +9,7 @@ use crate::stored_charges::{set_partition, start_gateway};
 const FOUNDER_KEY_OPTIONS: &str = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
 
 /// Returns the HTTP status code. All requests of one account are retries of the first.
-fn request_completion(workspace: &Workspace, address: SocketAddr, key_file_name: &str) -> u16 {
+pub fn request_completion(workspace: &Workspace, address: SocketAddr, key_file_name: &str) -> u16 {
     let api_key = std::fs::read_to_string(workspace.get_path(key_file_name)).unwrap();
     let body = r#"{"prompt": "The ", "max_tokens": 2}"#;
     let headers =

@@ -4,6 +4,7 @@
 //! has no paused state, and the operating system frees all memory, including the GPU's.
 
 mod change;
+mod handover;
 mod handover_result;
 mod pause;
 mod schedule;
@@ -22,6 +23,7 @@ use tokio::sync::Notify;
 
 pub use self::change::ControlChange;
 use self::change::{requires_restart, store_changes};
+pub(crate) use self::handover::drive_pause;
 pub(crate) use self::handover_result::delete_handover_result;
 use self::handover_result::write_handover_result;
 pub use self::pause::ManualPause;
@@ -46,6 +48,13 @@ pub struct ControlState {
     pub monthly_traffic_bytes: u64,
     /// Why the node stays out of its run, or is leaving it.
     pub pause_reason: Option<String>,
+}
+
+impl ControlState {
+    /// Whether the whole cap of the month is spent, so that no handover delays the pause.
+    fn is_cap_spent(&self) -> bool {
+        self.limits.monthly_traffic_bytes.is_some_and(|cap| self.monthly_traffic_bytes >= cap)
+    }
 }
 
 /// The controls of the node whose directory this process has locked.
@@ -148,8 +157,7 @@ impl ControlMonitor {
     pub async fn wait_for_forced_restart(&self, min_duration: Duration) -> String {
         let start_time = Instant::now();
         let is_forced = |state: &ControlState| {
-            let is_cap_spent = state.limits.monthly_traffic_bytes.is_some_and(|cap| state.monthly_traffic_bytes >= cap);
-            start_time.elapsed() >= min_duration && (state.pause_reason.is_none() || is_cap_spent)
+            start_time.elapsed() >= min_duration && (state.pause_reason.is_none() || state.is_cap_spent())
         };
         self.apply_controls_until(is_forced).await.pause_reason.unwrap_or_else(|| "restarting".to_owned())
     }

@@ -21,6 +21,8 @@ pub struct Standby {
     controls: Arc<Controls>,
     /// What the stored ledger says.
     stored_status: NodeStatus,
+    /// Whether the node starts despite a pause, because its last process has neither handed over nor been able to pause.
+    needs_handover: bool,
     /// What the node does apart from a pause.
     activity: Mutex<String>,
     /// An export locks the store, so the node must not start during one.
@@ -28,11 +30,13 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(controls: Arc<Controls>) -> Arc<Self> {
+    /// `is_restart` says that the previous process has started this one, which it does only once it may pause.
+    pub fn new(controls: Arc<Controls>, is_restart: bool) -> Arc<Self> {
         let (mut status, identity) = (Status::default(), controls.identity);
         let mut metrics = NodeMetrics { pid: shapeshift_platform::process::get_process_id(), ..NodeMetrics::default() };
         let node = StoppedNode::read(&controls.directory).ok().flatten();
         let handover_failure = read_handover_failure(&controls.directory, node.as_ref(), &identity);
+        let needs_handover = handover_failure.is_some() && (!is_restart || controls.get_state().is_cap_spent());
         if let Some(node) = node {
             status = Status { stage_index: node.get_stage_index(&identity), ..Status::from_ledger(&node.ledger) };
             metrics.work = WorkSummary::from_ledger(&node.ledger, identity).map(WorkSummary::without_assignment);
@@ -50,6 +54,7 @@ impl Standby {
         Arc::new(Self {
             controls,
             stored_status,
+            needs_handover,
             activity: Mutex::new("starting".into()),
             export_lock: Default::default(),
         })
@@ -58,7 +63,7 @@ impl Standby {
     pub fn get_status(&self) -> NodeStatus {
         let (mut reply, controls) = (self.stored_status.clone(), self.controls.get_state());
         reply.status.activity = controls.pause_reason.clone().unwrap_or_else(|| self.activity.lock().clone());
-        reply.metrics.is_standby = controls.pause_reason.is_some();
+        reply.metrics.is_standby = self.is_paused();
         reply.metrics.peak_memory_bytes = crate::get_peak_memory_bytes().unwrap_or_default();
         reply.metrics.controls = controls;
         reply
@@ -68,15 +73,20 @@ impl Standby {
         *self.activity.lock() = activity;
     }
 
+    fn is_paused(&self) -> bool {
+        let state = self.controls.get_state();
+        state.pause_reason.is_some() && (!self.needs_handover || state.is_cap_spent())
+    }
+
     pub async fn wait_for_pause(&self) {
-        while self.controls.get_state().pause_reason.is_none() {
+        while !self.is_paused() {
             self.controls.wait_for_poll().await;
         }
     }
 
-    /// Returns once no reason for the pause remains.
+    /// Returns once no reason for the pause remains, or the node must first hand over.
     pub async fn wait_for_resumption(&self) {
-        while self.controls.get_state().pause_reason.is_some() {
+        while self.is_paused() {
             self.controls.wait_for_poll().await;
         }
         drop(self.export_lock.lock().await);

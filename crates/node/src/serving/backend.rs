@@ -1,9 +1,7 @@
 //! The HTTP gateway's view of the cluster.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,22 +11,17 @@ use shapeshift_gateway::{
     ModelLookup, Outcome, ReadConsistency, Refusal, ScoredToken, ServedModel, TokenSource,
 };
 use shapeshift_protocol::inference::{self};
-use shapeshift_protocol::inference::{
-    NgramModel, Payer, SampledToken, Sampling, ServingError, ServingRequest, ServingResponse, TokenDetails,
-};
+use shapeshift_protocol::inference::{NgramModel, Payer, SampledToken, Sampling, ServingError, TokenDetails};
 use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use shapeshift_protocol::serving::PROGRESS_RESPONSE_INTERVAL;
 use shapeshift_protocol::version::Position;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use super::Inference;
 use super::generations::{Generations, NewChoice};
-use super::{Inference, SETTLEMENT_TIMEOUT};
 use crate::driver::Driver;
-use crate::error::NodeError;
 
-/// A burst of connections beyond the backlog would wait a second for retransmission.
-const LISTEN_BACKLOG: u32 = 4096;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
 
 struct ClusterBackend {
@@ -37,50 +30,7 @@ struct ClusterBackend {
 }
 
 impl Inference {
-    /// Serves the API and the dashboard until the node stops, on a thread of their own, so that clients cannot delay
-    /// the network thread.
-    pub fn start_http(self: &Arc<Self>, address: SocketAddr, curves_path: PathBuf) -> Result<(), NodeError> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::Thread)?;
-        let bind_listener = || {
-            let _guard = runtime.enter();
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(LISTEN_BACKLOG)
-        };
-        let (listener, inference) = (bind_listener(), self.clone());
-        let serve_requests = move || match listener {
-            Ok(listener) => runtime.block_on(inference.serve_http(listener, curves_path)),
-            Err(error) => inference
-                .handle
-                .post_call(move |driver| driver.state.failure = Some(NodeError::Http { address, error })),
-        };
-        let thread = std::thread::Builder::new().name("http".into()).spawn(serve_requests);
-        *self.http_thread.lock() = Some(thread.map_err(NodeError::Thread)?);
-        self.has_started_http.store(true, Ordering::Release);
-        Ok(())
-    }
-
-    /// Ends the answers in progress with an error, and waits until the HTTP server has stopped.
-    pub async fn stop_http(&self) {
-        let _ = self.http_shutdown.set(());
-        let _guard = self.http_join_lock.lock().await;
-        let Some(thread) = self.http_thread.lock().take() else { return };
-        crate::dataset::run_blocking(move || drop(thread.join())).await;
-    }
-
-    /// Like [`Self::stop_http`], and then waits for the lease updates that carry the last charges, as long as they commit.
-    pub async fn stop_http_and_settle(self: &Arc<Self>) {
-        if self.has_started_http.load(Ordering::Acquire) {
-            self.stop_http().await;
-            let mut barrier = self.submit_request(ServingRequest::Synchronize);
-            while let Ok(Ok(ServingResponse::Progress)) =
-                tokio::time::timeout(SETTLEMENT_TIMEOUT, barrier.receive_response()).await
-            {}
-        }
-    }
-
-    async fn serve_http(self: Arc<Self>, listener: TcpListener, curves_path: PathBuf) {
+    pub(super) async fn serve_http(self: Arc<Self>, listener: TcpListener, curves_path: PathBuf) {
         let (sender, overview) = watch::channel(Overview::default());
         let backend = Arc::new(ClusterBackend { inference: self.clone(), generations: Mutex::default() });
         let read_state = |driver: &mut Driver| {
@@ -96,8 +46,8 @@ impl Inference {
         };
         let wait_for_exit = async {
             tokio::select! {
-                () = refresh_snapshot => drop(self.http_shutdown.set(())),
-                _ = self.http_shutdown.wait() => {}
+                () = refresh_snapshot => { self.http_shutdown.send_replace(true); }
+                () = self.wait_for_http_shutdown() => {}
             }
         };
         let config = GatewayConfig::default();
@@ -283,25 +233,5 @@ pub(super) fn convert_error(error: ServingError) -> Refusal {
             Refusal::RateLimited(message)
         }
         _ => Refusal::Unavailable(message),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-
-    use super::*;
-    use crate::handle::NodeHandle;
-
-    #[tokio::test]
-    async fn wait_for_charges_after_another_caller_has_stopped_http() {
-        let (directory, (sender, _commands)) = (tempfile::tempdir().unwrap(), tokio::sync::mpsc::unbounded_channel());
-        let inference = Inference::new(NodeHandle(sender));
-        inference.start_http(([127, 0, 0, 1], 0).into(), directory.path().join("curves")).unwrap();
-        inference.stop_http().await;
-        let mut settlement = Box::pin(inference.stop_http_and_settle());
-        assert!((&mut settlement).now_or_never().is_none(), "the caller did not wait for a barrier");
-        inference.deliver_response(0, ServingResponse::Settled);
-        assert!(settlement.now_or_never().is_some());
     }
 }

@@ -279,7 +279,7 @@ impl Inference {
             let receive_response = async {
                 tokio::select! {
                     response = pending.receive_response() => response.map_err(convert_error),
-                    _ = self.http_shutdown.wait() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
+                    () = self.wait_for_http_shutdown() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
                 }
             };
             let has_failed = output.borrow().error.is_some();
@@ -325,7 +325,7 @@ mod tests {
                 Box::pin(inference.run_generation(inference.submit_request(ServingRequest::Probe), producer));
             match is_released {
                 true => inference.deliver_response(0, ServingResponse::Failed(ServingError::LeaseExpired)),
-                false => inference.http_shutdown.set(()).unwrap(),
+                false => _ = inference.http_shutdown.send_replace(true),
             }
             assert!((&mut task).now_or_never().is_none());
             assert_eq!(generation.add_reader().events.next().await.unwrap().is_err(), is_released);

@@ -5,6 +5,7 @@ mod backend;
 mod delivery_log;
 mod final_charges;
 mod generations;
+mod http_server;
 mod read_barrier;
 mod replay;
 mod terminal;
@@ -27,10 +28,11 @@ use shapeshift_protocol::io::Input;
 use shapeshift_protocol::ledger::checkpoints::{DEFAULT_MODEL_NAME, Publications};
 use shapeshift_protocol::ledger::serving::ServingConfig;
 use shapeshift_protocol::metering::KeyHash;
-use tokio::sync::{RwLock, SetOnce, mpsc};
+use tokio::sync::{RwLock, mpsc, watch};
 
 use self::delivery_log::DeliveryWriter;
 pub(crate) use self::final_charges::ChargeSubmission;
+use self::http_server::HttpServer;
 use self::read_barrier::ReadBarrier;
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
 use crate::error::NodeError;
@@ -56,11 +58,10 @@ pub(crate) struct Inference {
     read_barrier: ReadBarrier,
     /// Empty in a node that has never served HTTP, or that cannot open the log.
     delivery_writer: OnceLock<DeliveryWriter>,
-    has_started_http: AtomicBool,
-    http_shutdown: SetOnce<()>,
-    http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
-    /// Held while a caller joins `http_thread`, so that concurrent callers also wait for its last charges.
-    http_join_lock: tokio::sync::Mutex<()>,
+    /// Empty in a node without `--http`.
+    http_server: Mutex<Option<HttpServer>>,
+    /// Whether the HTTP server is to stop.
+    http_shutdown: watch::Sender<bool>,
     /// The ledger's API keys. The event loop updates them, so that a new key is valid as soon as it is committed.
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
     /// The ledger's published models, which the event loop updates likewise.
@@ -117,10 +118,8 @@ impl Inference {
             settlement_lock: RwLock::default(),
             read_barrier: ReadBarrier::default(),
             delivery_writer: OnceLock::new(),
-            has_started_http: AtomicBool::new(false),
-            http_shutdown: SetOnce::new(),
-            http_thread: Mutex::default(),
-            http_join_lock: tokio::sync::Mutex::default(),
+            http_server: Mutex::default(),
+            http_shutdown: watch::Sender::new(false),
             keys: Mutex::default(),
             publications: Mutex::default(),
             max_cache_length: Mutex::new(usize::MAX),

@@ -31,6 +31,8 @@ pub(crate) struct DepartureCheck<'a> {
     pub is_source: &'a dyn Fn(MemberId) -> bool,
     /// Whether a member runs, has a working disk and stays.
     pub is_signer: &'a dyn Fn(MemberId) -> bool,
+    /// Whether the run has given up the signature of a member.
+    pub is_lost: &'a dyn Fn(MemberId) -> bool,
 }
 
 impl DepartureCheck<'_> {
@@ -127,13 +129,21 @@ impl DepartureCheck<'_> {
             .then(|| format!("the ledger {verb} {vote_count} of the {quorum} reachable validators that it needs"))
     }
 
-    /// Each committee ratifies its successor, so all that count on one of the members need their two thirds.
+    /// Each committee ratifies its successor, so all that count on one of the members need their two thirds. One that has
+    /// lost a third ratifies nothing with the members either, so neither it nor a later one counts.
     fn describe_signer_shortage(&self) -> Option<String> {
         let is_departing =
             |key: &PublicKey| self.member_ids.iter().any(|id| self.ledger.members[id].public_key == *key);
         let mut committees = self.ledger.ratifications.list_signing_committees();
+        let stopped_index = committees.iter().position(|(committee, missing_signers)| {
+            let is_lost = |id| !self.member_ids.contains(&id) && (self.is_lost)(id);
+            let lost_count = count_present_members(self.ledger, missing_signers.iter().copied(), is_lost);
+            committee.get_validators().len() - lost_count < committee.get_supermajority()
+        });
+        committees.truncate(stopped_index.unwrap_or(usize::MAX));
         committees.retain(|(_, missing_signers)| missing_signers.iter().any(is_departing));
-        committees.extend(self.find_remaining_committee().map(|it| (it.clone(), list_keys(&it).collect())));
+        let remaining_committee = self.find_remaining_committee().filter(|_| stopped_index.is_none());
+        committees.extend(remaining_committee.map(|it| (it.clone(), list_keys(&it).collect())));
         committees.into_iter().find_map(|(committee, missing_signers)| {
             let signature_count = committee.get_validators().len() - missing_signers.len();
             let signer_count = signature_count + self.count_signers(missing_signers.into_iter());

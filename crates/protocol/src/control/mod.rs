@@ -50,7 +50,7 @@ pub(crate) use self::outage::{
     describe_silent_stages,
 };
 pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
-pub(crate) use self::removals::{describe_removal_wait, list_removal_targets};
+pub(crate) use self::removals::{describe_recorded_shortage, describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
 pub(crate) use self::standby_links::StandbyLinks;

@@ -55,6 +55,16 @@ fn list_target_copies<'a>(
 /// Says why the removal of `targets` is withheld, if the ledger shows it.
 pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId>) -> Option<String> {
     let key = ledger.members[targets.iter().find(|id| ledger.admission.is_active(**id))?].public_key;
+    let shortage = describe_recorded_shortage(ledger, targets, &|_| false)?;
+    Some(format!("the removal of member {key} waits, because without it {shortage}"))
+}
+
+/// Says what the run would lack without `targets`, as far as `ledger` shows. See [`DepartureCheck::is_lost`].
+pub(crate) fn describe_recorded_shortage(
+    ledger: &Ledger,
+    targets: &BTreeSet<MemberId>,
+    is_lost: &dyn Fn(MemberId) -> bool,
+) -> Option<String> {
     let is_live = |member_id| ledger.is_live(member_id);
     // The ledger records only a quorum of the holders.
     let reported_holders = &ledger.replicas.iter().flatten().copied().filter(|id| is_live(*id)).collect();
@@ -65,8 +75,9 @@ pub(crate) fn describe_removal_wait(ledger: &Ledger, targets: &BTreeSet<MemberId
         copies: list_target_copies(ledger, targets, |_| false),
         is_source: &is_live,
         is_signer: &is_live,
+        is_lost,
     };
-    Some(format!("the removal of member {key} waits, because without it {}", check.describe_shortage()?))
+    check.describe_shortage()
 }
 
 struct Removal {
@@ -99,6 +110,11 @@ impl Removal {
             copies: list_target_copies(ledger, targets, lacks_saved_version),
             is_source: &|id| context.find_presence(start, id).is_some_and(|it| it.is_source()),
             is_signer: &|id| context.find_voting_presence(start, id).is_some_and(|it| !it.is_leaving),
+            is_lost: &|id| {
+                ledger.admission.is_removed(id)
+                    || (membership.has_contact_expired(ledger, *now, id, ContactLevel::WorkingDisk)
+                        && context.find_presence(start, id).is_none())
+            },
         };
         // The machines may be lost or stolen, so the run gives up their copies and signatures after the eviction timeout.
         match targets.iter().all(|id| membership.has_contact_expired(ledger, *now, *id, ContactLevel::Heartbeat)) {

@@ -53,7 +53,7 @@ impl Participant {
     pub(super) fn request_departure(&mut self, environment: &mut Environment) {
         self.pause = None;
         self.leave_deadline.get_or_insert(environment.now + LEAVE_TIMEOUT);
-        self.departure.wait_reason = self.describe_handover_wait(&self.process.get_context(environment));
+        self.departure.wait_reason = self.describe_handover_wait(&self.process.get_context(environment), &|_| false);
     }
 
     /// Returns whether this node is leaving and may exit now.
@@ -65,7 +65,7 @@ impl Participant {
             let start = *self.departure.survey_start.get_or_insert(SurveyStart::new(ledger, now));
             context.request_presence(start, list_successors(ledger, &[member_id].into()));
         }
-        self.departure.wait_reason = self.describe_handover_wait(context);
+        self.departure.wait_reason = self.describe_handover_wait(context, &|_| false);
         let public_key = context.environment.public_key;
         // A signature that the ratification could do without still widens its margin.
         let can_sign = ledger.ratifications.list_missing_signers().any(|signer| signer == public_key)
@@ -87,7 +87,12 @@ impl Participant {
         self.process.get_context(environment).answer_presence_request(sender, ledger_index, health);
     }
 
-    fn describe_handover_wait(&self, context: &Context) -> Option<String> {
+    /// An exit permits the deletion of the directory, so for it no member `is_lost`: that member may yet return.
+    pub(super) fn describe_handover_wait(
+        &self,
+        context: &Context,
+        is_lost: &dyn Fn(MemberId) -> bool,
+    ) -> Option<String> {
         let Context { ledger, member_id, stage_index, .. } = *context;
         let mut copies = self.replica.list_held_copies(ledger, stage_index);
         // A first voter without a ledger starts from the genesis, which lists no checkpoint.
@@ -126,6 +131,7 @@ impl Participant {
             // No save relies on an open member, so it asks nobody.
             is_source: &|id| !is_vetted || find_presence(id).is_some_and(|health| health.is_source()),
             is_signer: &|id| find_presence(id).is_some_and(|health| !health.is_leaving),
+            is_lost,
         };
         let shortage = check.describe_shortage().map(|shortage| format!("without this node, {shortage}"));
         shortage.or_else(|| describe_dataset_wait(context, &check))

@@ -303,7 +303,7 @@ fn add_replacement_machines(cluster: &mut TestCluster, stage_index: usize) -> Ve
 }
 
 /// Submits `proposals` through a node of stage 1 once a second, and returns whether all are executed within `timeout_seconds`.
-fn submit_proposals(cluster: &mut TestCluster, proposals: &[Proposal], timeout_seconds: u64) -> bool {
+pub fn submit_proposals(cluster: &mut TestCluster, proposals: &[Proposal], timeout_seconds: u64) -> bool {
     let submitter_index = cluster.list_replicas(1)[0];
     (0..timeout_seconds).any(|_| {
         for proposal in proposals {
@@ -409,7 +409,7 @@ fn withdraw_dataset_sources(cluster: &mut TestCluster, indices: &[usize]) {
 }
 
 /// Returns a run and the only source of its dataset, followed by the other members of stage 0.
-fn form_cluster_with_one_dataset_source() -> (TestCluster, Vec<usize>) {
+pub fn form_cluster_with_one_dataset_source() -> (TestCluster, Vec<usize>) {
     let mut cluster = TestCluster::form(create_config(2, 4));
     let (indices, digest) = (cluster.list_replicas(0), cluster.ledger.list_usable_datasets()[0]);
     cluster.wait_until(|cluster| cluster.ledger.is_dataset_source(cluster.get_member_id(indices[0]).unwrap(), digest));

@@ -62,6 +62,8 @@ mod step_order;
 mod stragglers;
 mod striping;
 mod surge;
+mod unconfirmed_pauses;
+mod uncooperative_targets;
 mod undos;
 mod unknown_formats;
 mod upgrades;
