@@ -13,6 +13,7 @@ mod send_credit;
 mod storage_monitor;
 #[cfg(test)]
 mod tests;
+mod unavailability_log;
 mod vote_monitor;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,8 @@ use self::gate::Gate;
 use self::outbox::Outbox;
 pub(crate) use self::presence::SurveyStart;
 use self::record_writes::RecordWrite;
+use self::unavailability_log::UnavailabilityLog;
+pub(crate) use self::unavailability_log::list_present_members;
 use self::vote_monitor::VoteMonitor;
 pub(crate) use self::vote_monitor::{NOTICE_INTERVAL, get_protection_duration};
 use crate::event::Event;
@@ -100,7 +103,7 @@ pub(crate) struct Environment {
     pub vote_monitor: VoteMonitor,
     presence_survey: presence::PresenceSurvey,
     pub storage_monitor: storage_monitor::StorageMonitor,
-    pub unavailability_log: crate::control::UnavailabilityLog,
+    pub unavailability_log: UnavailabilityLog,
     pub commit_pace: CommitPace,
     /// Whether this node knows that its disk may lack votes that it has signed (`validator/lost_votes.rs`).
     pub has_lost_votes: bool,

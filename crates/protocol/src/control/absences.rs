@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::stage_summary::StageView;
-use crate::context::Context;
+use crate::context::{Context, list_present_members};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{MemberSummary, StageReport};
 
@@ -20,12 +20,6 @@ pub(super) enum ContactLevel {
     WorkingDisk,
     /// The member is not reading its stage from its disk.
     Restored,
-}
-
-/// Returns the replicas and the active learners.
-fn list_present_members(ledger: &Ledger) -> impl Iterator<Item = MemberId> {
-    let learners = ledger.admission.records.list_present_ids().filter(|id| ledger.admission.is_active(*id));
-    ledger.replicas.iter().flatten().copied().chain(learners.filter(|id| !ledger.is_replica(*id)))
 }
 
 /// The coordinator's view.
@@ -86,23 +80,6 @@ impl Absences {
         match level {
             ContactLevel::Heartbeat => duration,
             _ => duration.max(self.get_reported_duration(ledger, now, member_id)),
-        }
-    }
-}
-
-/// Since when the ledger has listed each member as not live. Every member of stage 0 keeps this, for a later term.
-#[derive(Default)]
-pub(crate) struct UnavailabilityLog {
-    sample_time: Option<Instant>,
-    start_times: BTreeMap<MemberId, Instant>,
-}
-
-impl UnavailabilityLog {
-    pub fn sample_ledger(&mut self, ledger: &Ledger, now: Instant) {
-        if self.sample_time.is_none_or(|time| now - time >= SAMPLE_INTERVAL) {
-            let member_ids = list_present_members(ledger).filter(|member_id| !ledger.is_live(*member_id));
-            self.start_times = member_ids.map(|id| (id, self.start_times.get(&id).copied().unwrap_or(now))).collect();
-            self.sample_time = Some(now);
         }
     }
 }

@@ -36,7 +36,6 @@ mod work_limits;
 
 use std::time::Duration;
 
-pub(crate) use self::absences::UnavailabilityLog;
 pub(crate) use self::bottleneck::BottleneckRelay;
 pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
