@@ -47,7 +47,7 @@ free 400, and so does a reference to another document. With `strict: true`, so d
 | Keyword | Treatment |
 | --- | --- |
 | `const`, `enum`, bounds | A schema that requires a number of magnitude 2⁵³ or more gets a 400. An outer bound of that size is rounded inward, to at most 9 × 10¹⁸. |
-| `pattern`, `patternProperties` | `.`, `\d`, `\s` and `\w` mean what they do in ECMA-262. Lookarounds, `\b` and backreferences cannot be enforced. |
+| `pattern`, `patternProperties` | `.`, `\d`, `\s` and `\w` mean what they do in ECMA-262. Lookarounds, `\b` and backreferences cannot be enforced. Only the grammar enforces the repetition counts of a `pattern` that compiles to over 256 KiB, such as `\p{L}{1,100}`. |
 | `minProperties` | It cannot be enforced above one more than the keys of `required`, because a grammar cannot require distinct keys. |
 | `format` | `date` and `date-time` exclude the year 0 and know leap years. Times have no leap second. |
 | `maxLength` | Above 32,768, only the validator checks it. |

@@ -239,3 +239,10 @@ def test_an_answer_outlasts_its_worker(cluster: LocalCluster, client: openai.Ope
         with suppress(ProcessLookupError):
             os.kill(worker_id, signal.SIGKILL)
     assert first_text + "".join(chunk.choices[0].delta.content or "" for chunk in stream) == expected.message.content
+
+
+def test_many_choices_pass_a_schema_with_many_unicode_patterns(client: openai.OpenAI) -> None:
+    fields = {str(length): {"type": "string", "pattern": rf"^[\p{{L}} ]{{1,{length}}}$"} for length in range(60, 140)}
+    items = {"type": "object", "properties": fields, "additionalProperties": False}
+    choices = complete_chat(client, {"type": "array", "items": items, "maxItems": 0}, n=64, max_tokens=60)
+    assert [json.loads(choice.message.content) for choice in choices] == [[]] * 64

@@ -62,15 +62,26 @@ fn validate_any_json_against_schemas_of_any_draft() {
     for (schema, valid_text, invalid_text) in [
         (json!({"type": "array", "items": {"minimum": 0}}), "[1e999]", "[-1e999]"),
         (json!({"type": "array", "title": null}), &nested_text, "[[]"),
+        (json!({"type": ["object", "object"], "required": ["a", "b", "a"]}), r#"{"a": 1, "b": 1}"#, r#"{"b": 1}"#),
+        (json!({"properties": {"a": {"type": "null", "required": true}}}), r#"{"a": null}"#, r#"{"a": 1}"#),
         (json!({"type": "number", "multipleOf": 0.01}), "0.07", "null"),
         (json!({"type": "number", "minimum": 1, "exclusiveMinimum": true}), "2", "1"),
         (json!({"type": "array", "items": [{"type": "null"}]}), "[null]", "[1]"),
         (json!({"properties": {"a": {"const": 1}}}), r#"{"a": 1}"#, r#"{"a": 1, "\u0061": 2}"#),
-        (json!({"type": "string", "pattern": r"^\p{L}{1,900}$"}), r#""é""#, "1"),
+        (json!({"type": "string", "pattern": r"^\p{L}{1,900}$"}), r#""é""#, r#""é1""#),
+        (json!({"type": "string", "pattern": r"^(\p{L}{2,90}?\d){3}-{2}$"}), r#""éé1aa2bb3--""#, r#""é-""#),
+        (json!({"type": "string", "pattern": r"^\p{L}-{2}$"}), r#""é--""#, r#""é---""#),
     ] {
         let grammar = compile_schema(schema);
         let validate_text = |text| grammar.validate_json("start", text, &|| false);
         assert_eq!(validate_text(valid_text), Ok(()));
         assert!(validate_text(invalid_text).is_err(), "{invalid_text}");
     }
+}
+
+/// The least common multiple of the two wraps around to 262,147 in u32.
+#[test]
+fn refuse_multiples_that_overflow() {
+    let schema = json!({"type": "integer", "allOf": [{"multipleOf": 65_537}, {"multipleOf": 65_539}]});
+    assert!(Grammar::compile(&Tokenizer::for_bytes(), &format!("start: %json {schema}\n")).is_err());
 }

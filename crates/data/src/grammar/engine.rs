@@ -69,7 +69,8 @@ pub(super) enum Query {
 }
 
 pub(super) struct CompiledGrammar {
-    source: String,
+    /// By the name of a rule with a strict schema.
+    validators: HashMap<String, SchemaValidator>,
     vocabulary: Arc<IndexedVocabulary>,
     /// Its clones share the lexer's cache.
     initial_matcher: Matcher,
@@ -84,10 +85,11 @@ impl CompiledGrammar {
         let parser = llguidance::panic_utils::catch_unwind(std::panic::AssertUnwindSafe(create_parser));
         let initial_matcher = Matcher::new(Ok(parser.map_err(convert_error)?));
         vocabulary.compute_mask(&mut initial_matcher.clone())?;
+        let mut validators = HashMap::new();
         for rule in source.lines().filter_map(SchemaRule::parse_line).filter(SchemaRule::is_strict) {
-            SchemaValidator::new(rule.schema)?;
+            validators.insert(rule.name.to_owned(), SchemaValidator::new(rule.schema)?);
         }
-        Ok(Self { source: source.to_owned(), vocabulary, initial_matcher, answer_matchers: HashMap::new() })
+        Ok(Self { validators, vocabulary, initial_matcher, answer_matchers: HashMap::new() })
     }
 
     /// Only [`Query::Mask`] can return a mask.
@@ -95,10 +97,8 @@ impl CompiledGrammar {
         match query {
             Query::Mask { answer_id, tokens, draft_tokens } => self.compute_mask(*answer_id, tokens, draft_tokens),
             Query::Validation { rule_name, text } => {
-                let line = self.source.lines().find(|line| line.split(':').next() == Some(rule_name));
-                let rule = line.and_then(SchemaRule::parse_line);
-                let rule = rule.ok_or_else(|| convert_error(format!("the rule {rule_name} has no schema")))?;
-                SchemaValidator::new(rule.schema)?.validate_text(text).map(|()| None)
+                let describe_absence = || convert_error(format!("the rule {rule_name} has no strict schema"));
+                self.validators.get(rule_name).ok_or_else(describe_absence)?.validate_text(text).map(|()| None)
             }
         }
     }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use llguidance::derivre::{RegexAst, RegexBuilder};
-use regex_syntax::ast::{self, Ast, ClassPerl, ClassPerlKind, ClassSetItem, Span, Visitor};
+use regex_syntax::ast::{self, Ast, ClassPerl, ClassPerlKind, ClassSetItem, RepetitionKind, Span, Visitor};
 use regex_syntax::hir::{Class, HirKind};
 
 const SPACE_CHARACTERS: &str = r"\x09-\x0D\x20\xA0\u1680\u2000-\u200A\u2028\u2029\u202F\u205F\u3000\uFEFF";
@@ -16,6 +16,8 @@ struct PatternParts {
     /// The dots and Perl classes, each with its class in ECMA-262.
     implicit_classes: Vec<(Range<usize>, String)>,
     bracketed_classes: Vec<Range<usize>>,
+    /// The operators such as `{1,100}`.
+    repetition_counts: Vec<Range<usize>>,
     /// Inline flags, which ECMA-262 lacks, can change what a dot matches.
     has_flags: bool,
 }
@@ -62,6 +64,15 @@ impl Visitor for PatternParts {
         Ok(())
     }
 
+    fn visit_post(&mut self, tree: &Ast) -> Result<(), Infallible> {
+        if let Ast::Repetition(repetition) = tree
+            && matches!(repetition.op.kind, RepetitionKind::Range(_))
+        {
+            self.repetition_counts.push(get_range(&repetition.op.span));
+        }
+        Ok(())
+    }
+
     fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), Infallible> {
         if let ClassSetItem::Perl(class) = item {
             self.add_perl_class(class);
@@ -79,6 +90,12 @@ fn replace_ranges(pattern: &str, replacements: Vec<(Range<usize>, String)>) -> S
 /// Returns a pattern that matches in Rust what `pattern` matches in ECMA-262.
 pub(super) fn translate_pattern(pattern: &str) -> Result<String, String> {
     Ok(replace_ranges(pattern, PatternParts::parse_pattern(pattern)?.implicit_classes))
+}
+
+/// Returns `pattern` with `*` for each counted repetition, so that it matches at least the same texts.
+pub(super) fn remove_repetition_counts(pattern: &str) -> Result<String, String> {
+    let ranges = PatternParts::parse_pattern(pattern)?.repetition_counts;
+    Ok(replace_ranges(pattern, ranges.into_iter().map(|range| (range, "*".into())).collect()))
 }
 
 /// Like [`translate_pattern`], for llguidance. Fails if that cannot enforce `pattern`.

@@ -29,7 +29,7 @@ pub(super) type Schema = Map<String, Value>;
 
 /// A line `NAME: %json SCHEMA` of a grammar's source.
 pub(super) struct SchemaRule<'a> {
-    name: &'a str,
+    pub(super) name: &'a str,
     pub(super) schema: Value,
 }
 

@@ -1,13 +1,17 @@
 //! Checks a complete answer against its schema, because llguidance's grammars allow some texts that violate theirs.
 
 use boon::{Compiler, Draft, SchemaIndex, Schemas, SchemeUrlLoader, ValidationError};
+use regex::{Regex, RegexBuilder};
 use serde_json::Value;
 
-use super::pattern::translate_pattern;
+use super::pattern::{remove_repetition_counts, translate_pattern};
 use super::schema::{OPTIONS_KEYWORD, Schema, rewrite_patterns, visit_schemas};
 use super::{GrammarError, parse_exact_json};
 
 const SCHEMA_URL: &str = "json-schema:///answer";
+/// The validator's engine copies a repeated expression for each count: `\p{L}{1,100}` takes megabytes. Above this size,
+/// only the grammar enforces a pattern's counts.
+const MAX_EXACT_PATTERN_BYTES: usize = 256 << 10;
 /// Annotations, whose values llguidance accepts with any type, and `$schema`, which can name an unknown draft.
 const IGNORED_KEYWORDS: [&str; 7] =
     [OPTIONS_KEYWORD, "$schema", "$comment", "title", "description", "examples", "deprecated"];
@@ -60,11 +64,21 @@ fn prepare_schema(schema: &mut Schema) -> Result<(), String> {
     schema.retain(|keyword, value| {
         !IGNORED_KEYWORDS.contains(&keyword.as_str()) || (value.is_object() && keyword != OPTIONS_KEYWORD)
     });
+    // llguidance accepts the `required: true` of draft 3 and repeated names, which every later metaschema forbids.
+    schema.retain(|keyword, value| keyword != "required" || !value.is_boolean());
+    for keyword in ["required", "type"] {
+        if let Some(Value::Array(names)) = schema.get_mut(keyword) {
+            names.sort_by_cached_key(Value::to_string);
+            names.dedup();
+        }
+    }
     // The validator divides in f64, in which 0.07 is no multiple of 0.01.
     schema.shift_remove("multipleOf");
     rewrite_patterns(schema, |pattern, is_key| {
         let pattern = translate_pattern(pattern)?;
-        // Long counted repetitions exceed the size limit of the validator's engine.
-        Ok((is_key || regex::Regex::new(&pattern).is_ok()).then_some(pattern))
+        if is_key || RegexBuilder::new(&pattern).size_limit(MAX_EXACT_PATTERN_BYTES).build().is_ok() {
+            return Ok(Some(pattern));
+        }
+        Ok(Some(remove_repetition_counts(&pattern)?).filter(|pattern| Regex::new(pattern).is_ok()))
     })
 }
