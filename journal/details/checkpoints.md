@@ -99,7 +99,7 @@ has `served_step`, and `served_step_reason` if that is not the saved step.
 | --- | --- |
 | Training with up to `n` steps in flight | The loss of step `t + n` checks version `t`. The served version is fewer than `2n` steps old |
 | A pause, the end of training, or restarts that have lost the served version | A gateway scores training sequences with the saved version. New answers wait up to 3 s for that. It also passes the checkpoints since the last spike. In a stopped run, `divergence_step_count` failures are a divergence |
-| A change of datasets or of the sequence length | A gateway scores the served version on the new data, or a checked checkpoint after a rollback to an unchecked one. No later version passes before that baseline exists |
+| A change of datasets or of the sequence length | A gateway scores the served version on the new data, or a checked checkpoint after a rollback to an unchecked one. An abandoned checkpoint can give that baseline, but does not answer. No later version passes before that baseline exists |
 
 A gateway scores 32 sequences, drawn from the datasets in their proportions. If five standard errors of their loss would make a spike,
 it repeats the check with 128 and then 512, within 4,194,304 tokens. A rise that stays below the limit of a spike passes these checks.
@@ -108,7 +108,7 @@ If restarts lose the served version before its baseline is measured, a checked c
 but a version passes only if its loss would be no spike on the previous datasets, or after `propose resume`.
 
 If the served version is lost or absent and no check has replaced it within 10 s, as without the training data, the newest checked
-checkpoint that every stage holds answers until a later version passes. Once training has ended, `propose resume` then accepts the last
+checkpoint of the present timeline that every stage holds answers until a later version passes. Once training has ended, `propose resume` then accepts the last
 step without a check. If a stage loses the checkpoint that answers, another takes its role.
 
 ## Backups

@@ -25,6 +25,10 @@ pub(crate) struct RunView<'a> {
 impl RunView<'_> {
     /// The version that a new request pins. A published model in the saved epoch's bases has no digests.
     pub fn select_version(&self, purpose: Purpose) -> Option<&SavedVersion> {
+        // The charges of a stored entry need the version that its release has pinned.
+        if purpose != Purpose::Scoring && self.checkpoints.has_abandoned_baseline() && !self.awaits_upgrade {
+            return None;
+        }
         self.checkpoints.select_version(purpose, self.saved).filter(|_| purpose.get_checkpoint().is_none())
     }
 

@@ -30,7 +30,7 @@ pub(super) struct VersionChecks {
     /// Set from a change of datasets until a gateway has scored `passed` on the new ones. The training losses cannot
     /// give that baseline, because their versions may have diverged.
     awaits_baseline: bool,
-    /// The checkpoint that answers, and gives an awaited baseline, while there is no `passed` version.
+    /// The checkpoint that gives an awaited baseline, and answers unless it is abandoned, while there is no `passed` version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub baseline_position: Option<Position>,
     /// The trend on the previous datasets, until a checked version has given a baseline on the present ones. If none can,
@@ -67,6 +67,11 @@ impl CheckpointState {
         self.divergence.is_none() && self.fallback_position.is_none() && self.checks.baseline_position.is_some()
     }
 
+    /// Whether the checkpoint that gives the baseline is abandoned. It is then scored, but does not answer.
+    pub(crate) fn has_abandoned_baseline(&self) -> bool {
+        self.serves_substitute() && self.get_served_checkpoint().is_some_and(|checkpoint| checkpoint.is_abandoned)
+    }
+
     /// Whether a gateway must score the served version before any later one can pass.
     pub fn awaits_baseline(&self) -> bool {
         self.checks.awaits_baseline && self.select_baseline_version().is_some()
@@ -95,6 +100,11 @@ impl CheckpointState {
 impl Ledger {
     /// The position of the version that new answers use.
     pub fn get_served_position(&self) -> Option<Position> {
+        self.select_position(Purpose::Generation)
+    }
+
+    /// The position of the served version, or of the abandoned checkpoint that gives a baseline in its absence.
+    pub fn get_checked_position(&self) -> Option<Position> {
         Some(self.checkpoints.select_version(Purpose::Generation, None)?.position)
     }
 
@@ -253,7 +263,7 @@ impl Ledger {
 
     /// Records the `loss` that a gateway has measured at `position`, which it has pinned.
     pub(super) fn record_version_check(&mut self, position: Position, loss: f32) {
-        if self.checkpoints.awaits_baseline() && Some(position) == self.get_served_position() {
+        if self.checkpoints.awaits_baseline() && Some(position) == self.get_checked_position() {
             return self.record_baseline(bound_loss(loss));
         }
         if !self.accepts_version_check()

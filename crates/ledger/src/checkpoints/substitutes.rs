@@ -5,10 +5,10 @@ use crate::Ledger;
 use crate::version::Position;
 
 impl Ledger {
-    /// Returns the newest checked checkpoint that every stage holds. Those of the present timeline come first.
+    /// Returns the newest checked checkpoint of the present timeline that every stage holds.
     fn find_substitute(&self) -> Option<Position> {
         let is_usable = |it: &&Checkpoint| it.can_answer() && self.is_checkpoint_held(it.saved.position);
-        self.checkpoints.retained.iter().rfind(is_usable).map(|checkpoint| checkpoint.saved.position)
+        self.checkpoints.list_ancestors().rfind(is_usable).map(|checkpoint| checkpoint.saved.position)
     }
 
     /// Whether a report that the served version is lost or absent would make a checkpoint answer.

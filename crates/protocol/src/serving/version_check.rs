@@ -75,7 +75,7 @@ impl VersionChecker {
                 || ledger.checkpoints.awaits_baseline()
                 || served_position.is_none()
                 || served_position == failed_position);
-        self.lost_position = failed_position.filter(|_| is_due && served_position == failed_position);
+        self.lost_position = failed_position.filter(|_| is_due && ledger.get_checked_position() == failed_position);
         self.due_time = is_due.then(|| self.due_time.unwrap_or(context.now));
         if !is_due {
             (self.sample_size, self.last_error) = Default::default();

@@ -101,7 +101,7 @@ impl TestRun {
         self.report_check_at(self.ledger.get_served_position().unwrap(), loss);
     }
 
-    fn report_check_at(&mut self, position: Position, loss: f32) {
+    pub(super) fn report_check_at(&mut self, position: Position, loss: f32) {
         self.apply_command(Command::Checkpoint(CheckpointCommand::ReportCheck { position, loss })).unwrap();
     }
 }
@@ -305,8 +305,11 @@ fn diverged_pin_without_a_checked_ancestor_does_not_pass() {
     run.roll_back(15, 0);
     assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [15]);
     run.report_check(9.0);
-    assert_ne!(run.start_answer(MemberId(0)).unwrap().step, 15);
-    run.report_served_check(HEALTHY_LOSS);
+    let baseline_position = run.ledger.select_position(Purpose::Scoring).unwrap();
+    assert_ne!(baseline_position.step, 15);
+    assert_eq!(run.ledger.select_position(Purpose::Generation), None);
+    run.report_check_at(baseline_position, HEALTHY_LOSS);
+    assert_eq!(run.ledger.select_position(Purpose::Generation), None);
     (0..5).for_each(|_| run.report_check(9.0));
     assert!(run.ledger.checkpoints.divergence.is_some());
     assert_eq!(run.ledger.get_served_position(), None);

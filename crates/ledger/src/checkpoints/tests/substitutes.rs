@@ -74,3 +74,31 @@ fn divergence_selects_another_checkpoint_once_a_stage_has_lost_the_best() {
         assert_eq!(run.get_answering_step(), Some(4));
     }
 }
+
+#[test]
+fn abandoned_checkpoint_never_answers_for_an_unchecked_rollback_target() {
+    for changes_datasets in [false, true] {
+        let mut run = TestRun::new(3);
+        run.rotate_epoch();
+        run.train_until(10);
+        run.execute_action(FounderAction::PinCheckpoint).unwrap();
+        run.report_files();
+        run.roll_back(4, 0);
+        if changes_datasets {
+            run.execute_action(FounderAction::SetDataset(create_digest(1))).unwrap();
+        }
+        run.train_until(40);
+        run.execute_action(FounderAction::Pause).unwrap();
+        run.roll_back(10, 0);
+        assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [10]);
+        run.report_lost_version(None);
+        assert_eq!((run.ledger.get_served_position(), run.ledger.select_position(Purpose::Generation)), (None, None));
+        assert_eq!(run.ledger.checkpoints.awaits_baseline(), changes_datasets);
+        if changes_datasets {
+            run.report_check_at(run.ledger.select_position(Purpose::Scoring).unwrap(), 2.0);
+            assert_eq!(run.ledger.select_position(Purpose::Generation), None);
+        }
+        run.report_check(2.0);
+        assert_eq!(run.get_answering_step(), Some(10));
+    }
+}
