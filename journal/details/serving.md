@@ -15,8 +15,8 @@ The exact rules and measurements behind the [served models](../../docs/reference
 During training the coordinator scores `serving.validation_tokens` every `serving.validation_interval`. The result is
 `serving.validation` in `status --json`. A mixture's datasets share the tokens by weight, with at least a sequence each, and `dataset_losses` lists their losses. [configuration.md](configuration.md) lists the `[serving]` settings.
 
-Scoring uses the masks of `model.document_separator`. If the key-value cache of a sequence would exceed `serving.cache_bytes`, it is scored in
-consecutive contexts of half that size, so its loss is slightly higher than in training.
+Scoring uses the masks of `model.document_separator`. If the key-value cache of a training sequence exceeds `serving.cache_bytes`, each node
+sets aside that of two sequences instead. Answers remain limited by `serving.cache_bytes`.
 
 ## Published models
 

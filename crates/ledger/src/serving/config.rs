@@ -107,6 +107,14 @@ impl crate::config::RunConfig {
     pub fn get_max_cache_length(&self) -> usize {
         self.serving.cache_bytes / get_cache_bytes(&self.model, 1)
     }
+
+    /// Returns a node's memory for key-value caches. If a training sequence exceeds `serving.cache_bytes`, it holds one
+    /// beside the answers or another score, because a loss in shorter contexts is not comparable with the training loss.
+    pub fn get_node_cache_bytes(&self) -> usize {
+        let (cache_bytes, sequence_bytes) =
+            (self.serving.cache_bytes, get_cache_bytes(&self.model, self.model.sequence_length));
+        if sequence_bytes > cache_bytes { 2 * sequence_bytes } else { cache_bytes }
+    }
 }
 
 /// Returns the size of a key-value cache for `position_count` tokens in the stage with the most blocks.

@@ -218,7 +218,7 @@ impl<'a> MemoryModel<'a> {
         let weight_tape_bytes = self.get_weight_tape_bytes();
         let step_bytes = weight_tape_bytes.saturating_mul(config.get_microbatch_count() as usize);
         let tape_bytes = step_bytes.min(DEFAULT_TAPE_BYTES);
-        let cache_bytes = config.serving.cache_bytes;
+        let cache_bytes = config.get_node_cache_bytes();
         let required_cache_bytes = 2 * get_cache_bytes(&config.model, config.model.sequence_length);
         let required_update_count = config.get_max_depth().saturating_sub(config.get_max_lag(stage_index)).max(1);
         // The served version, and its candidate unless that is always the saved one.

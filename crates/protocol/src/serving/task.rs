@@ -409,16 +409,14 @@ impl Task {
     }
 }
 
-/// Returns one stream for each sequence. As in training, each document starts a context. If a sequence exceeds the cache,
-/// no context has more than half of it. The open streams need at most half of the cache, unless one does.
+/// Returns one stream for each sequence. As in training, each document starts a context. The open streams need at most
+/// half of the cache, unless one does.
 fn create_scoring_streams(inputs: &[u32], sequence_length: usize, config: &RunConfig) -> Vec<Stream> {
-    let max_length = config.get_max_cache_length();
-    let capacity = if sequence_length <= max_length { sequence_length } else { (max_length / 2).max(1) };
-    let max_open_count = (max_length / 2 / capacity).max(1);
+    let max_open_count = (config.get_max_cache_length() / 2 / sequence_length).max(1);
     let create_stream = |(index, tokens): (usize, &[u32])| {
-        let mut stream = Stream::new(tokens.to_vec(), capacity);
+        let mut stream = Stream::new(tokens.to_vec(), sequence_length);
         let documents = config.model.list_documents(tokens, tokens.len());
-        stream.context_starts = documents.into_iter().flat_map(|rows| rows.step_by(capacity)).skip(1).collect();
+        stream.context_starts = documents.into_iter().map(|rows| rows.start).skip(1).collect();
         stream.is_waiting = index >= max_open_count;
         stream
     };

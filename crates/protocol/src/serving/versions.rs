@@ -29,7 +29,7 @@ pub(super) struct HeldVersions {
 
 /// Returns the memory for this node's key-value caches, and for the bases that only they need.
 pub(super) fn get_cache_limit(context: &Context) -> usize {
-    context.ledger.get_config().serving.cache_bytes.min(context.environment.memory_limits.cache_byte_count)
+    context.ledger.get_config().get_node_cache_bytes().min(context.environment.memory_limits.cache_byte_count)
 }
 
 impl HeldVersions {

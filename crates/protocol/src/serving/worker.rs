@@ -137,13 +137,7 @@ impl Worker {
     }
 
     pub fn handle_targets(&mut self, context: &mut Context, stream_id: StreamId, targets: Vec<u32>) {
-        let config = context.ledger.get_config();
-        // Only a sequence that exceeds the whole cache has more targets than its stream has rows.
-        let is_bounded = |capacity: usize| {
-            targets.len() <= capacity
-                || (capacity >= config.get_max_cache_length() / 2 && targets.len() <= config.model.sequence_length)
-        };
-        if let Some(stream) = self.streams.get_mut(&stream_id).filter(|stream| is_bounded(stream.capacity as usize)) {
+        if let Some(stream) = self.streams.get_mut(&stream_id).filter(|it| targets.len() <= it.capacity as usize) {
             stream.known_tokens.set_awaited_tokens(targets);
             self.start_job(context);
         }

@@ -34,7 +34,10 @@ pub(in crate::serving) struct Slot {
 impl Slot {
     pub(super) fn new(config: &RunConfig, client_id: u64, token_count: usize) -> Self {
         let min_weight = config.serving.cache_bytes / config.serving.max_request_count;
-        Self { client_id, weight: get_cache_bytes(&config.model, token_count).max(min_weight), is_vacant: false }
+        let (byte_count, capacity) = (get_cache_bytes(&config.model, token_count), config.serving.cache_bytes);
+        // A scored sequence that exceeds the capacity takes half of `RunConfig::get_node_cache_bytes`.
+        let weight = if byte_count > capacity { capacity / 2 } else { byte_count };
+        Self { client_id, weight: weight.max(min_weight), is_vacant: false }
     }
 }
 

@@ -87,7 +87,7 @@ fn scores_equal_those_of_the_training_pass_for_random_model_options() {
 }
 
 #[test]
-fn sequences_that_exceed_the_cache_are_scored_in_contexts_of_half_its_length() {
+fn sequences_that_exceed_the_cache_have_the_scores_of_the_training_pass() {
     const CACHE_LENGTH: usize = 100;
     let mut cluster = Cluster::with_model(ServingConfig::default(), |model| model.head_width = Some(1024));
     let model = cluster.ledger.get_config().model.clone();
@@ -96,16 +96,7 @@ fn sequences_that_exceed_the_cache_are_scored_in_contexts_of_half_its_length() {
     cluster.run_until(|cluster| cluster.ledger.get_config().get_max_cache_length() == CACHE_LENGTH);
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     let [inputs, targets] = [(); 2].map(|()| draw_tokens(4 * model.sequence_length, 0.0, rng));
-    let split_contexts = |tokens: &[u32]| {
-        Vec::from_iter(
-            tokens.chunks(model.sequence_length).flat_map(|it| it.chunks(CACHE_LENGTH / 2)).map(<[_]>::to_vec),
-        )
-    };
-    let mut expected = Vec::new();
-    for (mut inputs, targets) in split_contexts(&inputs).into_iter().zip(split_contexts(&targets)) {
-        inputs.resize(model.sequence_length, 0);
-        expected.extend(cluster.evaluate_targets(&inputs, &targets));
-    }
+    let expected = cluster.evaluate_targets(&inputs, &targets);
     assert!(compute_max_difference(&cluster.score_sequences(&inputs, &targets), &expected) < TOLERANCE);
     assert_eq!(cluster.get_status(0).serving.failover_count, 0, "the sequences have competed for the cache");
 }
