@@ -22,7 +22,7 @@ impl Ledger {
     }
 
     /// Whether this ledger awaits the upgrade from a release up to 0.4.0, which had no validators and checked no versions.
-    pub(crate) fn has_raft_rules(&self) -> bool {
+    pub fn has_raft_rules(&self) -> bool {
         self.is_migrated
     }
 }

@@ -158,3 +158,27 @@ fn known_issue_restored_and_lagging_nodes_wait_without_a_limit() {
         "known issue: backups that no running node exposes fork the ledger after the wait"
     );
 }
+
+#[test]
+fn wiped_first_voters_with_an_old_ledger_do_not_recover_a_forming_run() {
+    let mut cluster = TestCluster::start(create_config(2, 3));
+    let volunteer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.get_status(volunteer).is_registered);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.stop_node(volunteer);
+    extend_run(&mut cluster, 2);
+    let total_steps = cluster.get_status(2).total_steps;
+    stop_all_nodes(&mut cluster);
+    [0, 1].into_iter().for_each(|index| cluster.wipe_disk(index));
+    [0, 1, volunteer].into_iter().for_each(|index| cluster.restart_node(index));
+    cluster.wait_until(|cluster| (0..2).all(|index| cluster.get_status(index).ledger_index > 0));
+
+    submit_recovery(&mut cluster, &[0, 1]);
+    cluster.wait_until(|it| it.ledger.get_generation_number() > 0 || it.get_status(0).recovery_refusal.is_some());
+    assert_eq!(cluster.ledger.get_generation_number(), 0);
+    let reason = cluster.get_status(0).recovery_refusal.unwrap().reason;
+    assert!(reason.contains("intact disks"), "{reason}");
+    cluster.restart_node(2);
+    cluster.wait_until(|cluster| (0..3).all(|index| cluster.get_status(index).is_registered));
+    assert!((0..3).all(|index| cluster.get_status(index).total_steps == total_steps));
+}
