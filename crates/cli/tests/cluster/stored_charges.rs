@@ -48,7 +48,9 @@ fn create_unstored_charge(workspace: &Workspace, gateway: &NodeEntry, address: S
     let headers = format!("Authorization: Bearer {}\r\nContent-Length: {}", api_key.trim(), body.len());
     let mut stream = TcpStream::connect(address).unwrap();
     write!(stream, "POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
-    assert!(BufReader::new(&stream).lines().any(|line| line.unwrap().contains("\"choices\"")));
+    // A chunk with only the start of a character has no text, and its token is not charged yet.
+    let has_text = |line: String| line.contains(r#""choices""#) && !line.contains(r#""text":"""#);
+    assert!(BufReader::new(&stream).lines().any(|line| has_text(line.unwrap())));
     set_partition(gateway, true);
     // A cancelled answer is charged for its delivered tokens.
     drop(stream);
