@@ -207,14 +207,16 @@ After `--accept-loss`:
 - **A node follows unless its history has continued after the recovery's seal.** A follower keeps its ledger and its weights
   until the new generation has saved a version. Until then `--dry-run` lists that history as archived, and a further
   recovery with its `--ledger` returns to it.
-- **A node stops and keeps its ledger and its weights** if its last entry is later than the seal, or it has reported a newer ledger that
-  the first voter could not obtain, and its history has a save, a
+- **A node stops and keeps its ledger and its weights** if its last save, proposal or charge is later than the seal, or it has reported a
+  newer ledger that the first voter could not obtain, and its history has a save, a
   proposal or a charge that the recovery lacks. The nodes of the new generation warn of it, and `--dry-run` lists both
   histories. Only a further recovery with `--accept-loss`, from either history, ends that.
 - **A node that returns with lost entries lists the IDs of the lost deposits** and other proposals in its `status`, also
   after a restart. The list is in commit order, includes the entry on which its validator was locked, and gives the account and
   the amount of each deposit and revocation. Each is the `--id` that its `propose` or `top-up` has printed, and is equivalent to the text that was
   passed. Repeat that command with it, which applies it at most once.
+- **A lost removal ends no node if its proposal expires before the recovery's.** If it names the first voter, the history that has it
+  stops. A removal that expires later, as one does that was signed later, or an operator's revocation, still ends the node.
 - **Unused invitations are void,** because a lost entry may have spent them. Issue new ones with `invite --data-dir`, or
   with `invite --genesis` and the `--generation` that `--dry-run` prints. That names the history too, so an invitation is void in any
   other. Members, and further machines of their operators, need none.

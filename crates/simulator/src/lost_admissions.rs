@@ -1,5 +1,7 @@
 //! The machines whose admission or invitation a recovery has given up.
 
+use shapeshift_protocol::ledger::recovery::extract_generation_number;
+
 use crate::machine::MachineIndex;
 use crate::world::World;
 
@@ -15,10 +17,16 @@ impl World {
     }
 
     /// Whether the machine at `index` was invited for another history or before an accepted loss, and is no member.
+    ///
+    /// This judges the nodes' rule, so it reads only the signed recoveries. The founders here use no generation twice.
     pub(crate) fn has_void_invitation(&self, index: MachineIndex) -> bool {
         let (ledger, machine) = (&self.consensus.ledger, &self.machines[index]);
-        let generation_id = machine.invitation.as_ref().map_or(0, |it| it.get_terms().generation);
-        ledger.find_member_id(&machine.public_key).is_none() && ledger.is_void_generation(generation_id)
+        let number = machine.invitation.as_ref().map_or(0, |it| extract_generation_number(it.get_terms().generation));
+        let restarts = Vec::from_iter(ledger.admission.list_recoveries());
+        let precedes_loss = restarts.iter().any(|it| it.accepts_loss() && it.get_recovery_generation() > Some(number));
+        let is_abandoned = (1..ledger.get_generation_number()).contains(&number)
+            && restarts.iter().all(|it| it.get_recovery_generation() != Some(number));
+        ledger.find_member_id(&machine.public_key).is_none() && (precedes_loss || is_abandoned)
     }
 
     pub(crate) fn retire_machine(&mut self, index: MachineIndex) {

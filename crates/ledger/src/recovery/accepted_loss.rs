@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::identity::{PublicKey, compute_digest};
-use crate::version::Digest;
+use crate::version::{Digest, Version};
 
 const RESULTS_DOMAIN: &str = "shapeshift ledger results v2";
 
@@ -32,7 +32,7 @@ impl AcceptedLoss {
         Self { generation, unix_time_ms, base_index, results_digest, excluded_members }
     }
 
-    /// Whether `member` may give up its `ledger`, whose last entry was committed by `commit_time_ms`.
+    /// Whether `member` may give up its `ledger`, whose last save, proposal or charge was committed by `commit_time_ms`.
     pub fn covers_ledger(&self, member: &PublicKey, ledger: &Ledger, commit_time_ms: u64) -> bool {
         let is_silent_history = commit_time_ms <= self.unix_time_ms && !self.excluded_members.contains(member);
         ledger.get_generation_number() < self.generation
@@ -40,11 +40,27 @@ impl AcceptedLoss {
     }
 }
 
+/// Within one history, this changes with each restart, save, proposal and charge. It is cheaper than a digest of them.
+#[derive(Debug, PartialEq)]
+pub struct LedgerResults {
+    saved_versions: Vec<Option<Version>>,
+    execution_count: usize,
+    revenue: u64,
+}
+
 impl Ledger {
+    pub fn summarize_results(&self) -> LedgerResults {
+        LedgerResults {
+            saved_versions: (0..self.get_stage_count()).map(|index| self.get_saved_version(index)).collect(),
+            execution_count: self.history.executions.len(),
+            revenue: self.metering.sum_revenue(),
+        }
+    }
+
     /// Changes with each save, proposal and charge, but not with the registrations of validators that return together.
     fn compute_results_digest(&self) -> Digest {
-        let versions = Vec::from_iter((0..self.get_stage_count()).map(|index| self.get_saved_version(index)));
-        let results = (versions, Vec::from_iter(self.list_executed_ids()), self.metering.sum_revenue());
+        let LedgerResults { saved_versions, revenue, .. } = self.summarize_results();
+        let results = (saved_versions, Vec::from_iter(self.list_executed_ids()), revenue);
         Digest(compute_digest(RESULTS_DOMAIN, &results))
     }
 }

@@ -6,13 +6,14 @@ mod document;
 mod generation;
 mod generation_id;
 mod lost_proposals;
+mod lost_removals;
 mod terms;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::accepted_loss::AcceptedLoss;
+pub use self::accepted_loss::{AcceptedLoss, LedgerResults};
 use self::ancestry::RestartRecord;
 pub use self::ancestry::{Ancestry, LedgerSummary};
 pub use self::document::{RestartDocument, RestartSeal};

@@ -229,7 +229,7 @@ impl Applicant {
                     Err(error) => environment.reject_message(peer, error),
                 }
             }
-            AdmissionMessage::Removed(proposal) => {
+            AdmissionMessage::Removed { proposal, .. } => {
                 let (identity, terms) = (environment.public_key, Some(self.redemption.terms));
                 if self
                     .genesis

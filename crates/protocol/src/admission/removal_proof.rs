@@ -9,8 +9,10 @@ use crate::ledger::admission::{InvitationTerms, Proposal};
 use crate::message::AdmissionMessage;
 
 pub(super) fn send_removal_proof(context: &mut Context, peer: PublicKey, removal: &Proposal) {
+    let generation_id = context.ledger.get_generation_id();
     for proposal in context.ledger.amendments.founder_changes.iter().chain([removal]) {
-        context.environment.send_public_message(peer, AdmissionMessage::Removed(Box::new(proposal.clone())));
+        let message = AdmissionMessage::Removed { proposal: Box::new(proposal.clone()), generation_id };
+        context.environment.send_public_message(peer, message);
     }
 }
 

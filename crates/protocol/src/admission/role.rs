@@ -18,7 +18,7 @@ use crate::ledger::admission::{
     AdmissionCommand, AdmissionStatus, Certificate, CertificateError, InvitationError, Proposal, Redemption,
 };
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{AdmissionMessage, Message, VoterMessage};
+use crate::message::{AdmissionMessage, Message, RecoveryMessage, VoterMessage};
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
@@ -89,7 +89,8 @@ impl AdmissionRole {
         role
     }
 
-    /// Answers any message from a removed identity with the proof of its removal. Returns whether `peer` is one.
+    /// Answers any message from a removed identity with the proof of its removal. Returns whether to drop the
+    /// message. A handshake is kept, because it may show a restart that has given the removal up.
     ///
     /// A removed identity that has lost its disk needs the genesis to check that proof, and the genesis is public.
     pub fn refuse_removed_peer(context: &mut Context, peer: PublicKey, message: &Message) -> bool {
@@ -99,7 +100,7 @@ impl AdmissionRole {
         };
         match message {
             Message::Admission(AdmissionMessage::IntroductionRequest) => Intake::send_introduction(context, peer),
-            Message::Admission(AdmissionMessage::Removed(_)) => {}
+            Message::Admission(AdmissionMessage::Removed { .. }) => {}
             // The revocation of an earlier invitation proves nothing to an applicant that has another.
             Message::Admission(AdmissionMessage::JoinRequest { redemption, .. })
                 if !proposal.names_identity(peer, Some(redemption.terms)) =>
@@ -111,7 +112,7 @@ impl AdmissionRole {
             }
             _ => send_removal_proof(context, peer, proposal),
         }
-        true
+        !matches!(message, Message::Recovery(RecoveryMessage::Handshake(_)))
     }
 
     /// Handles a message from any peer, which need not be a member.
@@ -122,11 +123,12 @@ impl AdmissionRole {
         message: AdmissionMessage,
     ) -> Option<AdmissionOutcome> {
         match (message, context.ledger.find_member_id(&peer)) {
-            (AdmissionMessage::Removed(proposal), _) => {
+            (AdmissionMessage::Removed { proposal, generation_id }, _) => {
                 let terms = self.redemption.as_ref().map(|redemption| redemption.terms);
                 let (genesis, identity) = (&context.ledger.genesis, context.environment.public_key);
                 let is_removed = self.removal_verifier.verify_proposal(genesis, &proposal, identity, terms);
-                return is_removed.then_some(AdmissionOutcome::Removed);
+                let is_in_force = is_removed && !context.ledger.overrides_removal(&proposal, generation_id);
+                return is_in_force.then_some(AdmissionOutcome::Removed);
             }
             (AdmissionMessage::IntroductionRequest, _) => Intake::send_introduction(context, peer),
             (AdmissionMessage::JoinRequest { redemption, addresses, claim }, _) => {

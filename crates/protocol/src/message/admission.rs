@@ -42,7 +42,11 @@ pub enum AdmissionMessage {
     LedgerRequest,
     Ledger(Box<Snapshot>),
     /// The answer to any message from a removed identity: the proposal that removed it.
-    Removed(Box<Proposal>),
+    Removed {
+        proposal: Box<Proposal>,
+        /// [`Ledger::get_generation_id`](crate::Ledger::get_generation_id) of the sender.
+        generation_id: u64,
+    },
     /// Asks a peer for its certificate.
     CertificateRequest,
     Certificate(Box<Certificate>),

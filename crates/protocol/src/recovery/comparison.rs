@@ -45,7 +45,8 @@ impl RecoveryRole {
         handshake: &Handshake,
     ) -> Option<RecoveryOutcome> {
         let (ledger, index) = (context.ledger, handshake.ledger.index);
-        let is_vetted = is_vetted_member(ledger, &peer);
+        let is_removed = ledger.find_member_id(&peer).is_some_and(|id| ledger.admission.is_removed(id));
+        let is_vetted = !is_removed && is_vetted_member(ledger, &peer);
         let mut has_revoked_document = false;
         for document in handshake.documents.iter().take(2) {
             if document.get_generation_number() < ledger.get_generation_number().max(1)
@@ -53,12 +54,18 @@ impl RecoveryRole {
             {
                 continue;
             }
-            // A removed first voter could seal a refused proposal, so a vetted member must have accepted its document.
-            if document.verify_seal(ledger) && (is_vetted || !document.has_removed_voter(ledger)) {
+            // A removed first voter could seal a refused proposal, so a vetted member must have accepted its document,
+            // or the founders must have signed it after the removal.
+            if document.verify_seal(ledger)
+                && (is_vetted || !document.has_removed_voter(ledger) || document.overrides_voter_removal(ledger))
+            {
                 self.insert_document(context, document);
             } else {
                 has_revoked_document |= document.needs_replaced_founder(ledger);
             }
+        }
+        if is_removed {
+            return None;
         }
         let is_comparable = ledger.compare_generation(index).is_eq() && !ledger.awaits_upgrade();
         let has_conflict =

@@ -36,7 +36,7 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
 use crate::ledger::admission::Proposal;
-use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument};
+use crate::ledger::recovery::{LedgerId, LedgerResults, LedgerSummary, RestartDocument};
 use crate::message::{LedgerReport, RecoveryMessage, RecoveryRefusal};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
@@ -109,6 +109,8 @@ pub(crate) struct RecoveryRole {
     excluding_generation: u64,
     /// This node does not follow the known document, and keeps its ledger and its stage until a later one arrives.
     exceeds_accepted_loss: bool,
+    /// The ledger's results, and the Unix time in milliseconds of the earliest entry with them that this process has had.
+    results_time: Option<(LedgerResults, u64)>,
     halted_peers: BTreeMap<PublicKey, HaltedPeer>,
     /// The vetted members that reject this generation because of a replaced founder.
     revoking_peers: BTreeSet<PublicKey>,
@@ -131,6 +133,7 @@ impl RecoveryRole {
             fork_witnesses: BTreeSet::new(),
             excluding_generation: 0,
             exceeds_accepted_loss: false,
+            results_time: None,
             halted_peers: BTreeMap::new(),
             revoking_peers: BTreeSet::new(),
         }
@@ -185,7 +188,7 @@ impl RecoveryRole {
         self.restart.as_ref().is_some_and(|restart| restart.is_ledger_source(peer))
     }
 
-    /// Handles a message from any peer that is not removed.
+    /// Handles a message from any peer that is not removed, or a handshake from any peer.
     pub fn handle_message(
         &mut self,
         context: &mut Context,

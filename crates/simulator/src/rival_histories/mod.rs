@@ -18,7 +18,7 @@ use shapeshift_protocol::{Input, Ledger, RunConfig, StoredContents};
 use self::checker::HistoryChecker;
 pub use self::checker::{ProposalId, list_reported_losses};
 pub use self::seeds::{HistoryStatistics, simulate_rival_histories};
-use crate::scripted::TestCluster;
+use crate::scripted::{DEFAULT_EXPIRY, TestCluster};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(12);
 /// Exceeds the time after which a first voter refuses.
@@ -143,6 +143,11 @@ impl HistoryRun {
         }
     }
 
+    /// As in the command-line tool, a later proposal expires later.
+    fn sign_action(&mut self, action: FounderAction) -> Proposal {
+        self.cluster.run.create_expiring_proposal(action, DEFAULT_EXPIRY + self.cluster.elapsed.as_secs(), 2)
+    }
+
     /// Submits `proposal` through the node at `index` until that has executed or refused it, or `timeout` has passed.
     fn submit_proposal(&mut self, index: usize, proposal: &Proposal, timeout: Duration) -> Result<(), String> {
         let deadline = self.cluster.elapsed + timeout;
@@ -161,7 +166,7 @@ impl HistoryRun {
     }
 
     pub fn execute_action(&mut self, index: usize, action: FounderAction) -> Result<ProposalId, String> {
-        let proposal = self.cluster.run.create_proposal(action, 2);
+        let proposal = self.sign_action(action);
         self.checker.proposal_ids.push(proposal.terms.id);
         self.submit_proposal(index, &proposal, COMMIT_TIMEOUT).map(|()| proposal.terms.id)
     }
@@ -215,7 +220,7 @@ impl HistoryRun {
         let first_voter = *indices.first().ok_or("no member of stage 0 runs")?;
         let voters = indices.iter().map(|index| self.cluster.nodes[*index].identity).collect();
         let action = FounderAction::Restart(Box::new(RestartTerms { generation, voters, ledger, accepts_loss }));
-        let proposal = self.cluster.run.create_proposal(action, 2);
+        let proposal = self.sign_action(action);
         self.submit_proposal(first_voter, &proposal, RECOVERY_TIMEOUT)?;
         self.run_for(Duration::from_secs(4));
         Ok(())
@@ -227,7 +232,7 @@ impl HistoryRun {
         self.run_for(Duration::from_secs(25));
         let first_state = self.checker.count_states();
         for index in self.list_nodes() {
-            let proposal = self.cluster.run.create_proposal(FounderAction::Pause, 2);
+            let proposal = self.sign_action(FounderAction::Pause);
             self.checker.proposal_ids.push(proposal.terms.id);
             let _ = self.submit_proposal(index, &proposal, SUBMISSION_INTERVAL);
         }

@@ -95,8 +95,16 @@ impl TestRun {
     }
 
     pub fn create_proposal(&mut self, action: FounderAction, signer_count: usize) -> Proposal {
-        let mut proposal =
-            Proposal::new(&self.genesis, ProposalTerms { id: self.rng.random(), expires_at: DEFAULT_EXPIRY, action });
+        self.create_expiring_proposal(action, DEFAULT_EXPIRY, signer_count)
+    }
+
+    pub fn create_expiring_proposal(
+        &mut self,
+        action: FounderAction,
+        expires_at: u64,
+        signer_count: usize,
+    ) -> Proposal {
+        let mut proposal = Proposal::new(&self.genesis, ProposalTerms { id: self.rng.random(), expires_at, action });
         self.founders[..signer_count].iter().for_each(|founder| proposal.sign(&self.genesis, founder).unwrap());
         proposal
     }

@@ -49,6 +49,7 @@ mod replaying_holders;
 mod resources;
 mod restarts;
 mod rival_histories;
+mod rival_returns;
 mod rotation_starvation;
 mod scheduled_changes;
 mod served_versions;

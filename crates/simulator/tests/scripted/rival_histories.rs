@@ -21,11 +21,11 @@ use super::forks::admit_newcomers;
 use super::recovery::carries_ledger;
 
 const NO_EVICTION: Duration = Duration::from_secs(3600);
-const FAST_EVICTION: Duration = Duration::from_secs(4);
-const TIMEOUT: Duration = Duration::from_secs(40);
+pub(super) const FAST_EVICTION: Duration = Duration::from_secs(4);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Returns a paused run of two stages, a minority of each stage, and the other members.
-fn form_run(replica_count: usize, eviction_timeout: Duration) -> (HistoryRun, Vec<usize>, Vec<usize>) {
+pub(super) fn form_run(replica_count: usize, eviction_timeout: Duration) -> (HistoryRun, Vec<usize>, Vec<usize>) {
     let mut config = create_config(2, replica_count);
     config.membership.eviction_timeout = eviction_timeout;
     let run = HistoryRun::form(config);
@@ -42,7 +42,7 @@ fn recover_minority(replica_count: usize) -> (HistoryRun, Vec<usize>, Vec<usize>
 }
 
 /// Lets all nodes meet, and asserts that `indices` halt with the proposal `id`.
-fn assert_halt(run: &mut HistoryRun, indices: &[usize], id: ProposalId) {
+pub(super) fn assert_halt(run: &mut HistoryRun, indices: &[usize], id: ProposalId) {
     run.check_meeting();
     for index in indices {
         assert!(run.is_halted(*index) && run.find_ledger(*index).unwrap().has_executed_id(id), "index={index}");

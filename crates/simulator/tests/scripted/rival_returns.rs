@@ -1,0 +1,125 @@
+//! A quorum that a recovery has given up returns, with its removals and its lost proposals.
+
+use std::time::Duration;
+
+use shapeshift_protocol::Input;
+use shapeshift_protocol::io::ExitReason;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_simulator::rival_histories::{HistoryRun, ProposalId, list_reported_losses};
+
+use super::rival_histories::{FAST_EVICTION, TIMEOUT, assert_halt, form_run};
+
+/// Returns a run whose minority has begun generation 1, and whose majority can evict and then remove it.
+fn recover_evictable_minority() -> (HistoryRun, Vec<usize>, Vec<usize>) {
+    let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
+    run.run_only(&minority);
+    run.recover_run(&minority, (1, None), true).unwrap();
+    (run, minority, majority)
+}
+
+/// Runs only `side`, which removes the nodes at `indices`. Returns the last removal.
+fn remove_nodes(run: &mut HistoryRun, side: &[usize], indices: &[usize]) -> ProposalId {
+    run.run_only(side);
+    let mut remove_node = |index: &usize| {
+        run.execute_action(side[0], FounderAction::RemoveIdentity(run.cluster.nodes[*index].identity)).unwrap()
+    };
+    Vec::from_iter(indices.iter().map(&mut remove_node)).pop().unwrap()
+}
+
+fn is_removed(run: &HistoryRun, index: usize) -> bool {
+    run.cluster.nodes[index].exit_reason == Some(ExitReason::Removed)
+}
+
+#[test]
+fn lost_removals_do_not_end_the_recovered_history() {
+    for has_rival_restart in [false, true] {
+        let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
+        let removal_id = remove_nodes(&mut run, &majority, &minority);
+        if has_rival_restart {
+            run.recover_run(&majority, (1, None), false).unwrap();
+        }
+        run.run_only(&minority);
+        run.recover_run(&minority, (1, None), true).unwrap();
+        let id = run.commit_proposal(minority[0]).unwrap();
+        assert_halt(&mut run, &majority, removal_id);
+        for &index in &minority {
+            assert!(run.find_ledger(index).is_some_and(|ledger| ledger.has_executed_id(id)), "index={index}");
+        }
+        assert_eq!(run.commit_proposal(minority[0]).is_err(), has_rival_restart);
+
+        run.recover_run(&majority, (2, None), true).unwrap();
+        assert!(run.run_until(TIMEOUT, |run| minority.iter().all(|index| is_removed(run, *index))));
+    }
+}
+
+/// The other history cannot tell them from stolen machines that have sealed a refused recovery.
+#[test]
+fn removal_that_is_signed_after_a_recovery_ends_its_members() {
+    let (mut run, minority, majority) = recover_evictable_minority();
+    remove_nodes(&mut run, &majority, &minority);
+    run.check_meeting();
+    assert!(minority.iter().all(|index| is_removed(&run, *index)));
+    run.commit_proposal(majority[0]).unwrap();
+}
+
+#[test]
+fn remaining_members_reveal_a_recovery_whose_first_voter_was_removed_later() {
+    let (mut run, minority, majority) = recover_evictable_minority();
+    let id = remove_nodes(&mut run, &majority, &minority[..1]);
+    assert_halt(&mut run, &majority, id);
+}
+
+#[test]
+fn removal_that_is_signed_before_a_recovery_and_executed_after_it_ends_a_member() {
+    let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
+    let index = minority[2];
+    let removal = run.cluster.run.create_proposal(FounderAction::RemoveIdentity(run.cluster.nodes[index].identity), 2);
+    run.recover_run(&majority, (1, None), false).unwrap();
+    assert!(run.run_until(TIMEOUT, |run| run.find_ledger(index).unwrap().get_generation_number() == 1));
+    run.run_only(&Vec::from_iter(run.list_nodes().into_iter().filter(|it| *it != index)));
+    run.run_for(3 * FAST_EVICTION);
+    run.cluster.handle_input(majority[0], Input::SubmitProposal(Box::new(removal.clone())));
+    assert!(run.run_until(TIMEOUT, |run| run.find_ledger(majority[0]).unwrap().has_executed_proposal(&removal)));
+    run.check_meeting();
+    assert!(is_removed(&run, index));
+}
+
+#[test]
+fn lost_quorum_that_registers_before_it_meets_the_run_follows_the_signed_loss() {
+    let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
+    run.run_only(&majority);
+    run.run_for(3 * FAST_EVICTION);
+    let id = run.commit_proposal(majority[0]).unwrap();
+    run.run_for(Duration::from_secs(2));
+    run.run_only(&minority);
+    run.recover_run(&minority, (1, None), true).unwrap();
+    run.run_only(&majority);
+    assert!(majority.iter().all(|index| run.cluster.get_status(*index).is_registered));
+    run.check_meeting();
+    for index in majority {
+        assert_eq!(run.find_ledger(index).unwrap().get_generation_number(), 1, "index={index}");
+        assert_eq!(list_reported_losses(&run.cluster, index), [id], "index={index}");
+    }
+}
+
+/// The expiry does not show that these removals were signed first. An operator's revocation has the same expiry.
+#[test]
+#[should_panic(expected = "known issue: a lost removal without an expiry ends the recovered history")]
+fn known_issue_lost_removals_without_an_expiry_do_not_end_the_recovered_history() {
+    let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
+    run.run_only(&majority);
+    run.run_for(3 * FAST_EVICTION);
+    for &index in &minority {
+        let action = FounderAction::RemoveIdentity(run.cluster.nodes[index].identity);
+        let removal = run.cluster.run.create_expiring_proposal(action, u64::MAX, 2);
+        run.cluster.handle_input(majority[0], Input::SubmitProposal(Box::new(removal.clone())));
+        assert!(run.run_until(TIMEOUT, |run| run.find_ledger(majority[0]).unwrap().has_executed_proposal(&removal)));
+    }
+    run.run_only(&minority);
+    run.recover_run(&minority, (1, None), true).unwrap();
+    run.check_meeting();
+    assert!(
+        !minority.iter().all(|index| is_removed(&run, *index)),
+        "known issue: a lost removal without an expiry ends the recovered history"
+    );
+}
