@@ -19,4 +19,4 @@ are restored from backups.
 
 **Tests:** `rejoining::members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left` and
 `rejoining::first_voters_without_any_files_form_no_second_history`. The unreachable run has
-`disk_faults::known_issue_departed_first_voters_without_any_data_form_no_second_history` in the consensus tests.
+the scripted `known_issue_unreachable_first_voters_without_any_files_form_no_second_history`.

@@ -9,3 +9,4 @@
   compares the fingerprint was used.
 - **Cost:** The fingerprints of published models are longer.
 - **Test:** `test_a_name_moves_and_is_withdrawn` in `tests/python/test_published_models.py`.
+- **Open:** `step` and `epoch` are still equal (`known_issue_published_checkpoints_of_one_step_report_different_positions`).

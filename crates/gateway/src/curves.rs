@@ -1,5 +1,8 @@
 //! The loss and throughput curves, which have a bounded size and survive a restart.
 
+#[cfg(test)]
+mod known_issues;
+
 use std::io;
 use std::path::Path;
 

@@ -85,7 +85,7 @@ fn find_lead(cluster: &TestCluster, stage_index: usize) -> usize {
 }
 
 /// Admits a new voter, and stops `departing` until it has left the ratified committee.
-fn replace_voter(cluster: &mut TestCluster, departing: usize) {
+pub fn replace_voter(cluster: &mut TestCluster, departing: usize) {
     cluster.stop_node(departing);
     cluster.run_for(Duration::from_secs(4));
     let successor = cluster.invite_node(true);

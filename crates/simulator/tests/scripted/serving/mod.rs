@@ -6,6 +6,7 @@ mod faulty_replicas;
 mod fixture;
 mod grammars;
 mod growth;
+mod known_issues;
 mod options;
 mod prefix_caches;
 mod progress;

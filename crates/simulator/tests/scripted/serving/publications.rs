@@ -16,7 +16,7 @@ impl Cluster {
     }
 
     /// Trains one step, and publishes it as `name`.
-    fn publish_new_version(&mut self, name: &str) -> Position {
+    pub(super) fn publish_new_version(&mut self, name: &str) -> Position {
         let position = self.save_version();
         self.execute_action(0, FounderAction::PinCheckpoint);
         self.run_until(|cluster| cluster.ledger.list_pending_pins().next().is_none());
@@ -39,7 +39,7 @@ impl Cluster {
     }
 }
 
-fn create_publishing_cluster() -> (Cluster, Position) {
+pub(super) fn create_publishing_cluster() -> (Cluster, Position) {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);
     cluster.rotate_boundaries();

@@ -1,0 +1,310 @@
+//! Open bugs of serving and metering. A control omits each trigger.
+
+use std::collections::BTreeMap;
+
+use shapeshift_model::{ModelConfig, Seed, StageState};
+use shapeshift_protocol::Input;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::metering::{AvailableVersions, ReservationRequest, TokenCounts};
+
+use super::publications::create_publishing_cluster;
+use super::*;
+
+impl Cluster {
+    /// Starts an answer of `model` that outlasts `progress_timeout`, and returns once its first token has arrived.
+    fn start_long_answer(&mut self, gateway_index: usize, model: Option<&str>) {
+        let request =
+            GenerationRequest { model: model.map(Into::into), max_draft_tokens: Some(0), ..create_generation(250) };
+        let request_id = self.submit_request(gateway_index, ServingRequest::Generate(request));
+        self.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+        assert!(matches!(self.responses[&request_id][0], ServingResponse::Tokens { .. }));
+    }
+
+    /// Returns whether gateway 2 answers a request for one token of `model` within 15 s.
+    fn answers_short_request(&mut self, model: Option<&str>) -> bool {
+        let request = GenerationRequest { model: model.map(Into::into), ..create_generation(1) };
+        let (request_id, start_time) = (self.submit_request(2, ServingRequest::Generate(request)), self.elapsed);
+        let response = self.wait_for_last_response(request_id);
+        matches!(response, ServingResponse::Tokens { .. }) && self.elapsed - start_time < Duration::from_secs(15)
+    }
+}
+
+/// Gateway 0 invents a request. With `reads_ledger`, it takes the hash of the API key from its own ledger.
+fn assert_invented_request_is_free(reads_ledger: bool) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let ledger = cluster.get_process(cluster.list_replicas(0)[0]).unwrap().get_ledger().unwrap();
+    let stored_hash = *ledger.metering.get_keys().keys().next().unwrap();
+    let mut request = create_paid_choice("guessed key", 10, None);
+    request.payer.iter_mut().filter(|_| reads_ledger).for_each(|payer| payer.key_hash = stored_hash);
+    let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
+    cluster.wait_for_last_response(request_id);
+    cluster.finish_request(0, request_id, 10);
+    let charged_amount = cluster.ledger.metering.create_report().members[0].charged_amount;
+    assert_eq!(charged_amount, 0, "known issue: a charge needs no proof of a request");
+}
+
+#[test]
+fn gateway_cannot_charge_with_a_guessed_key() {
+    assert_invented_request_is_free(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a charge needs no proof of a request")]
+fn known_issue_gateway_cannot_charge_without_a_request() {
+    assert_invented_request_is_free(true);
+}
+
+/// Repeats a paid request after `later_key_count` others of its account, each with its own idempotency key.
+fn assert_late_retry_is_free(later_key_count: usize) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let mut metering = cluster.ledger.metering.clone();
+    let versions = AvailableVersions { newest: Position { step: 0, epoch: 0 }, pinned: Default::default() };
+    let mut charge_request = |index: usize| {
+        let request = ReservationRequest {
+            key_hash: KeyHash::from_api_key("alice"),
+            limit: TokenCounts { prompt: 1, completion: 1 },
+            idempotency: Some(Idempotency::new(&KeyHash::from_api_key(&index.to_string()).0, b"body")),
+            later_choice: None,
+            checkpoint: None,
+            cached_position: None,
+        };
+        let reservation = metering.reserve_tokens(&request, Some(&versions)).unwrap();
+        metering.settle_reservation(reservation, Some(1))
+    };
+    (0..=later_key_count).for_each(|index| assert_eq!(charge_request(index), 2));
+    assert_eq!(charge_request(0), 0, "known issue: the ledger evicts the receipts of idempotency keys");
+}
+
+#[test]
+fn retry_after_16383_later_keys_is_free() {
+    assert_late_retry_is_free(16_383);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the ledger evicts the receipts of idempotency keys")]
+fn known_issue_retry_after_16384_later_keys_is_free() {
+    assert_late_retry_is_free(16_384);
+}
+
+/// Publishes step 2, rolls back to step 1, and publishes again after `step_count` further steps.
+fn assert_published_models_report_different_positions(step_count: usize) {
+    let (mut cluster, first) = create_publishing_cluster();
+    cluster.publish_new_version("abandoned");
+    cluster.execute_action(0, FounderAction::RollBack { step: first.step, skipped_step_count: 3 });
+    cluster.forge_ledger(|ledger| ledger.total_steps = first.step);
+    cluster.run_until(|cluster| cluster.ledger.checkpoints.rollback.is_none() && cluster.ledger.rotation.is_none());
+    cluster.run_for(Duration::from_secs(1));
+    cluster.record_version();
+    (1..step_count).for_each(|_| _ = cluster.save_version());
+    cluster.publish_new_version("retrained");
+    let [abandoned, retrained] = ["abandoned", "retrained"].map(|name| {
+        let request = GenerationRequest { model: Some(name.into()), ..create_generation(10) };
+        let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
+        cluster.wait_for_answer(request_id)
+    });
+    assert_ne!(abandoned.1, retrained.1);
+    assert_ne!(abandoned.0, retrained.0, "known issue: one step and epoch name two published models");
+}
+
+#[test]
+fn published_checkpoints_of_two_steps_report_different_positions() {
+    assert_published_models_report_different_positions(2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: one step and epoch name two published models")]
+fn known_issue_published_checkpoints_of_one_step_report_different_positions() {
+    assert_published_models_report_different_positions(1);
+}
+
+/// Requests a published model while two of its answers use superseded epochs.
+fn assert_published_model_answers(restarts_stage: bool) {
+    let (mut cluster, _) = create_publishing_cluster();
+    for gateway_index in [0, 1] {
+        cluster.start_long_answer(gateway_index, Some("first"));
+        cluster.rotate_boundaries();
+    }
+    (2 * REPLICA_COUNT..3 * REPLICA_COUNT).filter(|_| restarts_stage).for_each(|index| cluster.restart_node(index));
+    cluster.run_until(|cluster| cluster.list_replicas(2).iter().all(|index| cluster.is_serving(*index)));
+    assert!(cluster.answers_short_request(Some("first")), "known issue: lost epochs keep a published model's pins");
+}
+
+#[test]
+fn published_model_answers_while_two_superseded_epochs_are_pinned() {
+    assert_published_model_answers(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost epochs keep a published model's pins")]
+fn known_issue_published_model_answers_after_a_restart_of_one_stage() {
+    assert_published_model_answers(true);
+}
+
+/// Saves a step during a long answer and another during a short one. Stage 1 keeps `pinned_version_count` old versions.
+fn assert_short_request_is_answered(pinned_version_count: usize) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    for machine_index in cluster.list_replicas(1) {
+        let limits = MemoryLimits { pinned_version_count, ..MemoryLimits::UNLIMITED };
+        cluster.handle_input(machine_index, Input::MemoryLimits(limits));
+    }
+    cluster.start_long_answer(0, None);
+    cluster.save_version();
+    let request_id = cluster.start_answer(1);
+    cluster.save_version();
+    let response = cluster.wait_for_last_response(request_id);
+    assert!(
+        matches!(response, ServingResponse::Tokens { .. }),
+        "known issue: the required memory covers only one of two pins: {response:?}"
+    );
+}
+
+#[test]
+fn short_request_is_answered_with_memory_for_two_pinned_versions() {
+    assert_short_request_is_answered(2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the required memory covers only one of two pins")]
+fn known_issue_short_request_is_answered_with_the_required_memory() {
+    assert_short_request_is_answered(1);
+}
+
+/// Finishes 12 requests for one token in sequence, at a gateway whose jobs are slow and which computes no lane itself.
+fn assert_finished_requests_leave_no_backlog(has_draft_model: bool) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let config = ModelConfig { stage_count: 1, ..cluster.ledger.get_config().model.clone() };
+    let weights = Arc::new(StageState::initialize(&config, 0, &Seed::from_bytes([1; 32])).get_weights().clone());
+    let gateway = cluster.list_replicas(0)[2];
+    cluster.handle_input(gateway, Input::MemoryLimits(MemoryLimits { cache_byte_count: 0, ..MemoryLimits::UNLIMITED }));
+    cluster.set_job_duration(gateway, Duration::from_secs(60));
+    for _ in 0..12 {
+        let request =
+            GenerationRequest { draft_model: has_draft_model.then(|| weights.clone()), ..create_generation(1) };
+        let request_id = cluster.submit_request(2, ServingRequest::Generate(request));
+        cluster.wait_for_answer(request_id);
+        assert_eq!(cluster.finish_request(2, request_id, 1), ServingResponse::Settled);
+    }
+    // A gateway uses its draft model for at most four answers at once.
+    assert!(cluster.count_queued_jobs(gateway) <= 4, "known issue: a finished request leaves its draft job queued");
+}
+
+#[test]
+fn finished_requests_leave_no_backlog_without_a_draft_model() {
+    assert_finished_requests_leave_no_backlog(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a finished request leaves its draft job queued")]
+fn known_issue_finished_requests_leave_no_backlog_of_draft_jobs() {
+    assert_finished_requests_leave_no_backlog(true);
+}
+
+/// Delivers 200 answers, one in each `interval`, while nothing commits and a write takes up to 400 ms. Then trains.
+fn assert_save_follows_delayed_charges(interval: Duration) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_ids = cluster.submit_choices(1, vec![create_paid_choice("alice", 1, None); 200]);
+    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_write_duration(index, Duration::from_millis(400)));
+    // The gateway's repetitions are lost, so each copy becomes overdue by itself, as it does at a lagging recipient.
+    let mut sent_ids = BTreeMap::new();
+    cluster.alter_message = Box::new(move |message| {
+        if let ServingMessage::Charges(charges) = message {
+            let request_ids = Vec::from_iter(charges.settlements.iter().map(|charge| charge.request_id));
+            if *sent_ids.entry(request_ids[0]).or_insert(request_ids.len()) != request_ids.len() {
+                charges.settlements.clear();
+            }
+        }
+    });
+    cluster.is_consensus_stopped = true;
+    let end_time = cluster.elapsed + Duration::from_secs(12);
+    for request_id in request_ids {
+        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 1 });
+        cluster.run_for(interval);
+    }
+    cluster.run_until(|cluster| cluster.elapsed >= end_time);
+    cluster.is_consensus_stopped = false;
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 1 });
+    cluster.run_until(|cluster| cluster.ledger.get_saved_step() == 1);
+    let delay = cluster.elapsed - end_time;
+    assert!(delay < Duration::from_secs(15), "known issue: copies of charges fill the disk queue: delay={delay:?}");
+}
+
+#[test]
+fn simultaneous_delayed_charges_do_not_delay_a_save() {
+    assert_save_follows_delayed_charges(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "known issue: copies of charges fill the disk queue")]
+fn known_issue_successive_delayed_charges_do_not_delay_a_save() {
+    assert_save_follows_delayed_charges(Duration::from_millis(50));
+}
+
+/// Retries a delivered answer at gateway 1 after a further step. With `is_delayed`, the charge commits only afterward.
+fn assert_retry_is_answered(is_delayed: bool) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let create_request = || create_paid_generation("alice", 10, Some(Idempotency::new(&[7; 32], b"body")));
+    let first_id = cluster.submit_request(0, create_request());
+    cluster.wait_for_answer(first_id);
+    cluster.run_until(|cluster| cluster.ledger.serving.get_pinned_versions(0).count() == 0);
+    cluster.save_version();
+    cluster.stopped_nodes.extend(is_delayed.then_some(0));
+    cluster.send_request(0, first_id, ServingRequest::Finish { delivered_tokens: 10 });
+    cluster.run_for(Duration::from_secs(2));
+    let retry_id = cluster.submit_request(1, create_request());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.stopped_nodes.clear();
+    let refusal = ServingResponse::Failed(MeteringError::AttemptInProgress { step: 0 }.into());
+    assert_ne!(
+        cluster.wait_for_last_response(retry_id),
+        refusal,
+        "known issue: a retry that overlaps a charge is refused"
+    );
+    cluster.wait_for_answer(retry_id);
+}
+
+#[test]
+fn retry_at_another_gateway_is_answered_after_the_charge() {
+    assert_retry_is_answered(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a retry that overlaps a charge is refused")]
+fn known_issue_retry_at_another_gateway_waits_for_the_charge() {
+    assert_retry_is_answered(true);
+}
+
+/// Restarts a gateway whose charge has reached no peer. With `loses_disk`, its stored charges are lost too.
+fn assert_delivered_answer_is_charged(loses_disk: bool) {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.submit_request(1, create_paid_generation("alice", 10, None));
+    cluster.wait_for_answer(request_id);
+    cluster.stopped_nodes.insert(1);
+    cluster.broken_links.extend((0..STAGE_COUNT * REPLICA_COUNT).map(|node_index| (1, node_index)));
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 10 });
+    cluster.run_for(Duration::from_secs(1));
+    cluster.edit_disk(1, |disk| disk.logs.retain(|name, _| !loses_disk || !name.starts_with("charges")));
+    cluster.restart_node(1);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.stopped_nodes.clear();
+    cluster.run_until(|cluster| cluster.ledger.metering.create_report().members[0].reserved_tokens == 0);
+    cluster.run_for(Duration::from_secs(5));
+    let charged_count = cluster.ledger.metering.create_report().members[0].completion_tokens;
+    assert_eq!(charged_count, 10, "known issue: an answer is delivered before its charge is replicated");
+}
+
+#[test]
+fn delivered_answer_is_charged_from_the_only_copy_of_its_charge() {
+    assert_delivered_answer_is_charged(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an answer is delivered before its charge is replicated")]
+fn known_issue_delivered_answer_is_charged_after_the_loss_of_an_isolated_gateway() {
+    assert_delivered_answer_is_charged(true);
+}
