@@ -12,3 +12,4 @@
 stop the run.
 
 **Test.** The scripted `departure_rule::replicas_that_pause_together_keep_their_stage_working_until_each_has_a_successor`.
+The spent cap has the expected failure `known_issue_pause_waits_for_the_handover_after_the_cap_is_spent`.

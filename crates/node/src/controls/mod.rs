@@ -6,6 +6,8 @@
 mod change;
 mod handover;
 mod handover_result;
+#[cfg(test)]
+mod known_issues;
 mod pause;
 mod schedule;
 mod standby;

@@ -6,6 +6,8 @@ mod delivery_log;
 mod final_charges;
 mod generations;
 mod http_server;
+#[cfg(test)]
+mod known_issues;
 mod read_barrier;
 mod replay;
 mod terminal;
