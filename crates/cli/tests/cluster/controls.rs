@@ -196,7 +196,13 @@ fn stopped_node_exports_a_saved_version_that_precedes_its_ledger() {
             _ => None,
         });
         let version = saved_version.unwrap_or_else(|| panic!("the version was never saved: {output}"));
-        assert!(stopped.read_events().contains(&Event::VersionDurable { version }), "{output}");
+        // The kill can fall between a write and its event. Such a version follows every recorded one.
+        let events = stopped.read_events();
+        let is_unrecorded = events.iter().all(|event| match event {
+            Event::VersionDurable { version: recorded } => recorded.position < version.position,
+            _ => true,
+        });
+        assert!(events.contains(&Event::VersionDurable { version }) || is_unrecorded, "{output}");
     }
 }
 
