@@ -202,7 +202,9 @@ def test_published_models_survive_a_restarted_stage_and_a_rollback(run: Publishi
 def test_a_name_moves_and_is_withdrawn(run: PublishingRun) -> None:
     checkpoint_labels = set()
     for expected in run.expected_answers.values():
-        run.propose("publish", "latest", "--step", expected.step)
+        # The previous test's rollback has abandoned the later checkpoint, which then needs its epoch.
+        epoch = min(it["epoch"] for it in run.fetch_status()["checkpoints"] if it["step"] == expected.step)
+        run.propose("publish", "latest", "--step", expected.step, "--epoch", epoch)
         answer = run.score_prompt("latest")
         assert answer.step == expected.step
         checkpoint_labels.add(answer.system_fingerprint.removeprefix(f"step-{answer.step}-epoch-{answer.epoch}"))

@@ -196,13 +196,14 @@ fn stopped_node_exports_a_saved_version_that_precedes_its_ledger() {
             _ => None,
         });
         let version = saved_version.unwrap_or_else(|| panic!("the version was never saved: {output}"));
-        // The kill can fall between a write and its event. Such a version follows every recorded one.
-        let events = stopped.read_events();
-        let is_unrecorded = events.iter().all(|event| match event {
-            Event::VersionDurable { version: recorded } => recorded.position < version.position,
-            _ => true,
-        });
-        assert!(events.contains(&Event::VersionDurable { version }) || is_unrecorded, "{output}");
+        let durable_versions = Vec::from_iter(stopped.read_events().into_iter().filter_map(|event| match event {
+            Event::VersionDurable { version } => Some(version),
+            _ => None,
+        }));
+        // The kill can fall between a write and its event.
+        let last_position = durable_versions.last().unwrap().position;
+        let is_unrecorded = last_position < version.position && version.position.step <= last_position.step + 1;
+        assert!(durable_versions.contains(&version) || is_unrecorded, "{output}, after {last_position:?}");
     }
 }
 

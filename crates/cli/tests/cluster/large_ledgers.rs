@@ -65,7 +65,7 @@ fn run_with_a_ledger_above_the_message_limit_recovers_admits_and_restarts() {
     let survivor = workspace.restart_node(&voters[0]);
     workspace.wait_for_status(&voters[0].data_dir, |_| true);
     print_phase("loaded");
-    // A converted ledger needs a majority of every stage.
+    // A ledger of a release up to 0.4.0 needs answers from every stage.
     let recovery = format!("propose recover --voter {} --data-dir cluster", voters[0].identity);
     workspace.assert_failure(&recovery, "cannot recover as generation 1");
     workspace.run_successfully(&format!("{recovery} --accept-loss"));
