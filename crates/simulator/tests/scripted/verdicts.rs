@@ -197,14 +197,17 @@ fn reach_a_verdict_in_a_stage_of_three_with_quarantined_replicas() {
         let mut cluster = TestCluster::form(create_config(3, 3));
         let replicas = cluster.list_replicas(1);
         replicas[1..=quarantined_count].iter().for_each(|index| quarantine_node(&mut cluster, *index));
-        let (faulty_id, first_step) = (cluster.get_member_id(replicas[0]).unwrap(), cluster.ledger.get_saved_step());
-        inject_fault(&mut cluster, replicas[0], ArithmeticFault { result: Some(result), ..FaultKind::SignFlip.into() });
+        // The second quarantine can exchange the replica that works, because either end of a link may be blamed.
+        let (working, quarantined): (Vec<_>, Vec<_>) = replicas.iter().partition(|index| cluster.is_serving(**index));
+        assert_eq!(quarantined.len(), quarantined_count);
+        let (faulty_id, first_step) = (cluster.get_member_id(working[0]).unwrap(), cluster.ledger.get_saved_step());
+        inject_fault(&mut cluster, working[0], ArithmeticFault { result: Some(result), ..FaultKind::SignFlip.into() });
         cluster.wait_until(|cluster| {
             !cluster.ledger.verdicts.is_empty()
                 || cluster.ledger.get_saved_step() > first_step + MAX_DETECTION_STEP_COUNT
         });
         assert_eq!(Vec::from_iter(cluster.ledger.verdicts.keys()), [&faulty_id]);
-        assert!(!cluster.is_serving(replicas[1]));
+        assert!(!cluster.is_serving(quarantined[0]));
     }
 }
 
