@@ -7,12 +7,11 @@ expired", or waited with "the certificate is lost". A further machine was refuse
 
 **Cause.** The ledger records one invitation for each member, and only exactly that one was exempt from expiry and valid as a certificate.
 
-**Fix.** `Ledger::verify_member_invitation` accepts any validly signed vetted invitation that names the member's recorded operator. It grants
-nothing new: the member is already vetted for its stage, and a certificate never proved more than the signatures. An invitation that can still
-be recorded is recorded as before. No ledger rule has changed.
+**Failed fix.** `verify_member_invitation` accepted any validly signed vetted invitation that names the member's recorded operator. An independent tester
+of that change showed that a machine then returned with an invitation that `revoke-machine` had revoked. The ledger puts a replaced invitation and a
+revoked one into the same set, and forgets whose a replaced one was. The change was undone.
 
-**Not covered.** An open member still needs its newest invitation. Each is a single-use bearer token, so another one says nothing about the member.
+**Open.** A fix has to record each member's earlier invitations. That would also let `revoke-machine` remove a machine by one of them. Today it
+reports `Committed`, notes that no member had the invitation, and leaves the machine in the run.
 
-**Cost.** A node that presents an earlier invitation does not recognize the revocation of its later one as its own removal. It gets no data, but keeps running.
-
-**Tests.** `simulator/tests/scripted/earlier_invitations.rs`.
+**Tests.** The expected failures in `simulator/tests/scripted/earlier_invitations.rs`.

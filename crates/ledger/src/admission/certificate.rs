@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::invitation::{InvitationError, InvitationTerms, Redemption};
+use super::invitation::{InvitationError, Redemption};
 use crate::identity::PublicKey;
 use crate::{Ledger, MemberId};
 
@@ -42,27 +42,6 @@ impl Ledger {
         if !self.ratifications.covers_member(member_id) {
             return Err(CertificateError::Unratified);
         }
-        self.verify_member_invitation(member_id, redemption)
-    }
-
-    /// Whether `terms` are those recorded for `member_id`, or both are vetted for the same operator. A backup may hold an
-    /// invitation that the member has replaced since. Expiry and single use limit only admissions, so they do not apply.
-    pub fn matches_recorded_invitation(&self, member_id: MemberId, terms: &InvitationTerms) -> bool {
-        let (member, recorded) = (self.members.get(&member_id), self.admission.get_invitation(member_id));
-        member.zip(recorded).is_some_and(|(member, recorded)| {
-            let get_operator = |terms: &InvitationTerms| terms.is_vetted.then(|| terms.get_operator(member.public_key));
-            recorded == *terms || get_operator(terms).is_some_and(|operator| get_operator(&recorded) == Some(operator))
-        })
-    }
-
-    /// Checks that `redemption` is signed for the stage of `member_id`, and matches its recorded invitation.
-    pub fn verify_member_invitation(
-        &self,
-        member_id: MemberId,
-        redemption: &Redemption,
-    ) -> Result<(), CertificateError> {
-        let member = self.members.get(&member_id).ok_or(CertificateError::Unratified)?;
-        let stage_index = member.stage_index;
         self.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, member.public_key))?;
         if let Some(vetter) = redemption.terms.get_vetter() {
             let appointment = self.admission.get_appointment(vetter);
@@ -78,6 +57,7 @@ impl Ledger {
         if self.get_config().placement.is_guarded(stage_index, self.get_stage_count()) && !redemption.terms.is_vetted {
             return Err(CertificateError::Unvetted(stage_index));
         }
-        self.matches_recorded_invitation(member_id, &redemption.terms).then_some(()).ok_or(CertificateError::Unratified)
+        let is_recorded = self.admission.get_invitation(member_id) == Some(redemption.terms);
+        is_recorded.then_some(()).ok_or(CertificateError::Unratified)
     }
 }

@@ -88,11 +88,7 @@ pub(super) fn check_invitation(
         return Err(format!("the token is not a vetted invitation for {identity}"));
     }
     let redemption = token.redeem(identity).map_err(|error| error.to_string())?;
-    let is_own_invitation = |member_id| {
-        ledger.admission.get_invitation(member_id) == Some(terms)
-            || ledger.verify_member_invitation(member_id, &redemption).is_ok()
-    };
-    if ledger.find_member_id(&identity).is_some_and(is_own_invitation) {
+    if ledger.find_member_id(&identity).is_some_and(|id| ledger.admission.get_invitation(id) == Some(terms)) {
         return Ok(ApplicationState::Joined { invitation });
     }
     let check_token = || {

@@ -45,13 +45,12 @@ impl Intake {
     ) {
         let peer = contact.public_key;
         // A returning voter may be needed to elect a coordinator, so any ledger that names it must do.
-        if let Some(member_id) = find_admitted_member(context, peer, redemption) {
-            let sources = choose_ledger_sources(context.ledger, member_id);
-            return context.environment.send_public_message(peer, AdmissionMessage::Assigned { sources });
-        }
+        let is_member = context.ledger.find_member_id(&peer).is_some_and(|member_id| {
+            context.ledger.admission.get_invitation(member_id).is_none_or(|recorded| recorded == redemption.terms)
+        });
         // Before the first election a voter collects applicants, so that they need not ask again.
         let is_current = context.is_registered() || context.ledger.index == 0;
-        if context.stage_index != 0 || !is_current {
+        if !is_member && (context.stage_index != 0 || !is_current) {
             return Self::send_introduction(context, peer);
         }
         let answer = self.admit_applicant(context, contact, redemption, claim).unwrap_or_else(|error| {
@@ -70,11 +69,19 @@ impl Intake {
     ) -> Result<AdmissionMessage, InvitationError> {
         let (ledger, identity, terms) = (context.ledger, contact.public_key, redemption.terms);
         let member_id = ledger.find_member_id(&identity);
+        let recorded_terms = member_id.and_then(|member_id| ledger.admission.get_invitation(member_id));
+        if let Some(member_id) = member_id.filter(|_| recorded_terms.is_none_or(|recorded| recorded == terms)) {
+            return Ok(AdmissionMessage::Assigned { sources: choose_ledger_sources(ledger, member_id) });
+        }
         let candidates = &ledger.admission.candidates;
         if let Some(index) = candidates.iter().position(|candidate| candidate.contact.public_key == identity) {
             return Ok(self.queue_applicant(identity, Some(index + 1)));
         }
-        check_redemption(context, identity, redemption)?;
+        ledger.verify_redemption(identity, redemption)?;
+        ledger.check_spendable(identity, &terms)?;
+        let unix_time = context.environment.get_ledger_time().as_secs();
+        terms.check_expiry(unix_time)?;
+        ledger.check_operator(identity, &terms, unix_time)?;
         let is_fully_guarded = ledger.get_config().placement.guards_every_stage(ledger.get_stage_count());
         if !terms.is_vetted && (is_fully_guarded || ledger.requires_vetted_terms(identity)) {
             return Err(InvitationError::VettingRequired);
@@ -128,32 +135,6 @@ impl Intake {
             false
         });
     }
-}
-
-/// Checks that `identity` can spend `redemption` now.
-pub(super) fn check_redemption(
-    context: &Context,
-    identity: PublicKey,
-    redemption: &Redemption,
-) -> Result<(), InvitationError> {
-    let (ledger, terms) = (context.ledger, &redemption.terms);
-    ledger.verify_redemption(identity, redemption)?;
-    ledger.check_spendable(identity, terms)?;
-    let unix_time = context.environment.get_ledger_time().as_secs();
-    terms.check_expiry(unix_time)?;
-    ledger.check_operator(identity, terms, unix_time)
-}
-
-/// Returns the member with `identity` if it needs no draw: `redemption` is its recorded invitation, or a matching one that
-/// can no longer replace that.
-fn find_admitted_member(context: &Context, identity: PublicKey, redemption: &Redemption) -> Option<MemberId> {
-    let ledger = context.ledger;
-    ledger.find_member_id(&identity).filter(|member_id| {
-        ledger.admission.get_invitation(*member_id).is_none_or(|recorded| recorded == redemption.terms)
-            || (ledger.admission.candidates.iter().all(|candidate| candidate.contact.public_key != identity)
-                && ledger.verify_member_invitation(*member_id, redemption).is_ok()
-                && check_redemption(context, identity, redemption).is_err())
-    })
 }
 
 /// Returns members of the applicant's own stage, to which it has to connect anyway, so that no voter's uplink carries

@@ -37,7 +37,7 @@ pub(crate) enum AdmissionOutcome {
 pub(crate) struct AdmissionRole {
     redemption: Option<Redemption>,
     renewal: Option<InvitationRenewal>,
-    /// An invitation that matches the one that the ledger has recorded for this node.
+    /// The last invitation that the ledger has recorded for this node.
     certificate: Option<Certificate>,
     /// Peers that asked for the certificate before this node had it.
     certificate_requesters: BTreeSet<MemberId>,
@@ -144,9 +144,6 @@ impl AdmissionRole {
             (AdmissionMessage::Refused(error), Some(sender)) if context.ledger.is_voter(sender) => {
                 self.renewal.iter_mut().for_each(|renewal| renewal.record_refusal(error))
             }
-            (AdmissionMessage::Assigned { .. }, Some(sender)) if context.ledger.is_voter(sender) => {
-                self.renewal.iter_mut().for_each(|renewal| renewal.record_assignment(context, self.redemption.as_ref()))
-            }
             (AdmissionMessage::CertificateRequest, Some(sender)) => {
                 self.certificate_requesters.insert(sender);
                 self.send_certificates(context);
@@ -174,16 +171,12 @@ impl AdmissionRole {
         context.propose(AdmissionCommand::Execute { proposal, unix_time }.into());
     }
 
-    /// Makes the invitation that the ledger records this node's certificate, or without a certificate, a matching one.
+    /// Makes the invitation that the ledger records this node's certificate.
     fn update_certificate(&mut self, context: &mut Context) {
         let (stage_index, recorded) = (context.stage_index, context.ledger.admission.get_invitation(context.member_id));
-        let is_new = |redemption: &&Redemption| match &self.certificate {
-            Some(stored) => Some(redemption.terms) == recorded && stored.redemption.terms != redemption.terms,
-            None => {
-                Some(redemption.terms) == recorded
-                    || (context.ledger.matches_recorded_invitation(context.member_id, &redemption.terms)
-                        && context.ledger.verify_member_invitation(context.member_id, redemption).is_ok())
-            }
+        let is_new = |redemption: &&Redemption| {
+            Some(redemption.terms) == recorded
+                && self.certificate.as_ref().is_none_or(|stored| stored.redemption.terms != redemption.terms)
         };
         if let Some(redemption) = self.redemption.as_ref().filter(is_new).cloned() {
             let certificate = self.certificate.insert(Certificate { stage_index, redemption });
@@ -205,9 +198,8 @@ impl AdmissionRole {
     }
 
     fn lacks_certificate(&self, ledger: &Ledger, member_id: MemberId) -> bool {
-        let terms = self.certificate.as_ref().map(|certificate| &certificate.redemption.terms);
-        ledger.admission.get_invitation(member_id).is_some()
-            && !terms.is_some_and(|terms| ledger.matches_recorded_invitation(member_id, terms))
+        let terms = self.certificate.as_ref().map(|certificate| certificate.redemption.terms);
+        ledger.admission.get_invitation(member_id).is_some_and(|recorded| Some(recorded) != terms)
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, is_leaving: bool) -> Option<AdmissionOutcome> {
