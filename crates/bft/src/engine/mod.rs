@@ -125,7 +125,11 @@ impl<A: Application> Engine<A> {
         for record in records.iter().filter(|record| record.height > tip_height) {
             let state = engine.state.as_mut().filter(|_| record.height == tip_height + 1);
             let state = state.ok_or(Error::MissingBlocks { record_height: record.height, tip_height })?;
-            state.apply_input(&record.input, now.monotonic);
+            // A damaged log may name a validator that the committee lacks. It then counts as an old one.
+            if !matches!(&record.input, Input::Votes(set) if set.list_voters(&engine.tip.committee).count() < set.votes.len())
+            {
+                state.apply_input(&record.input, now.monotonic);
+            }
         }
         Ok(engine)
     }
