@@ -172,3 +172,21 @@ Of 130 scripts, 117 passed unchanged, in one run at fdf997dd on four overloaded 
 
 `names_stay_unique_between_the_treasurer_and_every_founder` required that a founders' creation changes the treasurer's account. It now requires a refusal,
 and makes the change with an update.
+
+## Changes after release 0.5.0
+
+Independent testers read each of these changes. The table has those that they found weaker or reversed; they found the others as strict as before.
+
+| Test | Change | What it no longer shows |
+| --- | --- | --- |
+| `stopped_node_exports_a_saved_version_that_precedes_its_ledger` | The export may be one step past the last recorded write, because a kill can precede the event | That every exported version has its event |
+| `paused_holder_exits_successfully_only_after_a_handover` | A restarted node now hands over first | Resuming, pausing again and then exiting with 0 |
+| `removal_of_the_last_source_of_a_dataset_waits_for_another_copy` | Reversed: the removal waits | |
+| `recovery_that_needs_a_replaced_founder_halts_once_it_meets_the_other_history` | Replaces an expected failure. The recovered side halts, because following it would return a stolen key's authority | |
+| `boundary_folds::overlapped_steps_rotate_*` | Drops quarantine commands, which further writes had provoked | Rotation beside a straggler's return |
+| `checkpoints::rollback_waits_until_*` | Disks are completely full, because the vote log now shrinks on a nearly full one | The nearly full disk |
+| `vote_logs`, `rival_histories` | Wait out the 30 s of a bare quorum | |
+| The planted bug `LostLock` | The harness prevotes in the engine's place | That the engine itself can lose a lock |
+| `test_a_name_moves_and_is_withdrawn` | Names the checkpoint's epoch | Moving a name without `--epoch` |
+
+Nobody has checked that the proposals of `HistoryRun` now expire in the order of their signing.
