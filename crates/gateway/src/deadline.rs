@@ -97,6 +97,25 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the enclosing call has expired first")]
+    async fn known_issue_nested_call_expires_first_after_progress_in_the_first_millisecond() {
+        let deadline = Deadline::new(SECOND);
+        let wait_for_token = async {
+            tokio::time::advance(Duration::from_micros(300)).await;
+            deadline.restart_timeout();
+            deadline.run_until_expiry(std::future::pending::<()>()).await
+        };
+        let advance_to_expiry = async {
+            for _ in 0..3 {
+                tokio::task::yield_now().await;
+            }
+            tokio::time::advance(SECOND).await;
+        };
+        let (result, ()) = tokio::join!(biased; deadline.run_until_expiry(wait_for_token), advance_to_expiry);
+        assert!(result.is_ok(), "known issue: the enclosing call has expired first");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn largest_timeout_never_expires() {
         assert!(Deadline::new(Duration::MAX).run_until_expiry(sleep(1_000_000 * SECOND)).await.is_ok());
     }
