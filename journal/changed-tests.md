@@ -189,4 +189,8 @@ Independent testers read each of these changes. The table has those that they fo
 | The planted bug `LostLock` | The harness prevotes in the engine's place | That the engine itself can lose a lock |
 | `test_a_name_moves_and_is_withdrawn` | Names the checkpoint's epoch | Moving a name without `--epoch` |
 
-Nobody has checked that the proposals of `HistoryRun` now expire in the order of their signing.
+Three changes have had no independent check:
+
+- The proposals of `HistoryRun` expire in the order of their signing.
+- `keep_every_promise_with_a_lying_coordinator` expects five seeds to miss their deadline ([an open bug](bugs/forgeries-slow-the-ledger.md)).
+- `interrupted_answer_is_never_reported_as_complete` delays its stalled backend's tokens ([an open bug](bugs/enclosing-deadline-expires-first.md)).
