@@ -158,7 +158,7 @@ def test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults(
         balance: Any = client.get("/balance", cast_to=object)
         assert balance["charged_amount"] == cost
 
-    api_keys = [create_account(run.cluster, f"account-{index}", 10**8).api_key for index in range(4)]
+    *api_keys, late_key = (create_account(run.cluster, f"account-{index}", 10**8).api_key for index in range(5))
     with ThreadPoolExecutor() as pool:
         accounts = [pool.submit(run_account, *account) for account in enumerate(api_keys)]
 
@@ -175,6 +175,13 @@ def test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults(
                 wait_for_answers()
                 run.cluster.restart_nodes([node])
             wait_for_answers()
+            # A hit keeps the epoch of its prefix cache, so only an account without caches must get a later one.
+            run.check_rotation("org/second")
+            accounts.append(pool.submit(run_account, len(api_keys), late_key))
+            run.cluster.wait_until(
+                "answers from two epochs",
+                lambda: len({answer.epoch for answer in answers}) > 1 or any(it.done() for it in accounts),
+            )
         finally:
             has_finished.set()
         assert [account.result() for account in accounts] == [None] * len(accounts)
