@@ -1,12 +1,15 @@
 //! The one deadline of an API request, which covers every wait for the backend. Only progress restarts it.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use tokio::sync::watch;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::backend::Backend;
@@ -17,7 +20,7 @@ use crate::error::ApiError;
 pub(crate) struct Deadline {
     timeout: Duration,
     /// `None` while the request waits for its client.
-    start_time: watch::Sender<Option<Instant>>,
+    start_time: Arc<Mutex<Option<Instant>>>,
 }
 
 /// Gives the handler a [`Deadline`] as an extension, and cancels it with a 503 when that expires.
@@ -33,46 +36,43 @@ pub(crate) async fn enforce_deadline(
 
 impl Deadline {
     fn new(timeout: Duration) -> Self {
-        Self { timeout, start_time: watch::Sender::new(Some(Instant::now())) }
+        Self { timeout, start_time: Arc::new(Some(Instant::now()).into()) }
     }
 
     pub(crate) fn restart_timeout(&self) {
-        // A waiter needs no notification, because it reads `start_time` again after its sleep.
-        self.start_time.send_if_modified(|start_time| {
-            *start_time = Some(Instant::now());
-            false
-        });
+        *self.start_time.lock() = Some(Instant::now());
     }
 
-    /// Runs `future`, which has a timeout of its own, and postpones the deadline by its duration.
+    /// Runs `future`, which has a timeout of its own, and postpones the deadline by its duration. The call must be nested
+    /// in every pending `run_until_expiry`, because nothing else wakes those.
     pub(crate) async fn suspend_during<T>(&self, future: impl Future<Output = T>) -> T {
-        let (start_time, suspension_time) = (self.start_time.send_replace(None), Instant::now());
+        let (start_time, suspension_time) = (self.start_time.lock().take(), Instant::now());
         let output = future.await;
-        self.start_time.send_replace(start_time.map(|time| time + suspension_time.elapsed()));
+        *self.start_time.lock() = start_time.map(|time| time + suspension_time.elapsed());
         output
     }
 
-    /// Polls `future` first, so that a nested call expires before the enclosing one.
+    /// Reads the clock before it polls `future`, so that a nested call expires before the enclosing one, in whatever order
+    /// their timers fire.
     pub(crate) async fn run_until_expiry<T>(&self, future: impl Future<Output = T>) -> Result<T, ApiError> {
-        tokio::select! {
-            biased;
-            output = future => Ok(output),
-            () = self.wait_for_expiry() => {
-                Err(ApiError::from_unavailable(format!("the request has made no progress for {:?}", self.timeout)))
+        let (mut future, mut timer) = (pin!(future), pin!(tokio::time::sleep(self.timeout)));
+        let output = poll_fn(|context| {
+            loop {
+                let poll_time = Instant::now();
+                if let Poll::Ready(output) = future.as_mut().poll(context) {
+                    return Poll::Ready(Some(output));
+                }
+                match self.start_time.lock().and_then(|time| time.checked_add(self.timeout)) {
+                    Some(expiry_time) if expiry_time <= poll_time => return Poll::Ready(None),
+                    Some(expiry_time) => timer.as_mut().reset(expiry_time),
+                    None => return Poll::Pending,
+                }
+                ready!(timer.as_mut().poll(context));
             }
-        }
-    }
-
-    async fn wait_for_expiry(&self) {
-        let mut start_time = self.start_time.subscribe();
-        loop {
-            let expiry_time = start_time.borrow_and_update().and_then(|time| time.checked_add(self.timeout));
-            match expiry_time {
-                Some(time) if time <= Instant::now() => return,
-                Some(time) => tokio::time::sleep_until(time).await,
-                None => drop(start_time.changed().await),
-            }
-        }
+        });
+        let create_error =
+            || ApiError::from_unavailable(format!("the request has made no progress for {:?}", self.timeout));
+        output.await.ok_or_else(create_error)
     }
 }
 
@@ -97,8 +97,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: the enclosing call has expired first")]
-    async fn known_issue_nested_call_expires_first_after_progress_in_the_first_millisecond() {
+    async fn nested_call_expires_first_after_progress_in_the_first_millisecond() {
         let deadline = Deadline::new(SECOND);
         let wait_for_token = async {
             tokio::time::advance(Duration::from_micros(300)).await;
@@ -112,7 +111,7 @@ mod tests {
             tokio::time::advance(SECOND).await;
         };
         let (result, ()) = tokio::join!(biased; deadline.run_until_expiry(wait_for_token), advance_to_expiry);
-        assert!(result.is_ok(), "known issue: the enclosing call has expired first");
+        assert!(result.is_ok(), "the enclosing call has expired first");
     }
 
     #[tokio::test(start_paused = true)]

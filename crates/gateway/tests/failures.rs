@@ -72,12 +72,7 @@ async fn interrupted_answer_is_never_reported_as_complete() {
     let failed = Outcome::Failed { token_count: 2 };
     for (backend, expected_message, expected_outcome) in [
         (ScriptedBackend::from_text("ab"), "interrupted after 2 tokens", failed),
-        // Tokens within the request's first millisecond meet a known issue of the deadline, which has its own test.
-        (
-            ScriptedBackend { progress_delays: vec![SHORT_TIMEOUT / 4], ..create_stalled_backend("ab") },
-            "no progress for",
-            failed,
-        ),
+        (create_stalled_backend("ab"), "no progress for", failed),
         (append_result(Err(refusal)), "stage 5 is missing", failed),
         (
             append_result(Ok(GeneratedToken {
