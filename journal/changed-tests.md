@@ -196,3 +196,7 @@ Three changes have had no independent check:
 - `test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults` required answers from two epochs, but its load lasted 3 to 5 s, and a hit
   keeps its prefix cache's epoch. In one observed run, the cluster went from epoch 4 to 7 while 56 of 64 answers had epoch 4. The load now continues through a
   rotation after the faults, and a fifth account without caches joins it. The assertions are the same.
+
+`rival_returns::removal_that_is_signed_after_a_recovery_ends_its_members` asserted that the old history silently ends a recovered one, which was
+[the bug](bugs/lost-removals-end-recovered-history.md). Its replacement requires a halt first, and the same removals once the founders have chosen that history.
+It has had no independent check.

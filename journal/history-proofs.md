@@ -55,7 +55,7 @@ It has no network faults, charges or joiners. The scripted tests in `rival_histo
 
 - A side that a partition hides cannot learn of a recovery, so it answers for revoked keys until then. It has a quorum and sees what it would see if the other
   side had crashed.
-- Three first voters that have lost every file, and that the run cannot reach, see what they saw at their first start.
+- Three first voters that have lost every file, and that the run cannot reach, see what they saw at their first start, until the
+  [deadline](bugs/first-voters-form-second-history.md) of the genesis.
 - A node that obtains a lost save or proposal only from a peer after the seal, or that restarts again after its registration, halts although the loss
   is signed ([bug](bugs/returning-quorum-halts-despite-signed-loss.md)). A second recovery ends that.
-- A removal that another history executes, and that expires no earlier than the recovery, ends a recovered node ([bug](bugs/lost-removals-end-recovered-history.md)).

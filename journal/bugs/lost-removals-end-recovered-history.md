@@ -7,22 +7,22 @@ the four exited as removed and the old generation committed again. A confirmed d
 
 **Cause.** A node accepted a signed removal from any history. The old history dropped the handshakes of removed peers, so it never saw the recovery.
 
-**Fix.** The proof of a removal names the sender's generation. A node ignores it if that generation is earlier than its own or a rival of it, and the
-founders have signed its restart after the removal. The other history reads the documents in removed peers' handshakes, applies the same comparison
-to the first voter's removal, and halts. A removal of the node's own generation, or of a later one, ends it as before.
+**Fix.** The proof of a removal names the sender's generation. A node ignores it if that generation is earlier than its own or a rival of it. The other
+history must then stop, but not for a stolen first voter that seals a refused recovery. So members sign their promises, and the seal includes four from
+other operators. A history that has removed the first voter halts on a document with such a *witness*, which it may have removed too. Every real
+recovery has one, because each stage must answer.
 
-| Option, all reasoned | Verdict |
+| Option | Verdict |
 | --- | --- |
-| Ignore every removal of an earlier generation | Rejected. If the old history also ignores the document, both commit for ever |
-| Halt on every sealed document of a removed first voter | Rejected. A stolen machine could stop the run with a recovery that was refused before its removal |
+| Halt on every sealed document of a removed first voter | Rejected. One stolen machine could stop the run with a recovery that was refused before its removal |
 | Compare the seal's time with the removal | Rejected. The removed machine signs that time |
-| Compare the expiry times of the two proposals | **Chosen.** It is the only time that the founders sign, and both histories have both proposals |
+| Compare the expiry times of the two proposals | Built first. An operator's revocation never expires, and `--expires-in` varies, so the bug remained for those. It now only serves a history that knows no witness |
+| Compare the recovery's expiry with the removal's execution | Rejected. A hidden history can execute a removal at any later time |
+| Count the removed operators that relay the document | Rejected. The two sides would decide on different facts, so both could continue |
+| The seal has signed promises | **Chosen.** It depends on no clock |
 
-**Cost.** The message has a further field. The expiry gives the order of signing only if `--expires-in` is the same: a stolen first voter can stop the
-run once with an unused recovery that expires after its removal.
+**Cost.** About 400 bytes in a seal. Two stolen machines of different operators can stop the run once with an unused recovery that names one of them first,
+and so can that one alone if the recovery expires after its removal. Nothing is lost by that stop.
 
-**What stays.** A lost removal that expires no earlier than the recovery still ends a node, which keeps its directory. That includes an operator's
-revocation, which never expires. If such removals name the first voter and every other vetted member, the old history continues without a warning
-(`known_issue_lost_removals_without_an_expiry_do_not_end_the_recovered_history`).
-
-**Tests.** `rival_returns::lost_removals_do_not_end_the_recovered_history`. The other tests of removals in that file show that those in force still end a node.
+**Tests.** `rival_returns::lost_removals_do_not_end_the_recovered_history` and `lost_removals_without_an_expiry_do_not_end_the_recovered_history`.
+`signed_restarts::document_ends_a_generation_only_with_the_founders_signatures_and_its_first_voters_seal` has the stolen first voter.

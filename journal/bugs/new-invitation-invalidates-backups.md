@@ -11,7 +11,10 @@ expired", or waited with "the certificate is lost". A further machine was refuse
 of that change showed that a machine then returned with an invitation that `revoke-machine` had revoked. The ledger puts a replaced invitation and a
 revoked one into the same set, and forgets whose a replaced one was. The change was undone.
 
-**Open.** A fix has to record each member's earlier invitations. That would also let `revoke-machine` remove a machine by one of them. Today it
-reports `Committed`, notes that no member had the invitation, and leaves the machine in the run.
+**Fix.** A member's record keeps its earlier invitations. Each is valid for that member's return and certificate, and for nobody else. `revoke-machine` finds
+the member by any of them and removes it, so a revoked one cannot return. It used to report `Committed` and leave the machine in the run.
 
-**Tests.** The expected failures in `simulator/tests/scripted/earlier_invitations.rs`.
+**Limits.** A record keeps 32 earlier invitations for the member's own key. The ledger does not know whose the invitations were that releases up to 0.5.0 have
+replaced. Their backups need the newest invitation, and `revoke-machine` is refused for them.
+
+**Tests.** `simulator/tests/scripted/earlier_invitations.rs`.

@@ -65,6 +65,8 @@ pub struct GenesisContents {
 pub struct Genesis {
     contents: GenesisContents,
     protocol_version: u32,
+    /// See [`Self::with_start_deadline`].
+    start_deadline: Option<u64>,
     json: Box<RawValue>,
     run_id: [u8; 32],
     /// This genesis before the last replacement of a founder.
@@ -98,19 +100,28 @@ pub enum GenesisError {
 
 impl Genesis {
     pub fn new(contents: GenesisContents) -> Self {
+        Self::with_start_deadline(contents, None)
+    }
+
+    /// A first voter that starts without a ledger after the Unix time `start_deadline` only joins the existing run. Nothing
+    /// else distinguishes its first start from one after the loss of all its files.
+    pub fn with_start_deadline(contents: GenesisContents, start_deadline: Option<u64>) -> Self {
         #[derive(Serialize)]
         struct GenesisFile<'a> {
             protocol_version: u32,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            start_deadline: Option<u64>,
             #[serde(flatten)]
             contents: &'a GenesisContents,
         }
         let protocol_version = PROTOCOL_VERSION;
-        let json = serde_json::to_string_pretty(&GenesisFile { protocol_version, contents: &contents });
+        let json = serde_json::to_string_pretty(&GenesisFile { protocol_version, start_deadline, contents: &contents });
 
         let json = json.and_then(RawValue::from_string).expect("a genesis is serializable");
         Self {
             contents,
             protocol_version,
+            start_deadline,
             run_id: compute_run_id(json.get()),
             json,
             previous: None,
@@ -125,11 +136,13 @@ impl Genesis {
             None => (BASE_PROTOCOL_VERSION, normalize_version1_genesis(&json)?),
         };
         check_protocol_version(protocol_version).map_err(serde_json::Error::custom)?;
+        let start_deadline = fields.remove("start_deadline").map(u64::deserialize).transpose()?;
         let mut fields = Value::Object(fields);
         insert_later_settings(&mut fields);
         Ok(Self {
             contents: serde_json::from_value(fields)?,
             protocol_version,
+            start_deadline,
             json: RawValue::from_string(json)?,
             run_id,
             previous: None,
@@ -168,6 +181,11 @@ impl Genesis {
     /// Returns the protocol version of the release that created the run.
     pub fn get_protocol_version(&self) -> u32 {
         self.protocol_version
+    }
+
+    /// Returns the deadline of [`Self::with_start_deadline`] if it precedes `unix_time`.
+    pub fn find_passed_start_deadline(&self, unix_time: u64) -> Option<u64> {
+        self.start_deadline.filter(|deadline| *deadline < unix_time)
     }
 
     /// Returns this genesis before any proposal.

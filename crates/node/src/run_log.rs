@@ -127,6 +127,7 @@ pub(crate) fn log_event(event: &Event) {
                 "set ledger entries that the run has given up aside in superseded-ledger.log"
             )
         }
+        Event::ProposalsLost { warning } => tracing::warn!("tell the founders that {warning}"),
         Event::BecameCoordinator { term } => tracing::info!(term, "became coordinator"),
         Event::StageShrunk { stage_index, replica_count } => {
             tracing::warn!(stage_index, replica_count, "a stage has lost its majority, and continues with the others")

@@ -8,8 +8,8 @@ use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::version::Position;
-use shapeshift_protocol::{restore_stored_version, select_saved_version};
-use shapeshift_storage::{OsFileSystem, read_contents, read_log};
+use shapeshift_protocol::restore_saved_version;
+use shapeshift_storage::{FileSystem, OsFileSystem, read_contents, read_log};
 
 use crate::directory::NodeDirectory;
 use crate::error::NodeError;
@@ -47,14 +47,15 @@ impl StoppedNode {
         let describe_error =
             |reason: &dyn ToString| NodeError::InvalidFile { path: path.clone(), reason: reason.to_string() };
         let stage_index = self.get_stage_index(identity).ok_or_else(missing)?;
-        let contents = migrate_contents(read_contents(&OsFileSystem::open(&path)?)?.into())?;
+        let file_system = OsFileSystem::open(&path)?;
+        let contents = migrate_contents(read_contents(&file_system)?.into())?;
         let saved_versions = read_saved_versions(&contents, stage_index).map_err(|error| describe_error(&error))?;
-        let version = select_saved_version(&contents, &saved_versions).map_err(|error| describe_error(&error))?;
-        let version = version.ok_or_else(missing)?;
-        let state = restore_stored_version(&contents, &self.ledger.genesis, stage_index, version)
-            .map_err(|error| describe_error(&error))?;
+        let read_archive = |name: &str| file_system.read_file(name);
+        let (position, state) = restore_saved_version(&contents, (&self.ledger, stage_index), &saved_versions, read_archive)
+            .map_err(|error| describe_error(&error))?
+            .ok_or_else(missing)?;
         let state = std::sync::Arc::new(state).merge_bases();
-        Ok((version.position, state.to_safetensors(version.position.step, version.position.epoch)))
+        Ok((position, state.to_safetensors(position.step, position.epoch)))
     }
 }
 

@@ -162,6 +162,10 @@ pub enum Event {
         saved: Option<Position>,
         other_saved: Option<Position>,
     },
+    /// This node exits for good, so its status can no longer list the proposals that a recovery has lost.
+    ProposalsLost {
+        warning: String,
+    },
 }
 
 /// The phases of a step on one node, in order.

@@ -52,7 +52,7 @@ pub use memory_limits::MemoryLimits;
 pub use message::Message;
 pub use node::{Node, StartError};
 pub use planning::{MachineSpeed, UploadSizes, project_step_seconds};
-pub use replica::{restore_stored_version, select_saved_version};
+pub use replica::{restore_saved_version, restore_stored_version};
 use shapeshift_formats::merkle;
 pub use shapeshift_formats::{compression, encoding, identity, protocol_version, version};
 pub use shapeshift_ledger::{self as ledger, Ledger, config, genesis, metering, size_limits};

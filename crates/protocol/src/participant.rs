@@ -32,6 +32,7 @@ use crate::control::{
     BottleneckRelay, BrokenLinks, CloneDetector, Coordinator, DelayMonitor, MetricsPoller, ProposalRouter,
     ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, notify_validators,
 };
+use crate::event::Event;
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, Input, StoredContents};
@@ -342,7 +343,10 @@ impl Participant {
 
     fn handle_admission_outcome(&mut self, environment: &mut Environment, outcome: Option<AdmissionOutcome>) {
         match outcome {
-            Some(AdmissionOutcome::Removed) => self.request_exit(environment, ExitReason::Removed),
+            Some(AdmissionOutcome::Removed(accepted_loss)) => {
+                accepted_loss.iter().for_each(|loss| self.record_unconfirmed_proposals(environment, loss));
+                self.request_exit(environment, ExitReason::Removed)
+            }
             Some(AdmissionOutcome::SendSnapshot(recipient)) => {
                 if let Some(snapshot) = self.process.feed.create_snapshot() {
                     self.process.get_context(environment).send(recipient, AdmissionMessage::Ledger(snapshot).into());
@@ -418,6 +422,10 @@ impl Participant {
 
     fn request_exit(&mut self, environment: &mut Environment, reason: ExitReason) {
         self.has_exited = true;
+        if matches!(reason, ExitReason::Removed | ExitReason::RemovedByVerdict(_) | ExitReason::AdmissionLost) {
+            let warnings = self.recovery.superseded.describe_lost_proposals(self.get_ledger());
+            warnings.for_each(|warning| environment.emit_event(Event::ProposalsLost { warning }));
+        }
         environment.outbox.request_exit(reason);
     }
 }

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use shapeshift_data::{DatasetManifest, Tokenizer};
 use shapeshift_network::is_relay_url;
-use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::genesis::{Contact, Genesis, GenesisContents};
 use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::ledger::metering::format_unix_time;
 
 use crate::address::parse_relay_url;
 use crate::corpus::{fit_config_to_dataset, print_dataset_use, warn_of_split_conversations};
-use crate::founder::{create_genesis, parse_contact};
+use crate::founder::{DEFAULT_VALIDITY, compute_expiry_time, create_genesis, parse_contact};
 use crate::import::check_dataset_tokenizer;
 use crate::run_config::RunOptions;
 
@@ -59,7 +60,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         warn_of_split_conversations(&config, &manifest, &dataset);
     }
     run.derive_defaults(&mut config)?;
-    let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;
+    let start_deadline = compute_expiry_time(humantime::parse_duration(DEFAULT_VALIDITY)?);
+    let contents = GenesisContents::clone(&*create_genesis(config, founders, voters, manifest.get_digest())?);
+    let genesis = Genesis::with_start_deadline(contents, Some(start_deadline));
     shapeshift_node::write_json(&output, &genesis)?;
     let (placement, stage_count) = (&genesis.config.placement, genesis.config.model.stage_count);
     let count_volunteers =
@@ -70,6 +73,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         genesis.voters.len(),
         (0..stage_count).map(count_volunteers).sum::<usize>()
     );
+    println!("The voters must first start by {}.", format_unix_time(start_deadline));
     if placement.guards_every_stage(stage_count) {
         println!("placement.unguarded_stages is [], so the run will never admit open volunteers.");
     }

@@ -135,6 +135,22 @@ fn first_voters_without_any_files_form_no_second_history() {
     workspace.check_history();
 }
 
+/// Such voters cannot tell whether they have lost the files of a run that they do not reach.
+#[test]
+fn first_voters_start_no_history_after_the_deadline_of_the_genesis() {
+    let workspace = Workspace::new();
+    let (commands, path) = (create_run(&workspace, ""), workspace.get_path("genesis.json"));
+    let mut genesis: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    genesis["start_deadline"] = (genesis["start_deadline"].as_u64().unwrap() - 8 * 24 * 3600).into();
+    std::fs::write(&path, genesis.to_string()).unwrap();
+    let _voters = commands.map(|command| workspace.spawn_process(&command));
+    for name in ["voter-0", "voter-1", "voter-2"] {
+        let is_waiting = |status: &serde_json::Value| status["wait_reasons"].to_string().contains("shapeshift init");
+        let status = workspace.wait_for_status(name, |status| status["is_registered"] == true || is_waiting(status));
+        assert_eq!(status["is_registered"], false, "{name} has started a history: {status}");
+    }
+}
+
 #[test]
 fn first_voters_that_publish_private_addresses_restart_and_return_from_a_backup() {
     let workspace = Workspace::new();

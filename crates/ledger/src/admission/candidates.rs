@@ -10,6 +10,9 @@ use crate::identity::PublicKey;
 use crate::recovery::extract_generation_number;
 use crate::{Ledger, MemberId};
 
+/// Bounds a member's replaced invitations that name its own key. Each other one counts as a revocation.
+const MAX_EARLIER_RENEWAL_COUNT: usize = 32;
+
 impl Ledger {
     /// Checks that `identity` may spend the invitation with `terms`. All vetted invitations for one key have the same
     /// ID, so a member's own record does not spend its next one.
@@ -55,7 +58,7 @@ impl Ledger {
                 continue;
             }
             if let Some(member_id) = self.find_member_id(&identity) {
-                self.replace_invitation(member_id, terms);
+                self.replace_invitation(member_id, identity, terms);
             } else if self.find_operator_stage(operator).is_some() || new_operators.contains(&operator) {
                 further_machines.push(candidate);
             } else if terms.is_vetted && vacancy_count == Some(0) {
@@ -85,10 +88,20 @@ impl Ledger {
     }
 
     /// The identity has lost its first invitation. It keeps its stage.
-    fn replace_invitation(&mut self, member_id: MemberId, terms: InvitationTerms) {
-        let current = self.admission.records.get_mut(&member_id).and_then(|record| record.invitation.as_mut());
-        let Some(current) = current.filter(|current| terms.is_vetted || !current.is_vetted) else { return };
-        let previous = std::mem::replace(current, terms);
+    fn replace_invitation(&mut self, member_id: MemberId, identity: PublicKey, terms: InvitationTerms) {
+        let awaits_upgrade = self.awaits_upgrade();
+        let Some(record) = self.admission.records.get_mut(&member_id) else { return };
+        let Some(previous) = record.invitation.filter(|current| terms.is_vetted || !current.is_vetted) else { return };
+        record.invitation = Some(terms);
+        if !awaits_upgrade {
+            let earlier = &mut record.earlier_invitations;
+            earlier.push(previous);
+            earlier.retain(|it| *it != terms);
+            let mut renewal_indices = (0..earlier.len()).filter(|index| earlier[*index].key == identity).rev();
+            if let Some(index) = renewal_indices.nth(MAX_EARLIER_RENEWAL_COUNT) {
+                earlier.remove(index);
+            }
+        }
         self.record_checkpoint_exposure(member_id);
         // Revoking the invitation for an operator's own key would revoke its vetting.
         if previous.key == terms.key || terms.delegation.is_some_and(|delegation| delegation.operator == previous.key) {
@@ -103,8 +116,8 @@ impl Ledger {
     fn admit_candidate(&mut self, Candidate { contact, terms, claim }: Candidate, stage_index: usize) {
         let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
         let (invitation, status) = (Some(terms), AdmissionStatus::Inactive);
-        let record =
-            MemberRecord { invitation, status, exposure: Vec::new(), claim, checkpoint_epochs: BTreeSet::new() };
+        let (earlier_invitations, exposure, checkpoint_epochs) = Default::default();
+        let record = MemberRecord { invitation, earlier_invitations, status, exposure, claim, checkpoint_epochs };
         self.admission.records.insert(member_id, record);
         self.enqueue_member(member_id);
     }

@@ -57,7 +57,6 @@ impl Ledger {
         if self.get_config().placement.is_guarded(stage_index, self.get_stage_count()) && !redemption.terms.is_vetted {
             return Err(CertificateError::Unvetted(stage_index));
         }
-        let is_recorded = self.admission.get_invitation(member_id) == Some(redemption.terms);
-        is_recorded.then_some(()).ok_or(CertificateError::Unratified)
+        self.admission.has_invitation(member_id, redemption.terms).then_some(()).ok_or(CertificateError::Unratified)
     }
 }

@@ -89,6 +89,10 @@ impl Ledger {
         proposals.filter(|(id, _)| !other.has_executed_id(*id)).collect()
     }
 
+    pub(crate) fn find_top_up_reference(&self, id: &[u8; 16]) -> Option<[u8; 16]> {
+        self.admission.executed_actions.get(id)?.2.as_deref().copied()
+    }
+
     /// Returns the IDs of the executed proposals that have named an account, or whose action is not recorded.
     pub(crate) fn list_account_proposal_ids(&self) -> Vec<[u8; 16]> {
         let actions = self.admission.executed_actions.iter().filter(|(_, action)| action.1.is_some());

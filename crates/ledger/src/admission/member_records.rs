@@ -19,7 +19,7 @@ type KeyPrefix = [u8; 8];
 pub struct MemberRecords {
     records: Segmented<RecordMap>,
     present_ids: BTreeSet<MemberId>,
-    /// The invitation, the delegating operator and the vetter of each member.
+    /// The invitations, the delegating operator and the vetter of each member.
     key_index: BTreeSet<(KeyPrefix, MemberId)>,
     /// The record that was last borrowed mutably. The next change indexes it.
     modified_id: Option<MemberId>,
@@ -34,14 +34,11 @@ impl MemberRecord {
         matches!(self.status, AdmissionStatus::Waiting | AdmissionStatus::Active)
     }
 
-    fn list_index_entries(&self, member_id: MemberId) -> impl Iterator<Item = (KeyPrefix, MemberId)> + use<> {
+    fn list_index_entries(&self, member_id: MemberId) -> impl Iterator<Item = (KeyPrefix, MemberId)> + '_ {
         let delegation = self.invitation.and_then(|terms| terms.delegation);
-        let keys = [
-            self.invitation.map(|terms| terms.key),
-            delegation.map(|it| it.operator),
-            delegation.and_then(|it| it.vetter),
-        ];
-        keys.into_iter().flatten().map(move |key| (get_key_prefix(key), member_id))
+        let signers = [delegation.map(|it| it.operator), delegation.and_then(|it| it.vetter)];
+        let keys = self.list_invitations().map(|terms| terms.key).chain(signers.into_iter().flatten());
+        keys.map(move |key| (get_key_prefix(key), member_id))
     }
 }
 

@@ -46,6 +46,9 @@ pub struct ExposureInterval {
 pub struct MemberRecord {
     /// `None` for a genesis voter.
     pub invitation: Option<InvitationTerms>,
+    /// The invitations that the member has replaced, oldest first. Its backups may hold one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_invitations: Vec<InvitationTerms>,
     #[serde(rename = "standing")]
     pub status: AdmissionStatus,
     pub exposure: Vec<ExposureInterval>,
@@ -121,6 +124,7 @@ impl AdmissionState {
         let exposure = vec![ExposureInterval { first_epoch: 0, last_epoch: None }];
         let record = MemberRecord {
             invitation: None,
+            earlier_invitations: Vec::new(),
             status: AdmissionStatus::Active,
             exposure,
             claim: MachineClaim::default(),
@@ -184,9 +188,19 @@ impl AdmissionState {
         self.records.get(&member_id)?.invitation
     }
 
+    /// Returns the present invitation of `member_id`, and those that it has replaced.
+    pub fn list_invitations(&self, member_id: MemberId) -> impl Iterator<Item = InvitationTerms> + '_ {
+        self.records.get(&member_id).into_iter().flat_map(MemberRecord::list_invitations)
+    }
+
+    /// Whether `member_id` has spent an invitation with `terms`.
+    pub fn has_invitation(&self, member_id: MemberId, terms: InvitationTerms) -> bool {
+        self.list_invitations(member_id).any(|recorded| recorded == terms)
+    }
+
     /// Returns the member that spent `invitation`.
     pub fn find_invitee(&self, invitation: PublicKey) -> Option<MemberId> {
-        let has_spent = |id: &MemberId| self.get_invitation(*id).is_some_and(|terms| terms.key == invitation);
+        let has_spent = |id: &MemberId| self.list_invitations(*id).any(|terms| terms.key == invitation);
         self.records.list_ids_by_key(invitation).into_iter().find(has_spent)
     }
 
@@ -336,6 +350,10 @@ impl Ledger {
 }
 
 impl MemberRecord {
+    pub(super) fn list_invitations(&self) -> impl Iterator<Item = InvitationTerms> + '_ {
+        self.invitation.iter().chain(&self.earlier_invitations).copied()
+    }
+
     fn list_intervals(&self) -> Vec<ExposureInterval> {
         let create_interval = |&epoch| ExposureInterval { first_epoch: epoch, last_epoch: Some(epoch) };
         let mut intervals: Vec<_> = self.checkpoint_epochs.iter().map(create_interval).collect();

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{ExecutionDigests, LostProposal};
 use crate::Ledger;
 use crate::identity::{PublicKey, compute_digest};
 use crate::version::{Digest, Version};
@@ -24,12 +25,23 @@ pub struct AcceptedLoss {
     /// The running members that have claimed a descendant of the signed ledger, which the restart could not obtain.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     excluded_members: Vec<PublicKey>,
+    /// Of the ledger that the restart has continued. Release 0.5.0 has sealed none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    execution_digests: Option<ExecutionDigests>,
 }
 
 impl AcceptedLoss {
     pub(super) fn new(base: &Ledger, generation: u64, unix_time_ms: u64, excluded_members: Vec<PublicKey>) -> Self {
         let (base_index, results_digest) = (base.index, base.compute_results_digest());
-        Self { generation, unix_time_ms, base_index, results_digest, excluded_members }
+        let execution_digests = Some(base.compute_execution_digests());
+        Self { generation, unix_time_ms, base_index, results_digest, excluded_members, execution_digests }
+    }
+
+    /// Returns the proposals of `ledger` that the restart may have given up, for a node that never gets the new ledger.
+    pub fn list_unconfirmed_proposals(&self, ledger: &Ledger) -> Vec<LostProposal> {
+        let is_followed = ledger.restart_seal.as_ref().is_some_and(|seal| seal.accepted_loss.as_ref() == Some(self));
+        let digests = self.execution_digests.as_ref().filter(|_| !is_followed);
+        digests.map(|digests| ledger.list_unconfirmed_proposals(digests)).unwrap_or_default()
     }
 
     /// Whether `member` may give up its `ledger`, whose last save, proposal or charge was committed by `commit_time_ms`.

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::AcceptedLoss;
+use super::{AcceptedLoss, RestartWitness};
 use crate::admission::Proposal;
 use crate::committee::Committee;
 use crate::identity::{PublicKey, Signature, Signer};
@@ -27,6 +27,9 @@ pub struct RestartSeal {
     /// The committee of the first ledger. Until the first ratification, it authenticates snapshots as the named voters do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_committee: Option<Committee>,
+    /// The promises of a few other operators, which a first voter cannot produce alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<RestartWitness>,
     signature: Signature,
 }
 
@@ -36,11 +39,12 @@ impl RestartSeal {
         first_digest: Digest,
         accepted_loss: Option<AcceptedLoss>,
         first_committee: Committee,
+        witnesses: Vec<RestartWitness>,
         signer: &Signer,
     ) -> Self {
         let content = (proposal.run_id, &proposal.terms, first_digest, &accepted_loss);
-        let signature = signer.sign(COMMITTEE_SEAL_DOMAIN, &(content, &first_committee));
-        Self { first_digest, accepted_loss, first_committee: Some(first_committee), signature }
+        let signature = signer.sign(COMMITTEE_SEAL_DOMAIN, &(content, &first_committee, &witnesses));
+        Self { first_digest, accepted_loss, first_committee: Some(first_committee), witnesses, signature }
     }
 
     /// Whether the first voter of `proposal` has signed this seal.
@@ -48,7 +52,7 @@ impl RestartSeal {
         let content = (proposal.run_id, &proposal.terms, self.first_digest, &self.accepted_loss);
         let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
         first_voter.is_some_and(|voter| match &self.first_committee {
-            Some(committee) => voter.verify(COMMITTEE_SEAL_DOMAIN, &(content, committee), &self.signature),
+            Some(committee) => voter.verify(COMMITTEE_SEAL_DOMAIN, &(content, committee, &self.witnesses), &self.signature),
             None => voter.verify(SEAL_DOMAIN, &content, &self.signature),
         })
     }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{AcceptedLoss, RestartRecord, RestartSeal};
+use super::{AcceptedLoss, RestartRecord, RestartSeal, RestartWitness};
 use crate::admission::{AdmissionRefusal, AdmissionStatus, Draw, Proposal, get_majority_size};
 use crate::committee::Ratifications;
 use crate::identity::{PublicKey, Signer};
@@ -74,6 +74,11 @@ impl Ledger {
         self.get_saved_position().is_some_and(|saved| saved.epoch >= self.generation_epoch)
     }
 
+    /// Whether a version of `epoch` may belong to a history that a restart has given up.
+    pub fn may_have_lost_epoch(&self, epoch: u64) -> bool {
+        epoch < self.generation_epoch && self.admission.find_last_recovery().is_some_and(Proposal::accepts_loss)
+    }
+
     /// Counts the quorum replicas that satisfy `has_answered`, or the vetted learners if the stage has no replica yet.
     pub fn count_answering_replicas(&self, stage_index: usize, has_answered: impl Fn(MemberId) -> bool) -> usize {
         let replicas = &self.replicas[stage_index];
@@ -85,13 +90,14 @@ impl Ledger {
 
     /// Returns the first ledger of the generation that `proposal` starts from this one. The members that satisfy
     /// `has_answered` have promised to follow it, and `signer` is its first voter. A loss that it accepts does not cover
-    /// the ledgers of `excluded_members`.
+    /// the ledgers of `excluded_members`. The seal includes a few of `promises`.
     pub fn create_first_ledger(
         &self,
         proposal: &Proposal,
         unix_time: Duration,
         has_answered: impl Fn(MemberId) -> bool,
         excluded_members: Vec<PublicKey>,
+        promises: Vec<RestartWitness>,
         signer: &Signer,
     ) -> Result<Self, Refusal> {
         let mut first = self.clone();
@@ -121,6 +127,7 @@ impl Ledger {
             first.compute_state_digest(),
             accepted_loss,
             first.get_committee(),
+            self.select_witnesses(proposal, promises),
             signer,
         ));
         Ok(first)

@@ -7,7 +7,12 @@ use serde_bytes::ByteArray;
 
 use crate::Ledger;
 use crate::admission::{FounderAction, Proposal};
+use crate::identity::compute_digest;
 use crate::metering::{KeyHash, MeteringCommand, TreasuryCommand};
+
+const EXECUTION_DOMAIN: &str = "shapeshift execution prefix v1";
+/// [`ExecutionDigests`] has every prefix that lacks fewer proposals than this, and then one for each power of two.
+const DENSE_PREFIX_COUNT: usize = 32;
 
 /// What a proposal has done to an account: the account's ID, the deposit, whether it has revoked keys, and the ID of the
 /// key that a treasurer has added or revoked. The ledger has one for each proposal, so the fields have no names.
@@ -20,6 +25,11 @@ pub(crate) type Execution = (ByteArray<16>, Option<AccountEffect>);
 /// A proposal's ID, its reference if it is a top-up, and its effect if that is recorded.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LostProposal(pub [u8; 16], pub Option<[u8; 16]>, #[serde(default)] pub Option<AccountEffect>);
+
+/// The lengths and digests of some prefixes of a history's executed proposals. With them, a node that may not receive that
+/// ledger finds a part which the two have in common.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ExecutionDigests(BTreeMap<usize, ByteArray<8>>);
 
 impl AccountEffect {
     fn from_treasury_command(key_hash: &KeyHash, is_revocation: bool) -> Self {
@@ -73,6 +83,37 @@ impl Ledger {
         let take_lost = |(id, effect): &Execution| Some(LostProposal(**id, references.remove(&**id)?, effect.clone()));
         let ordered = Vec::from_iter(self.history.executions.iter().filter_map(take_lost));
         references.into_iter().map(|(id, reference)| LostProposal(id, reference, None)).chain(ordered).collect()
+    }
+
+    /// Returns the length and the digest of each prefix of the executed proposals, shortest first.
+    fn list_prefix_digests(&self) -> impl Iterator<Item = (usize, ByteArray<8>)> {
+        let extend_digest = |digest: &mut [u8; 32], (id, _): &Execution| {
+            *digest = compute_digest(EXECUTION_DOMAIN, &(ByteArray::new(*digest), id));
+            digest.first_chunk().copied().map(ByteArray::new)
+        };
+        (1..).zip(self.history.executions.iter().scan([0; 32], extend_digest))
+    }
+
+    /// Selects the prefixes near the end of this ledger, and the ends of those that earlier restarts have continued.
+    pub(super) fn compute_execution_digests(&self) -> ExecutionDigests {
+        let executions = &self.history.executions;
+        let is_selected = |(length, _): &(usize, _)| {
+            let distance = executions.len() - length;
+            distance < DENSE_PREFIX_COUNT
+                || distance.is_power_of_two()
+                || self.admission.list_recoveries().rev().take(DENSE_PREFIX_COUNT).any(|it| it.terms.id == *executions[*length].0)
+        };
+        ExecutionDigests(self.list_prefix_digests().filter(is_selected).collect())
+    }
+
+    /// Returns, in commit order, the proposals after the longest prefix that `other` confirms. That includes every
+    /// recorded proposal which the history of `other` lacks.
+    pub(super) fn list_unconfirmed_proposals(&self, other: &ExecutionDigests) -> Vec<LostProposal> {
+        let common = self.list_prefix_digests().filter(|(length, digest)| other.0.get(length) == Some(digest)).last();
+        let executions = self.history.executions.iter().skip(common.map_or(0, |(length, _)| length));
+        let is_restart = |id: &[u8; 16]| self.admission.list_recoveries().any(|restart| restart.terms.id == *id);
+        let create_entry = |(id, effect): &Execution| LostProposal(**id, self.find_top_up_reference(id), effect.clone());
+        executions.filter(|(id, _)| !is_restart(id)).map(create_entry).collect()
     }
 
     /// A treasurer repeats a command under a new ID, so its effect identifies it.

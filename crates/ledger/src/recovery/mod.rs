@@ -21,8 +21,9 @@ pub use self::generation::Generation;
 pub use self::generation_id::{
     GenerationIdError, extract_generation_number, format_generation_id, parse_generation_id,
 };
-use self::lost_proposals::Execution;
+use self::lost_proposals::{Execution, ExecutionDigests};
 pub use self::lost_proposals::{AccountEffect, LostProposal};
+pub use self::lost_removals::RestartWitness;
 pub use self::terms::{LedgerId, RestartTerms};
 use crate::encoding::is_default;
 use crate::lineage::EntryRange;

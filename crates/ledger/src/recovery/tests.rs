@@ -35,7 +35,7 @@ pub(crate) fn restart_ledger(ledger: &Ledger, id: u128, accepts_loss: bool) -> L
     let voters = ledger.genesis.get_voter_keys();
     let action = FounderAction::create_recovery(ledger.get_generation_number() + 1, voters, accepts_loss);
     let (proposal, key) = (sign_action(ledger, id, action), create_key(MemberId(0)));
-    ledger.create_first_ledger(&proposal, Duration::ZERO, |_| true, Vec::new(), &key).unwrap()
+    ledger.create_first_ledger(&proposal, Duration::ZERO, |_| true, Vec::new(), Vec::new(), &key).unwrap()
 }
 
 /// Appends `entry_count` entries. With an `index_increment` of 2, each is of another coordinator.
@@ -168,4 +168,33 @@ fn suspension_keeps_its_length_across_a_restart() {
     let first = restart_ledger(&ledger, 1, false);
     let remaining_count = ledger.get_suspension_end(suspended).unwrap() - ledger.next_epoch;
     assert_eq!(first.get_suspension_end(suspended), Some(first.generation_epoch + remaining_count));
+}
+
+#[test]
+fn unconfirmed_proposals_include_every_lost_one_for_random_trees_of_histories() {
+    for seed in 0..10 {
+        let (mut ledgers, mut next_id) = (vec![create_ledger()], 100);
+        for id in 1..16 {
+            let [parent, kind, count, ..] = compute_digest("test", &(seed, id));
+            let mut ledger = ledgers[usize::from(parent) % ledgers.len()].clone();
+            if kind % 3 == 0 {
+                ledger = restart_ledger(&ledger, id, true);
+            }
+            for _ in 0..count % 48 {
+                next_id += 1;
+                ledger.record_execution(&sign_action(&ledger, next_id, FounderAction::Pause));
+            }
+            ledgers.push(ledger);
+        }
+        for base in &ledgers {
+            let first = restart_ledger(base, 99, true);
+            let loss = first.restart_seal.as_ref().unwrap().accepted_loss.as_ref().unwrap();
+            assert!(loss.list_unconfirmed_proposals(&first).is_empty());
+            for own in &ledgers {
+                let (listed, lost) = (loss.list_unconfirmed_proposals(own), own.list_lost_proposals(&first));
+                assert!(listed.ends_with(&lost), "seed={seed}");
+                assert!(base.list_proposals_missing_from(own).len() >= 32 || listed == lost, "seed={seed}");
+            }
+        }
+    }
 }

@@ -45,9 +45,7 @@ impl Intake {
     ) {
         let peer = contact.public_key;
         // A returning voter may be needed to elect a coordinator, so any ledger that names it must do.
-        let is_member = context.ledger.find_member_id(&peer).is_some_and(|member_id| {
-            context.ledger.admission.get_invitation(member_id).is_none_or(|recorded| recorded == redemption.terms)
-        });
+        let is_member = find_returning_member(context.ledger, peer, redemption).is_some();
         // Before the first election a voter collects applicants, so that they need not ask again.
         let is_current = context.is_registered() || context.ledger.index == 0;
         if !is_member && (context.stage_index != 0 || !is_current) {
@@ -69,8 +67,7 @@ impl Intake {
     ) -> Result<AdmissionMessage, InvitationError> {
         let (ledger, identity, terms) = (context.ledger, contact.public_key, redemption.terms);
         let member_id = ledger.find_member_id(&identity);
-        let recorded_terms = member_id.and_then(|member_id| ledger.admission.get_invitation(member_id));
-        if let Some(member_id) = member_id.filter(|_| recorded_terms.is_none_or(|recorded| recorded == terms)) {
+        if let Some(member_id) = find_returning_member(ledger, identity, redemption) {
             return Ok(AdmissionMessage::Assigned { sources: choose_ledger_sources(ledger, member_id) });
         }
         let candidates = &ledger.admission.candidates;
@@ -135,6 +132,13 @@ impl Intake {
             false
         });
     }
+}
+
+/// Returns the member with `identity` if it is a first voter, or has spent the invitation of `redemption`.
+fn find_returning_member(ledger: &Ledger, identity: PublicKey, redemption: &Redemption) -> Option<MemberId> {
+    let admission = &ledger.admission;
+    let member_id = ledger.find_member_id(&identity);
+    member_id.filter(|id| admission.get_invitation(*id).is_none() || admission.has_invitation(*id, redemption.terms))
 }
 
 /// Returns members of the applicant's own stage, to which it has to connect anyway, so that no voter's uplink carries

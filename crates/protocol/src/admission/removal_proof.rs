@@ -10,8 +10,10 @@ use crate::message::AdmissionMessage;
 
 pub(super) fn send_removal_proof(context: &mut Context, peer: PublicKey, removal: &Proposal) {
     let generation_id = context.ledger.get_generation_id();
+    let accepted_loss = context.ledger.restart_seal.as_ref().and_then(|seal| seal.accepted_loss.as_ref());
     for proposal in context.ledger.amendments.founder_changes.iter().chain([removal]) {
-        let message = AdmissionMessage::Removed { proposal: Box::new(proposal.clone()), generation_id };
+        let (proposal, accepted_loss) = (Box::new(proposal.clone()), accepted_loss.cloned().map(Box::new));
+        let message = AdmissionMessage::Removed { proposal, generation_id, accepted_loss };
         context.environment.send_public_message(peer, message);
     }
 }

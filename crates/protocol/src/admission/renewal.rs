@@ -28,7 +28,8 @@ impl InvitationRenewal {
     pub fn poll_redemption(&mut self, context: &mut Context) -> Option<&Redemption> {
         let ledger = context.ledger;
         // A first voter has no invitation to replace.
-        if ledger.admission.get_invitation(context.member_id)? == self.redemption.terms {
+        ledger.admission.get_invitation(context.member_id)?;
+        if ledger.admission.has_invitation(context.member_id, self.redemption.terms) {
             self.refusal = None;
             return Some(&self.redemption);
         }

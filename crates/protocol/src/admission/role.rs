@@ -17,6 +17,7 @@ use crate::io::StoredContents;
 use crate::ledger::admission::{
     AdmissionCommand, AdmissionStatus, Certificate, CertificateError, InvitationError, Proposal, Redemption,
 };
+use crate::ledger::recovery::AcceptedLoss;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Message, RecoveryMessage, VoterMessage};
 use crate::status::Status;
@@ -28,8 +29,8 @@ pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the rest of the node must do after admission has handled an input.
 pub(crate) enum AdmissionOutcome {
-    /// The founders have removed this identity.
-    Removed,
+    /// The founders have removed this identity, in a history with this accepted loss.
+    Removed(Option<Box<AcceptedLoss>>),
     /// A member asks for the ledger.
     SendSnapshot(MemberId),
 }
@@ -123,12 +124,14 @@ impl AdmissionRole {
         message: AdmissionMessage,
     ) -> Option<AdmissionOutcome> {
         match (message, context.ledger.find_member_id(&peer)) {
-            (AdmissionMessage::Removed { proposal, generation_id }, _) => {
-                let terms = self.redemption.as_ref().map(|redemption| redemption.terms);
+            (AdmissionMessage::Removed { proposal, generation_id, accepted_loss }, _) => {
                 let (genesis, identity) = (&context.ledger.genesis, context.environment.public_key);
+                let held_terms = self.redemption.as_ref().map(|redemption| redemption.terms);
+                let mut invitations = context.ledger.admission.list_invitations(context.member_id);
+                let terms = invitations.find(|terms| proposal.names_identity(identity, Some(*terms))).or(held_terms);
                 let is_removed = self.removal_verifier.verify_proposal(genesis, &proposal, identity, terms);
-                let is_in_force = is_removed && !context.ledger.overrides_removal(&proposal, generation_id);
-                return is_in_force.then_some(AdmissionOutcome::Removed);
+                let is_in_force = is_removed && !context.ledger.overrides_removals_of(generation_id);
+                return is_in_force.then_some(AdmissionOutcome::Removed(accepted_loss));
             }
             (AdmissionMessage::IntroductionRequest, _) => Intake::send_introduction(context, peer),
             (AdmissionMessage::JoinRequest { redemption, addresses, claim }, _) => {
@@ -171,11 +174,11 @@ impl AdmissionRole {
         context.propose(AdmissionCommand::Execute { proposal, unix_time }.into());
     }
 
-    /// Makes the invitation that the ledger records this node's certificate.
+    /// Makes this node's invitation its certificate, once the ledger has recorded it.
     fn update_certificate(&mut self, context: &mut Context) {
-        let (stage_index, recorded) = (context.stage_index, context.ledger.admission.get_invitation(context.member_id));
+        let Context { ledger, member_id, stage_index, .. } = *context;
         let is_new = |redemption: &&Redemption| {
-            Some(redemption.terms) == recorded
+            ledger.admission.has_invitation(member_id, redemption.terms)
                 && self.certificate.as_ref().is_none_or(|stored| stored.redemption.terms != redemption.terms)
         };
         if let Some(redemption) = self.redemption.as_ref().filter(is_new).cloned() {
@@ -199,7 +202,8 @@ impl AdmissionRole {
 
     fn lacks_certificate(&self, ledger: &Ledger, member_id: MemberId) -> bool {
         let terms = self.certificate.as_ref().map(|certificate| certificate.redemption.terms);
-        ledger.admission.get_invitation(member_id).is_some_and(|recorded| Some(recorded) != terms)
+        ledger.admission.get_invitation(member_id).is_some()
+            && !terms.is_some_and(|terms| ledger.admission.has_invitation(member_id, terms))
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, is_leaving: bool) -> Option<AdmissionOutcome> {

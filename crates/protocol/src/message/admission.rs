@@ -8,6 +8,7 @@ use super::{Priority, Snapshot, SnapshotKind, SnapshotTransfer};
 use crate::genesis::{Contact, Genesis};
 use crate::introduction::IntroductionDetails;
 use crate::ledger::admission::{Certificate, InvitationError, MachineClaim, Proposal, Redemption};
+use crate::ledger::recovery::AcceptedLoss;
 use crate::ledger::serving::FinalCharges;
 use crate::message::Message;
 
@@ -46,6 +47,8 @@ pub enum AdmissionMessage {
         proposal: Box<Proposal>,
         /// [`Ledger::get_generation_id`](crate::Ledger::get_generation_id) of the sender.
         generation_id: u64,
+        /// That of the sender's last restart, by which the recipient lists the proposals that only it may have.
+        accepted_loss: Option<Box<AcceptedLoss>>,
     },
     /// Asks a peer for its certificate.
     CertificateRequest,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LockedEntry, Message, Priority, Snapshot};
 use crate::ledger::admission::Proposal;
-use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument};
+use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument, RestartWitness};
 use crate::version::Version;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub struct LedgerReport {
     pub is_loading_version: bool,
     /// The ID of the restart for which the node's promise is durable. It signs no further vote.
     pub promised_id: Option<[u8; 16]>,
+    /// The node's signature of that promise.
+    pub witness: Option<RestartWitness>,
     /// The node has halted, because it knows of another history.
     pub is_halted: bool,
     /// The node may have voted for entries that it no longer has.

@@ -8,7 +8,7 @@ use crate::feed::{EndorsedLedger, create_offer};
 use crate::identity::PublicKey;
 use crate::io::ExitReason;
 use crate::ledger::Ledger;
-use crate::ledger::recovery::Ancestry;
+use crate::ledger::recovery::{AcceptedLoss, Ancestry};
 use crate::message::{LedgerReport, RecoveryMessage, Snapshot, SnapshotKind};
 use crate::recovery::{CoordinatorContact, RecoveryOutcome};
 use crate::status::LedgerQueryResult;
@@ -43,6 +43,10 @@ impl Participant {
 
     pub(super) fn handle_recovery_outcome(&mut self, environment: &mut Environment, outcome: Option<RecoveryOutcome>) {
         self.recovery.check_accepted_loss(&environment.public_key, &self.process.feed);
+        match self.recovery.find_excluding_loss(self.get_ledger()) {
+            Some(loss) => self.record_unconfirmed_proposals(environment, &loss.clone()),
+            None => self.recovery.superseded.clear_unconfirmed_proposals(),
+        }
         let context = &mut self.process.get_context(environment);
         match outcome {
             Some(RecoveryOutcome::RequestLedger { .. } | RecoveryOutcome::AdmissionLost)
@@ -79,6 +83,15 @@ impl Participant {
             }
             Some(RecoveryOutcome::AdmissionLost) => self.request_exit(environment, ExitReason::AdmissionLost),
             Some(RecoveryOutcome::RequestForkProof { .. }) | None => {}
+        }
+    }
+
+    /// Lists what `loss` may have given up, because this node will not receive the ledger that could show it.
+    pub(super) fn record_unconfirmed_proposals(&mut self, environment: &mut Environment, loss: &AcceptedLoss) {
+        let (own, superseded) = (self.process.feed.get_ledger(), &mut self.recovery.superseded);
+        if !superseded.has_listed_loss(loss) {
+            let locked = self.validator.find_locked_entry(own).and_then(|it| it.apply_entry(environment, own));
+            superseded.record_unconfirmed_proposals(environment, locked.as_ref().unwrap_or(own), loss);
         }
     }
 

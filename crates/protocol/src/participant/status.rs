@@ -6,6 +6,8 @@ use crate::control::{
     describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
     describe_silent_stages,
 };
+use crate::ledger::metering::format_unix_time;
+use crate::validator::Formation;
 use crate::status::Status;
 
 impl Participant {
@@ -92,6 +94,17 @@ impl Participant {
             self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         }
         status.wait_reasons.extend(self.validator.describe_wait(ledger));
+        if ledger.index == 0
+            && matches!(self.validator.formation, Formation::Never)
+            && let Some(deadline) = ledger.genesis.find_passed_start_deadline(environment.get_unix_time().as_secs())
+        {
+            let reason = format!(
+                "the genesis could start its run until {}, so this node waits for a running member; if the run has never \
+                 started, the founders must repeat `shapeshift init`",
+                format_unix_time(deadline)
+            );
+            status.wait_reasons.insert(0, reason);
+        }
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
         status.wait_reasons.extend(self.serving.list_wait_reasons(ledger, environment.now));
         self.recovery.describe_activity(ledger, environment.now, &mut status);

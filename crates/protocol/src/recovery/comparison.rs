@@ -55,7 +55,7 @@ impl RecoveryRole {
                 continue;
             }
             // A removed first voter could seal a refused proposal, so a vetted member must have accepted its document,
-            // or the founders must have signed it after the removal.
+            // or the document itself must show that it is in force.
             if document.verify_seal(ledger)
                 && (is_vetted || !document.has_removed_voter(ledger) || document.overrides_voter_removal(ledger))
             {

@@ -36,7 +36,7 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
 use crate::ledger::admission::Proposal;
-use crate::ledger::recovery::{LedgerId, LedgerResults, LedgerSummary, RestartDocument};
+use crate::ledger::recovery::{LedgerId, LedgerResults, LedgerSummary, RestartDocument, RestartWitness};
 use crate::message::{LedgerReport, RecoveryMessage, RecoveryRefusal};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
@@ -302,6 +302,7 @@ impl RecoveryRole {
             retained_version: None,
             is_loading_version: false,
             promised_id: promised.map(|proposal| proposal.terms.id),
+            witness: promised.map(|proposal| RestartWitness::sign_promise(proposal, &context.environment.signer)),
             is_halted: self.is_halted(ledger),
             has_lost_votes: false,
             unix_time: context.environment.get_unix_time(),

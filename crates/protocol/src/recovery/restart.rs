@@ -162,8 +162,9 @@ impl Restart {
             // One clock that is ahead must not extend an accepted loss.
             let unix_time = self.reports.compute_median_time(base, now).unwrap_or(context.environment.get_unix_time());
             let (excluded_members, signer) = (self.list_unobtained_holders(base, now), &context.environment.signer);
+            let promises = self.list_answers().filter_map(|(_, report)| report.witness.clone()).collect();
             let first_ledger =
-                base.create_first_ledger(self.get_proposal(), unix_time, has_answered, excluded_members, signer);
+                base.create_first_ledger(self.get_proposal(), unix_time, has_answered, excluded_members, promises, signer);
             first_ledger.map_err(|refusal| Obstacle::Refusal(refusal.to_string()))
         });
         match (result, &self.promise_round) {

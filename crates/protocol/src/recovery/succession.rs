@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::feed::LedgerFeed;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
-use crate::ledger::recovery::RestartDocument;
+use crate::ledger::recovery::{AcceptedLoss, RestartDocument};
 
 impl RecoveryRole {
     /// Returns the last result of [`Self::check_accepted_loss`].
@@ -25,6 +25,13 @@ impl RecoveryRole {
                 || it.has_removed_voter(ledger)
                 || (is_excluded(it) && !self.is_within_accepted_loss(identity, feed, it))
         });
+    }
+
+    /// Returns the accepted loss of the known restart, if its history does not name this node.
+    pub fn find_excluding_loss(&self, ledger: &Ledger) -> Option<&AcceptedLoss> {
+        let document = self.suspension.get_documents().first();
+        let document = document.filter(|it| it.get_generation_number() == self.excluding_generation)?;
+        document.seal.as_ref()?.accepted_loss.as_ref().filter(|_| self.excluding_generation > ledger.get_generation_number())
     }
 
     /// Runs after each change of the ledger. Entries without a result, such as registrations, keep the earlier time.

@@ -9,7 +9,7 @@ use crate::event::Event;
 use crate::feed::{EndorsedLedger, LedgerFeed, read_last_copy, store_copy};
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
-use crate::ledger::recovery::{Ancestry, LostProposal};
+use crate::ledger::recovery::{AcceptedLoss, Ancestry, LostProposal};
 use crate::message::LedgerStateId;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
@@ -41,6 +41,8 @@ pub(crate) struct SupersededHistory {
     notice: Option<String>,
     /// In commit order. The founders may have repeated some of them since.
     lost_proposals: Vec<LostProposal>,
+    /// A loss whose history excludes this node, and the IDs of the own ledger's proposals that it may lack.
+    unconfirmed: Option<(AcceptedLoss, BTreeSet<[u8; 16]>)>,
 }
 
 impl SupersededHistory {
@@ -52,6 +54,7 @@ impl SupersededHistory {
             write: None,
             notice: None,
             lost_proposals: read_lost_proposals(contents).expect(CHECKED_AT_START).unwrap_or_default(),
+            unconfirmed: None,
         }
     }
 
@@ -73,13 +76,7 @@ impl SupersededHistory {
         self.write
             .take_if(|write| write.states != states || (write.has_failed && now - write.start_time >= RETRY_INTERVAL));
         let Some(write) = &self.write else {
-            let mut lost_proposals = locked.as_ref().unwrap_or(ledger).list_lost_proposals(successor);
-            let known_ids = BTreeSet::from_iter(self.lost_proposals.iter().map(|it| it.0));
-            lost_proposals.retain(|it| !known_ids.contains(&it.0));
-            if !lost_proposals.is_empty() {
-                self.lost_proposals.extend(lost_proposals);
-                environment.store_record(LOST_PROPOSAL_LOG_NAME, &self.lost_proposals);
-            }
+            self.store_lost_proposals(environment, locked.as_ref().unwrap_or(ledger).list_lost_proposals(successor));
             // The next process reads the last copy, which needs an endorsement.
             let copies = locked.map(EndorsedLedger::from).into_iter().chain([copy_ledger()]);
             let pending_request_ids =
@@ -107,6 +104,30 @@ impl SupersededHistory {
         true
     }
 
+    fn store_lost_proposals(&mut self, environment: &mut Environment, mut lost_proposals: Vec<LostProposal>) {
+        let known_ids = BTreeSet::from_iter(self.lost_proposals.iter().map(|it| it.0));
+        lost_proposals.retain(|it| !known_ids.contains(&it.0));
+        if !lost_proposals.is_empty() {
+            self.lost_proposals.extend(lost_proposals);
+            environment.store_record(LOST_PROPOSAL_LOG_NAME, &self.lost_proposals);
+        }
+    }
+
+    pub fn has_listed_loss(&self, loss: &AcceptedLoss) -> bool {
+        self.unconfirmed.as_ref().is_some_and(|(listed, _)| listed == loss)
+    }
+
+    /// Lists the proposals of `ledger`, which this node keeps, that `loss` may have given up.
+    pub fn record_unconfirmed_proposals(&mut self, environment: &mut Environment, ledger: &Ledger, loss: &AcceptedLoss) {
+        let proposals = loss.list_unconfirmed_proposals(ledger);
+        self.unconfirmed = Some((loss.clone(), proposals.iter().map(|it| it.0).collect()));
+        self.store_lost_proposals(environment, proposals);
+    }
+
+    pub fn clear_unconfirmed_proposals(&mut self) {
+        self.unconfirmed = None;
+    }
+
     pub(super) fn handle_storage_result(&mut self, request_id: u64, is_durable: bool) {
         if let Some(write) = self.write.as_mut().filter(|write| write.pending_request_ids.contains(&request_id)) {
             write.pending_request_ids.retain(|id| *id != request_id);
@@ -127,7 +148,13 @@ impl SupersededHistory {
     }
 
     pub(super) fn list_warnings(&self, ledger: &Ledger) -> impl Iterator<Item = String> {
-        let lost = Vec::from_iter(self.lost_proposals.iter().filter(|it| !ledger.has_repeated_proposal(it)));
+        self.notice.clone().into_iter().chain(self.describe_lost_proposals(ledger))
+    }
+
+    pub fn describe_lost_proposals(&self, ledger: &Ledger) -> impl Iterator<Item = String> + use<> {
+        let is_unconfirmed = |id: [u8; 16]| self.unconfirmed.as_ref().is_some_and(|(_, ids)| ids.contains(&id));
+        let is_lost = |it: &&LostProposal| is_unconfirmed(it.0) || !ledger.has_repeated_proposal(it);
+        let lost = Vec::from_iter(self.lost_proposals.iter().filter(is_lost));
         let listed = lost.iter().take(MAX_LISTED_PROPOSAL_COUNT);
         let commands = listed.clone().map(|LostProposal(id, reference, _)| match reference {
             Some(reference) => format!("top-up --id {}", hex::encode(reference)),
@@ -147,6 +174,6 @@ impl SupersededHistory {
             Some(format!("{} {}", hex::encode(reference.unwrap_or(*id)), effect.as_ref()?.describe_effect()?))
         }));
         let effects = (!effects.is_empty()).then(|| format!("of the lost commands, {}", effects.join("; ")));
-        self.notice.clone().into_iter().chain(commands).chain(effects)
+        commands.into_iter().chain(effects)
     }
 }

@@ -15,6 +15,7 @@ use super::basis_files::read_basis_files;
 use crate::encoding::{DecodeError, decode_known_fields};
 use crate::genesis::Genesis;
 use crate::io::StoredContents;
+use crate::ledger::Ledger;
 use crate::ledger::amendments::SettingChanges;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Position, Version};
@@ -49,6 +50,8 @@ pub enum RestoreError {
     Model(#[from] ModelError),
     #[error(transparent)]
     Record(#[from] RecordError),
+    #[error(transparent)]
+    Archive(#[from] std::io::Error),
 }
 
 pub(super) fn get_stem(base: Version) -> String {
@@ -162,17 +165,39 @@ impl StoredSegment {
     }
 }
 
-/// Returns the last of `saved_versions` that the segments hold, or else the oldest version that precedes all of them.
-/// A node retains the last saved version that it has held, whereas a later one may belong to an aborted attempt.
-pub fn select_saved_version(
+/// Reads the newest saved version that a stopped node holds of the timeline of its `ledger`. `saved_versions` are those
+/// since that ledger's snapshot, oldest first, and `read_archive` returns the contents of a file in `contents.archives`.
+///
+/// A rollback or a recovery saves a version that the node may have only as such a file.
+pub fn restore_saved_version(
     contents: &StoredContents,
+    (ledger, stage_index): (&Ledger, usize),
     saved_versions: &[Version],
-) -> Result<Option<Version>, RecordError> {
+    read_archive: impl Fn(&str) -> std::io::Result<Vec<u8>>,
+) -> Result<Option<(Position, StageState)>, RestoreError> {
     check_update_records(contents)?;
     let versions = Vec::from_iter(read_segments(contents).iter().flat_map(StoredSegment::get_versions));
-    let is_earlier = |version: &&Version| saved_versions.first().is_some_and(|first| version.position < first.position);
-    let newest_saved = saved_versions.iter().rfind(|version| versions.contains(version));
-    Ok(newest_saved.or(versions.iter().filter(is_earlier).min()).copied())
+    let restore_version = |version| restore_stored_version(contents, &ledger.genesis, stage_index, version);
+    let is_in_timeline = |version: &&Version| {
+        ledger.get_saved_position() == Some(version.position) || ledger.precedes_saved_position(version.position)
+    };
+    for saved in saved_versions.iter().rev().filter(is_in_timeline) {
+        if let Some(version) = versions.iter().find(|version| version.digest == saved.digest) {
+            return Ok(Some((saved.position, restore_version(*version)?)));
+        }
+        if let Some(name) = contents.archives.keys().find(|name| name.contains(&hex::encode(saved.digest.0))) {
+            let snapshot_parts = vec![read_archive(name)?.into()];
+            let stored = StoredState { snapshot_parts, snapshot_digest: saved.digest.0, updates: Vec::new(), bases: None };
+            return Ok(Some((saved.position, stored.restore(ledger.get_config().get_stage_config(stage_index))?)));
+        }
+    }
+    // A node retains the last saved version that it has held, whereas a later one may belong to an aborted attempt.
+    let is_earlier = |version: &&Version| {
+        saved_versions.first().is_some_and(|first| version.position < first.position)
+            && !ledger.may_have_lost_epoch(version.position.epoch)
+    };
+    let oldest = versions.iter().filter(is_in_timeline).filter(is_earlier).min();
+    oldest.map(|version| Ok((version.position, restore_version(*version)?))).transpose()
 }
 
 /// Reads `version` from the segments of a node that is not running.

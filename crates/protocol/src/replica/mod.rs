@@ -28,7 +28,7 @@ use shapeshift_model::compute::{JobError, StateId};
 use self::archive::{Archive, ArchiveJobResult, ArchiveKey};
 use self::chain::{Chain, Derived};
 use self::dataset_reports::DatasetReporter;
-pub use self::disk_format::{RestoreError, restore_stored_version, select_saved_version};
+pub use self::disk_format::{RestoreError, restore_saved_version, restore_stored_version};
 pub(crate) use self::disk_format::{check_update_records, has_stored_version};
 use self::persistence::{EncodedVersion, Persistence};
 use self::seeds::SeedExchange;

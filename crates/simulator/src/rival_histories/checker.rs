@@ -41,9 +41,12 @@ pub(super) struct HistoryChecker {
     pub replacement_count: u64,
 }
 
-/// Returns the lost proposals in the status of the node at `index`.
+/// Returns the lost proposals in the status of the node at `index`, or those that it has logged at its exit.
 pub fn list_reported_losses(cluster: &TestCluster, index: usize) -> Vec<ProposalId> {
-    let warnings = cluster.get_status(index).warnings.concat();
+    let warnings = match cluster.get_process(index) {
+        Some(process) => process.get_status().warnings.concat(),
+        None => cluster.nodes[index].exit_warnings.concat(),
+    };
     let decode_id = |text: &str| u128::from_str_radix(text.get(..32)?, 16).ok().map(u128::to_be_bytes);
     warnings.split("propose --id ").skip(1).filter_map(decode_id).collect()
 }

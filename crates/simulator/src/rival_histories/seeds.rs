@@ -109,7 +109,8 @@ impl SeededRun {
         let is_settled = |run: &HistoryRun| nodes.iter().all(|index| has_followed(run, *index));
         self.statistics.resolution_count += u64::from(run.run_until(Duration::from_secs(30), is_settled));
         for (&index, ids) in nodes.iter().zip(held_ids) {
-            let Some(ledger) = run.find_ledger(index) else { continue };
+            // A node that the chosen history has removed has exited.
+            let Some(ledger) = run.find_ledger(index).or(run.find_ledger(voter)) else { continue };
             let listed_ids = BTreeSet::from_iter(list_reported_losses(&run.cluster, index));
             let missing_id = ids.iter().find(|id| !ledger.has_executed_id(**id) && !listed_ids.contains(*id));
             assert_eq!(missing_id, None, "node {index} neither has nor lists a committed proposal");

@@ -82,6 +82,8 @@ pub struct TestNode {
     pub stage_index: Option<usize>,
     pub exit_reason: Option<ExitReason>,
     pub rejections: Vec<String>,
+    /// Of `Event::ProposalsLost`.
+    pub exit_warnings: Vec<String>,
     /// The stages that have sent this node state, tensors or seeds, with the message counts.
     pub restricted_counts: BTreeMap<usize, usize>,
 }
@@ -204,6 +206,7 @@ impl TestCluster {
             stage_index: None,
             exit_reason: None,
             rejections: Vec::new(),
+            exit_warnings: Vec::new(),
             restricted_counts: BTreeMap::new(),
         });
         index
@@ -360,6 +363,7 @@ impl TestCluster {
             }
             Output::Event(event @ Event::WorkDisputed { .. }) => assert!(self.has_arithmetic_faults, "{event:?}"),
             Output::Event(Event::Rejected { reason, .. }) => self.nodes[index].rejections.push(reason),
+            Output::Event(Event::ProposalsLost { warning }) => self.nodes[index].exit_warnings.push(warning),
             Output::Event(event) => self.written_bytes.iter_mut().for_each(|log| log.push(format!("{event:?}").into())),
             Output::Exit(reason) => {
                 self.nodes[index].exit_reason = Some(reason);

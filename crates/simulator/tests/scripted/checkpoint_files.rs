@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use shapeshift_model::read_basis_digest;
-use shapeshift_protocol::Message;
+use shapeshift_protocol::feed::read_saved_versions;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{CheckpointMessage, TransferMessage};
+use shapeshift_protocol::{Message, read_stored_ledger, restore_saved_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::FileSystem;
 
@@ -34,6 +35,32 @@ fn fail_checkpoint_reads(cluster: &TestCluster, index: usize, read_count: usize)
     let prefix = format!("checkpoint-stage-{CHECKPOINT_STEP}-");
     let name = cluster.read_disk(index).archives.into_keys().find(|name| name.starts_with(&prefix)).unwrap();
     cluster.get_file_system(index).fail_reads(&name, read_count).unwrap();
+}
+
+/// The node cannot write a segment, so its disk stays as it is directly after the rollback.
+#[test]
+fn stopped_node_exports_the_checkpoint_or_nothing_after_a_rollback() {
+    let mut cluster = form_paused_cluster();
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(1);
+    cluster.execute_action(0, FounderAction::Pause);
+    let index = cluster.list_replicas(1)[0];
+    cluster.get_file_system(index).set_unwritable_prefix(Some("stage-"));
+    roll_back(&mut cluster, CHECKPOINT_STEP, 0);
+    let saved = cluster.ledger.get_saved_version(1).unwrap();
+    let read_ledger = |cluster: &TestCluster| read_stored_ledger(&cluster.read_disk(index)).unwrap().unwrap();
+    cluster.wait_until(|cluster| read_ledger(cluster).get_saved_step() == CHECKPOINT_STEP);
+    cluster.stop_node(index);
+
+    let (mut contents, ledger) = (cluster.read_disk(index), read_ledger(&cluster));
+    let saved_versions = read_saved_versions(&contents, 1).unwrap();
+    for expected in [Some((saved.position, saved.digest.0)), None] {
+        let read_archive = |name: &str| cluster.get_file_system(index).read_file(name);
+        let exported = restore_saved_version(&contents, (&ledger, 1), &saved_versions, read_archive).unwrap();
+        assert_eq!(exported.map(|(position, state)| (position, state.get_digest())), expected);
+        contents.archives.clear();
+        contents.logs.retain(|name, _| !name.starts_with("stage-"));
+    }
 }
 
 #[test]

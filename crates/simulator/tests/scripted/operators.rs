@@ -40,13 +40,13 @@ pub fn add_siblings<const COUNT: usize>(cluster: &mut TestCluster, operator_inde
     indices
 }
 
-fn get_refusal(cluster: &mut TestCluster, invitation: InvitationToken) -> InvitationError {
+pub(crate) fn get_refusal(cluster: &mut TestCluster, invitation: InvitationToken) -> InvitationError {
     let index = start_machine(cluster, invitation);
     let ExitReason::Refused(error) = cluster.wait_for_exit(index) else { panic!("node {index} was not refused") };
     error
 }
 
-fn revoke_machine(cluster: &mut TestCluster, operator_index: usize, machine: PublicKey) {
+pub(crate) fn revoke_machine(cluster: &mut TestCluster, operator_index: usize, machine: PublicKey) {
     let proposal =
         Proposal::create_machine_revocation(&cluster.run.genesis, &cluster.nodes[operator_index].key, machine);
     cluster.handle_input(cluster.leader.unwrap(), Input::SubmitProposal(Box::new(proposal.clone())));

@@ -375,10 +375,9 @@ fn lost_proposals_are_listed_in_commit_order_up_to_the_locked_one() {
     assert_eq!(list_reported_losses(&run.cluster, locked), ids);
 }
 
-/// It never receives the new ledger, so it cannot tell which of its proposals that lacks.
+/// It never receives the new ledger.
 #[test]
-#[should_panic(expected = "known issue: a node that exits lists no lost proposal")]
-fn known_issue_node_whose_admission_is_lost_lists_its_lost_proposals() {
+fn node_whose_admission_is_lost_lists_its_lost_proposals() {
     let (mut run, minority, _) = form_run(5, NO_EVICTION);
     let mut others = run.list_nodes();
     others.retain(|index| ![minority[0], minority[2]].contains(index));
@@ -390,7 +389,13 @@ fn known_issue_node_whose_admission_is_lost_lists_its_lost_proposals() {
     run.recover_run(&minority, (1, None), true).unwrap();
     run.cluster.restart_node(joiner);
     let has_list = |run: &HistoryRun| run.cluster.read_disk(joiner).logs.contains_key("lost-proposals.log");
-    assert!(run.run_until(TIMEOUT, has_list), "known issue: a node that exits lists no lost proposal");
+    assert!(run.run_until(TIMEOUT, has_list));
+    assert_eq!(list_reported_losses(&run.cluster, joiner), [id]);
+
+    let survivors = [minority[0], minority[2]];
+    run.execute_action(survivors[0], FounderAction::Resume).unwrap();
+    assert!(run.run_until(TIMEOUT, |run| run.cluster.nodes[joiner].exit_reason == Some(ExitReason::AdmissionLost)));
+    assert_eq!(list_reported_losses(&run.cluster, joiner), [id]);
 }
 
 #[test]

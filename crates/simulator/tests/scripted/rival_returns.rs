@@ -52,14 +52,19 @@ fn lost_removals_do_not_end_the_recovered_history() {
     }
 }
 
-/// The other history cannot tell them from stolen machines that have sealed a refused recovery.
 #[test]
-fn removal_that_is_signed_after_a_recovery_ends_its_members() {
+fn removal_that_is_signed_after_a_recovery_ends_its_members_once_the_founders_choose_that_history() {
     let (mut run, minority, majority) = recover_evictable_minority();
-    remove_nodes(&mut run, &majority, &minority);
-    run.check_meeting();
-    assert!(minority.iter().all(|index| is_removed(&run, *index)));
+    let lost_id = run.commit_proposal(minority[0]).unwrap();
+    let removal_id = remove_nodes(&mut run, &majority, &minority);
+    assert_halt(&mut run, &majority, removal_id);
+
+    run.recover_run(&majority, (2, None), true).unwrap();
+    assert!(run.run_until(TIMEOUT, |run| minority.iter().all(|index| is_removed(run, *index))));
     run.commit_proposal(majority[0]).unwrap();
+    for index in minority {
+        assert_eq!(list_reported_losses(&run.cluster, index)[0], lost_id, "index={index}");
+    }
 }
 
 #[test]
@@ -104,8 +109,7 @@ fn lost_quorum_that_registers_before_it_meets_the_run_follows_the_signed_loss() 
 
 /// The expiry does not show that these removals were signed first. An operator's revocation has the same expiry.
 #[test]
-#[should_panic(expected = "known issue: a lost removal without an expiry ends the recovered history")]
-fn known_issue_lost_removals_without_an_expiry_do_not_end_the_recovered_history() {
+fn lost_removals_without_an_expiry_do_not_end_the_recovered_history() {
     let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
     run.run_only(&majority);
     run.run_for(3 * FAST_EVICTION);
@@ -118,8 +122,22 @@ fn known_issue_lost_removals_without_an_expiry_do_not_end_the_recovered_history(
     run.run_only(&minority);
     run.recover_run(&minority, (1, None), true).unwrap();
     run.check_meeting();
-    assert!(
-        !minority.iter().all(|index| is_removed(&run, *index)),
-        "known issue: a lost removal without an expiry ends the recovered history"
-    );
+    assert!(!minority.iter().any(|index| is_removed(&run, *index)));
+    assert!(majority.iter().all(|index| run.is_halted(*index)));
+    run.commit_proposal(minority[0]).unwrap();
+}
+
+#[test]
+fn removed_node_lists_its_lost_proposals_at_its_exit() {
+    let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
+    run.commit_proposal(majority[0]).unwrap();
+    run.run_for(Duration::from_secs(2));
+    run.run_only(&majority);
+    let ids = [(); 3].map(|()| run.commit_proposal(majority[0]).unwrap());
+    run.run_only(&minority);
+    run.recover_run(&minority, (1, None), true).unwrap();
+    remove_nodes(&mut run, &minority, &majority[..1]);
+    run.cluster.restart_node(majority[0]);
+    assert!(run.run_until(TIMEOUT, |run| is_removed(run, majority[0])));
+    assert_eq!(list_reported_losses(&run.cluster, majority[0]), ids);
 }
