@@ -200,3 +200,11 @@ Three changes have had no independent check:
 `rival_returns::removal_that_is_signed_after_a_recovery_ends_its_members` asserted that the old history silently ends a recovered one, which was
 [the bug](bugs/lost-removals-end-recovered-history.md). Its replacement requires a halt first, and the same removals once the founders have chosen that history.
 It has had no independent check.
+
+Three tests relied on a plain recovery from two of three first voters, which was [a bug](bugs/restored-voters-recover-forming-run.md). They have had no independent check.
+
+| Test | Change |
+| --- | --- |
+| `vote_logs::forming_run_recovers_from_two_of_three_first_voters_only_with_an_accepted_loss` | Requires the refusal, and then the same result with `--accept-loss` |
+| `departure_rule::volunteer_leaves_a_forming_run_that_was_recovered` | Recovers with `--accept-loss` |
+| `rival_histories::recovery_from_the_genesis_replaces_no_history` | Requires a refusal and a continuing run, where it accepted a halt |

@@ -13,8 +13,7 @@ commit order, with its account, amount and revocation. A treasurer's command cou
 
 **Cost.** About 20 more bytes of the ledger for each proposal, and about 45 for a deposit. A locked entry that never committed is listed too.
 
-**Open.** Only a node that has a lost entry can list it, and a lost revocation must be repeated. An automatic repetition was rejected by reasoning: it
-would also revoke the keys that the account has received since.
+**Limits.** Only a node that has a lost entry can list it. Lost revocations are [repeated](accepted-loss-revives-revoked-key.md).
 
 **Tests.** `rival_histories::lost_proposals_are_listed_in_commit_order_up_to_the_locked_one` and `node_keeps_its_ledger_until_it_can_archive_it`; the ledger's
 `lost_proposals_name_their_accounts_and_amounts` and `treasurers_lost_revocation_counts_as_repeated_under_another_id`.

@@ -122,7 +122,8 @@ impl StartedNode {
         inference.open_delivery_log(&directory.get_deliveries_path(), settings.http.is_some(), &mut contents);
         let mut node = Node::new(node_options, contents, Instant::now())?;
         node.add_fallback_contacts(&contact_files.read_contacts());
-        let deadline = node.get_ledger().and_then(|it| it.genesis.find_passed_start_deadline(get_unix_seconds() as u64));
+        let deadline =
+            node.get_ledger().and_then(|it| it.genesis.find_passed_start_deadline(get_unix_seconds() as u64));
         // A supervisor creates the genesis itself, and keeps each key with the node's files.
         node.set_formation(match (contact_files.has_run_begun() || deadline.is_some(), &settings.supervision) {
             (true, _) => Formation::Never,

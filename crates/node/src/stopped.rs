@@ -7,8 +7,8 @@ use shapeshift_protocol::feed::{
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
 use shapeshift_protocol::ledger::Ledger;
-use shapeshift_protocol::version::Position;
 use shapeshift_protocol::restore_saved_version;
+use shapeshift_protocol::version::Position;
 use shapeshift_storage::{FileSystem, OsFileSystem, read_contents, read_log};
 
 use crate::directory::NodeDirectory;
@@ -51,9 +51,10 @@ impl StoppedNode {
         let contents = migrate_contents(read_contents(&file_system)?.into())?;
         let saved_versions = read_saved_versions(&contents, stage_index).map_err(|error| describe_error(&error))?;
         let read_archive = |name: &str| file_system.read_file(name);
-        let (position, state) = restore_saved_version(&contents, (&self.ledger, stage_index), &saved_versions, read_archive)
-            .map_err(|error| describe_error(&error))?
-            .ok_or_else(missing)?;
+        let (position, state) =
+            restore_saved_version(&contents, (&self.ledger, stage_index), &saved_versions, read_archive)
+                .map_err(|error| describe_error(&error))?
+                .ok_or_else(missing)?;
         let state = std::sync::Arc::new(state).merge_bases();
         Ok((position, state.to_safetensors(position.step, position.epoch)))
     }

@@ -42,6 +42,8 @@ pub enum AdmissionCommand {
     },
     /// Executes a founder proposal that was submitted at `unix_time`.
     Execute { proposal: Box<Proposal>, unix_time: u64 },
+    /// Revokes the API keys of a proposal that a recovery has lost. See [`Ledger::lacks_revocation`].
+    RepeatRevocation(Box<Proposal>),
 }
 
 /// What a validator states about one round of the draw.
@@ -126,6 +128,7 @@ impl AdmissionCommand {
                 *member_id == proposer
             }
             Self::ExpireLearner(_) => false,
+            Self::RepeatRevocation(proposal) => ledger.lacks_revocation(proposal),
             Self::Execute { proposal, unix_time: submitter_time } => {
                 // The ledger compares a closing's label only with `submitter_time`, which may be equally wrong.
                 if let FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label }) =
@@ -188,6 +191,7 @@ impl Ledger {
             // A recovery replaces consensus, so it is never an entry.
             AdmissionCommand::Execute { ref proposal, .. } if proposal.get_recovery_voters().is_some() => {}
             AdmissionCommand::Execute { ref proposal, unix_time } => self.execute_proposal(proposal, unix_time)?,
+            AdmissionCommand::RepeatRevocation(ref proposal) => self.repeat_revocation(proposal),
         }
         Ok(())
     }

@@ -164,7 +164,8 @@ impl Ledger {
         let revoked_machines = self.admission.revoked_machines.entry(operator).or_default();
         // Releases up to 0.5.0 have not recorded whose a replaced invitation was.
         if member_id.is_none() && is_replaced && revoked_machines.contains(&machine) {
-            let requirement = "the machine's public key or present invitation, because it has replaced this one".to_owned();
+            let requirement =
+                "the machine's public key or present invitation, because it has replaced this one".to_owned();
             return Err(AdmissionRefusal::InvalidValue { name: "machine", value: machine.to_string(), requirement });
         }
         if member_id.is_none() && revoked_machines.len() >= MAX_MACHINE_COUNT {

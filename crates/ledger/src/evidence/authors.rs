@@ -62,7 +62,8 @@ fn get_required_author(command: &Command) -> Option<Author> {
             AdmissionCommand::Vote { .. }
             | AdmissionCommand::Reveal { .. }
             | AdmissionCommand::Ratify { .. }
-            | AdmissionCommand::Execute { .. },
+            | AdmissionCommand::Execute { .. }
+            | AdmissionCommand::RepeatRevocation(_),
         ) => None,
         // The coordinator's own decisions. A false one costs time.
         Command::SetAvailability { .. }

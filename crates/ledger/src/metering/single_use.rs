@@ -48,6 +48,11 @@ impl Metering {
         self.used_values.revoked_keys.contains(&key_hash.0)
     }
 
+    pub(crate) fn revoke_key(&mut self, key_hash: KeyHash) {
+        Arc::make_mut(&mut self.members_by_key).remove(&key_hash);
+        self.used_values.revoked_keys.insert(key_hash.0.into());
+    }
+
     /// Checks a command that creates the existing account `account_id` with `key_hash`. It passes only if it may repeat that
     /// account's creation, whose outcome the ledger then reports.
     pub fn check_repeated_creation(&self, account_id: &str, key_hash: KeyHash) -> Result<(), MeteringError> {

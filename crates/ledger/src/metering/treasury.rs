@@ -127,6 +127,10 @@ impl Metering {
         appointment.ok_or(TreasuryError::NotTreasurer(treasurer))
     }
 
+    pub(crate) fn is_treasurer(&self, key: PublicKey) -> bool {
+        self.get_appointment(key).is_ok()
+    }
+
     /// The ledger cannot check that the founders can decrypt the name of such an account.
     pub fn is_treasury_account(&self, account_id: &str) -> bool {
         self.treasury.created_ids.contains(account_id)

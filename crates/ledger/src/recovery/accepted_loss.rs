@@ -28,13 +28,16 @@ pub struct AcceptedLoss {
     /// Of the ledger that the restart has continued. Release 0.5.0 has sealed none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     execution_digests: Option<ExecutionDigests>,
+    /// That ledger has no saved version, as after the restore of backups from the run's setup.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    is_forming: bool,
 }
 
 impl AcceptedLoss {
     pub(super) fn new(base: &Ledger, generation: u64, unix_time_ms: u64, excluded_members: Vec<PublicKey>) -> Self {
         let (base_index, results_digest) = (base.index, base.compute_results_digest());
-        let execution_digests = Some(base.compute_execution_digests());
-        Self { generation, unix_time_ms, base_index, results_digest, excluded_members, execution_digests }
+        let (execution_digests, is_forming) = (Some(base.compute_execution_digests()), base.saved.is_none());
+        Self { generation, unix_time_ms, base_index, results_digest, excluded_members, execution_digests, is_forming }
     }
 
     /// Returns the proposals of `ledger` that the restart may have given up, for a node that never gets the new ledger.
@@ -48,6 +51,7 @@ impl AcceptedLoss {
     pub fn covers_ledger(&self, member: &PublicKey, ledger: &Ledger, commit_time_ms: u64) -> bool {
         let is_silent_history = commit_time_ms <= self.unix_time_ms && !self.excluded_members.contains(member);
         ledger.get_generation_number() < self.generation
+            && !(self.is_forming && ledger.get_saved_step() > 0)
             && (is_silent_history || ledger.compute_results_digest() == self.results_digest)
     }
 }

@@ -52,7 +52,9 @@ impl RestartSeal {
         let content = (proposal.run_id, &proposal.terms, self.first_digest, &self.accepted_loss);
         let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
         first_voter.is_some_and(|voter| match &self.first_committee {
-            Some(committee) => voter.verify(COMMITTEE_SEAL_DOMAIN, &(content, committee, &self.witnesses), &self.signature),
+            Some(committee) => {
+                voter.verify(COMMITTEE_SEAL_DOMAIN, &(content, committee, &self.witnesses), &self.signature)
+            }
             None => voter.verify(SEAL_DOMAIN, &content, &self.signature),
         })
     }

@@ -112,6 +112,10 @@ impl Ledger {
         let replicas = stages.flat_map(|stage_index| self.get_quorum_replicas(stage_index));
         replicas.filter(|id| !has_answered(*id)).for_each(|id| first.deactivate_lost_replica(id));
         first.reset_validators(self, has_answered);
+        if proposal.accepts_loss() {
+            first.history.keys_before_loss =
+                Vec::from_iter(self.metering.get_keys().keys().map(|it| it.0.into())).into();
+        }
         // The digest covers the whole state, so that two restarts from one ledger conflict.
         first.history_digest = extend_history(first.history_digest, first.index, &first.to_bytes());
         first.extend_lineage();

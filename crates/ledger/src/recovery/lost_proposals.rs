@@ -22,9 +22,15 @@ pub struct AccountEffect(Option<String>, u64, bool, Option<ByteArray<8>>);
 /// A proposal's ID, and its effect if it has changed an account.
 pub(crate) type Execution = (ByteArray<16>, Option<AccountEffect>);
 
-/// A proposal's ID, its reference if it is a top-up, and its effect if that is recorded.
+/// A proposal's ID, its reference if it is a top-up, its effect if that is recorded, and the whole proposal if it revokes
+/// API keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LostProposal(pub [u8; 16], pub Option<[u8; 16]>, #[serde(default)] pub Option<AccountEffect>);
+pub struct LostProposal(
+    pub [u8; 16],
+    pub Option<[u8; 16]>,
+    #[serde(default)] pub Option<AccountEffect>,
+    #[serde(default)] pub Option<Box<Proposal>>,
+);
 
 /// The lengths and digests of some prefixes of a history's executed proposals. With them, a node that may not receive that
 /// ledger finds a part which the two have in common.
@@ -73,6 +79,12 @@ impl Ledger {
             _ => None,
         };
         self.history.executions.push((proposal.terms.id.into(), effect));
+        self.record_revocation(proposal);
+    }
+
+    fn create_lost_proposal(&self, (id, effect): &Execution) -> LostProposal {
+        let revocation = self.history.revocations.get(id).cloned().map(Box::new);
+        LostProposal(**id, self.find_top_up_reference(id), effect.clone(), revocation)
     }
 
     /// Returns the proposals that `successor` lacks, in commit order, except restarts, which are not to be repeated.
@@ -80,9 +92,9 @@ impl Ledger {
     pub fn list_lost_proposals(&self, successor: &Self) -> Vec<LostProposal> {
         let mut references = BTreeMap::from_iter(self.list_proposals_missing_from(successor));
         self.admission.list_recoveries().for_each(|restart| _ = references.remove(&restart.terms.id));
-        let take_lost = |(id, effect): &Execution| Some(LostProposal(**id, references.remove(&**id)?, effect.clone()));
+        let take_lost = |it: &Execution| references.remove(&*it.0).map(|_| self.create_lost_proposal(it));
         let ordered = Vec::from_iter(self.history.executions.iter().filter_map(take_lost));
-        references.into_iter().map(|(id, reference)| LostProposal(id, reference, None)).chain(ordered).collect()
+        references.into_iter().map(|(id, reference)| LostProposal(id, reference, None, None)).chain(ordered).collect()
     }
 
     /// Returns the length and the digest of each prefix of the executed proposals, shortest first.
@@ -101,7 +113,12 @@ impl Ledger {
             let distance = executions.len() - length;
             distance < DENSE_PREFIX_COUNT
                 || distance.is_power_of_two()
-                || self.admission.list_recoveries().rev().take(DENSE_PREFIX_COUNT).any(|it| it.terms.id == *executions[*length].0)
+                || self
+                    .admission
+                    .list_recoveries()
+                    .rev()
+                    .take(DENSE_PREFIX_COUNT)
+                    .any(|it| it.terms.id == *executions[*length].0)
         };
         ExecutionDigests(self.list_prefix_digests().filter(is_selected).collect())
     }
@@ -112,12 +129,11 @@ impl Ledger {
         let common = self.list_prefix_digests().filter(|(length, digest)| other.0.get(length) == Some(digest)).last();
         let executions = self.history.executions.iter().skip(common.map_or(0, |(length, _)| length));
         let is_restart = |id: &[u8; 16]| self.admission.list_recoveries().any(|restart| restart.terms.id == *id);
-        let create_entry = |(id, effect): &Execution| LostProposal(**id, self.find_top_up_reference(id), effect.clone());
-        executions.filter(|(id, _)| !is_restart(id)).map(create_entry).collect()
+        executions.filter(|(id, _)| !is_restart(id)).map(|it| self.create_lost_proposal(it)).collect()
     }
 
     /// A treasurer repeats a command under a new ID, so its effect identifies it.
-    pub fn has_repeated_proposal(&self, LostProposal(id, _, effect): &LostProposal) -> bool {
+    pub fn has_repeated_proposal(&self, LostProposal(id, _, effect, _): &LostProposal) -> bool {
         self.has_executed_id(*id)
             || (matches!(effect, Some(AccountEffect(.., Some(_))))
                 && self.history.executions.iter().rev().any(|(_, other)| other == effect))

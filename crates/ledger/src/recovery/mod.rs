@@ -7,11 +7,15 @@ mod generation;
 mod generation_id;
 mod lost_proposals;
 mod lost_removals;
+mod lost_revocations;
 mod terms;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 
 pub use self::accepted_loss::{AcceptedLoss, LedgerResults};
 use self::ancestry::RestartRecord;
@@ -21,10 +25,11 @@ pub use self::generation::Generation;
 pub use self::generation_id::{
     GenerationIdError, extract_generation_number, format_generation_id, parse_generation_id,
 };
-use self::lost_proposals::{Execution, ExecutionDigests};
 pub use self::lost_proposals::{AccountEffect, LostProposal};
+use self::lost_proposals::{Execution, ExecutionDigests};
 pub use self::lost_removals::RestartWitness;
 pub use self::terms::{LedgerId, RestartTerms};
+use crate::admission::Proposal;
 use crate::encoding::is_default;
 use crate::lineage::EntryRange;
 use crate::segments::Segmented;
@@ -39,6 +44,12 @@ pub(crate) struct HistoryRecord {
     restarts: Vec<RestartRecord>,
     #[serde(default, skip_serializing_if = "is_default")]
     executions: Segmented<Vec<Execution>>,
+    /// The executed or repeated proposals that revoke API keys, by ID.
+    #[serde(default, skip_serializing_if = "is_default")]
+    revocations: Segmented<BTreeMap<ByteArray<16>, Proposal>>,
+    /// The hashes of the API keys that were valid at the last restart which has accepted a loss.
+    #[serde(default, skip_serializing_if = "is_default")]
+    keys_before_loss: Segmented<Vec<ByteArray<32>>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub released_commit_time_ms: Option<u64>,
 }

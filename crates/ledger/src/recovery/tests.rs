@@ -6,7 +6,10 @@ use std::time::Duration;
 use super::{Ancestry, LedgerSummary, format_generation_id, parse_generation_id};
 use crate::admission::{FounderAction, Proposal, ProposalTerms};
 use crate::identity::compute_digest;
-use crate::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer, TreasuryCommand};
+use crate::metering::{
+    AccountUpdate, DelegatedSealer, KeyHash, MeteringCommand, NameSealer, Treasurer, TreasurerAppointment,
+    TreasuryCommand,
+};
 use crate::tests::create_key;
 use crate::{Genesis, GenesisContents, Ledger, LedgerConverter, MemberId};
 
@@ -197,4 +200,54 @@ fn unconfirmed_proposals_include_every_lost_one_for_random_trees_of_histories() 
             }
         }
     }
+}
+
+#[test]
+fn repeated_revocation_takes_only_the_accounts_earlier_keys_and_applies_once() {
+    let mut base = create_ledger();
+    let update_account = |ledger: &mut Ledger, id, name: &str, new_key: Option<&str>| {
+        let member = NameSealer::new(&ledger.genesis, &create_key(FOUNDER)).seal_name(name).unwrap();
+        let (new_key, revoke_keys) = (new_key.map(KeyHash::from_api_key), new_key.is_none());
+        let update = AccountUpdate::<()> { new_key, revoke_keys, deposit: 1, ..Default::default() };
+        let update = Box::new(update.replace_member(member));
+        let action = FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: true });
+        ledger.execute_proposal(&sign_action(ledger, id, action), 0).unwrap();
+    };
+    update_account(&mut base, 1, "alice", Some("earlier"));
+    update_account(&mut base, 2, "bob", Some("other"));
+    let mut lost = base.clone();
+    update_account(&mut lost, 3, "alice", None);
+    let mut ledger = restart_ledger(&base, 4, true);
+    update_account(&mut ledger, 5, "alice", Some("later"));
+    let revocation = lost.list_lost_proposals(&ledger).remove(0).3.unwrap();
+    let unsigned = Proposal::new(&base.genesis, revocation.terms.clone());
+    assert!(!ledger.lacks_revocation(&unsigned) && !restart_ledger(&base, 4, false).lacks_revocation(&revocation));
+
+    for restart_id in [6, 7] {
+        ledger.repeat_revocation(&revocation);
+        let find_balance = |key| ledger.metering.find_account(&KeyHash::from_api_key(key)).map(|it| it.balance);
+        assert_eq!(["earlier", "other", "later"].map(find_balance), [None, Some(1), Some(2)]);
+        ledger = restart_ledger(&ledger, restart_id, true);
+    }
+}
+
+#[test]
+fn only_the_treasurers_lost_revocation_is_repeated() {
+    let (mut base, key, key_hash) = (create_ledger(), create_key(MemberId(101)), KeyHash::from_api_key("alice"));
+    let (genesis, treasurer) = (base.genesis.clone(), key.get_public_key());
+    let sealer = DelegatedSealer::new(&genesis, &create_key(FOUNDER), &treasurer).unwrap();
+    let action = FounderAction::AppointTreasurer(Some(TreasurerAppointment { treasurer, key_quota: 1, sealer }.into()));
+    base.execute_proposal(&sign_action(&base, 1, action), 0).unwrap();
+    let command = Treasurer::open(&genesis, &base.metering, &key).unwrap().create_key_command("alice", key_hash);
+    base.execute_proposal(&Proposal::create_treasury_command(&genesis, &key, command.unwrap(), [1; 16], 1), 0).unwrap();
+    let [revocation, foreign] = [&key, &create_key(FOUNDER)]
+        .map(|key| Proposal::create_treasury_command(&genesis, key, TreasuryCommand::RevokeKey(key_hash), [2; 16], 1));
+    let (mut ledger, mut lost) = (restart_ledger(&base, 2, true), base);
+    lost.execute_proposal(&revocation, 0).unwrap();
+    let [listed] = lost.list_lost_proposals(&ledger).try_into().unwrap();
+
+    ledger.repeat_revocation(&foreign);
+    assert!(ledger.metering.find_account(&key_hash).is_some());
+    ledger.repeat_revocation(listed.3.as_ref().unwrap());
+    assert!(ledger.metering.find_account(&key_hash).is_none() && ledger.has_repeated_proposal(&listed));
 }

@@ -7,8 +7,8 @@ use crate::control::{
     describe_silent_stages,
 };
 use crate::ledger::metering::format_unix_time;
-use crate::validator::Formation;
 use crate::status::Status;
+use crate::validator::Formation;
 
 impl Participant {
     pub fn get_status(&self, environment: &Environment) -> Status {

@@ -316,6 +316,7 @@ impl RecoveryRole {
         if self.handshakes.start_round(context.now) {
             self.suspension.retry_write(context);
             self.send_due_handshakes(context, contact);
+            self.superseded.repeat_revocations(context);
         }
         if let Some(result) = self.query.as_mut().and_then(|query| query.poll_result(context, self.halted_peers.keys()))
         {

@@ -140,11 +140,10 @@ impl LedgerReports {
             has_member_report(*id) && self.get_report(&base.members[id].public_key).is_some_and(|it| it.has_lost_votes)
         };
         let uncounted_ids = BTreeSet::from_iter(base.list_validators().filter(has_lost_votes).skip(tolerated_count));
-        // A single stage needs fewer answers than a quorum, so `f` of them could be all the signers among them.
-        let (intact_count, quorum) = base.count_validator_votes(|id| has_member_report(id) && !has_lost_votes(&id));
-        let has_intact_signer = base.has_raft_rules() || intact_count + quorum > base.list_validators().count();
-        let has_quorum = base.rules_out_later_entries(|id| has_member_report(id) && !uncounted_ids.contains(&id));
-        (!has_quorum || !has_intact_signer).then(|| {
+        let is_counted = |id| has_member_report(id) && !uncounted_ids.contains(&id);
+        let (answer_count, quorum) = base.count_validator_votes(is_counted);
+        let has_quorum = base.rules_out_later_entries(is_counted) && (base.has_raft_rules() || answer_count >= quorum);
+        (!has_quorum).then(|| {
             "no quorum of the validators has answered with intact disks, so silent nodes may have committed later saves, deposits or charges"
                 .to_owned()
         })

@@ -163,8 +163,14 @@ impl Restart {
             let unix_time = self.reports.compute_median_time(base, now).unwrap_or(context.environment.get_unix_time());
             let (excluded_members, signer) = (self.list_unobtained_holders(base, now), &context.environment.signer);
             let promises = self.list_answers().filter_map(|(_, report)| report.witness.clone()).collect();
-            let first_ledger =
-                base.create_first_ledger(self.get_proposal(), unix_time, has_answered, excluded_members, promises, signer);
+            let first_ledger = base.create_first_ledger(
+                self.get_proposal(),
+                unix_time,
+                has_answered,
+                excluded_members,
+                promises,
+                signer,
+            );
             first_ledger.map_err(|refusal| Obstacle::Refusal(refusal.to_string()))
         });
         match (result, &self.promise_round) {
@@ -324,8 +330,8 @@ impl Restart {
             return Some(format!("its voter {voter} has not answered"));
         }
         let answered_ids = BTreeSet::from_iter(self.list_answers().filter_map(|(peer, _)| base.find_member_id(peer)));
-        // A forming run may have empty stages. With an accepted loss, such a base could be an old disk's.
-        let needs_answers = base.saved.is_some() || self.terms.accepts_loss || elapsed < MAJORITY_TIMEOUT;
+        // A forming run may have empty stages. Such a base could be an old disk's, so its loss covers no trained step.
+        let needs_answers = base.saved.is_some() || elapsed < MAJORITY_TIMEOUT;
         (1..base.get_stage_count()).filter(|_| needs_answers).find_map(|stage_index| {
             let replica_count = base.get_quorum_replicas(stage_index).count();
             let is_witness =

@@ -31,7 +31,12 @@ impl RecoveryRole {
     pub fn find_excluding_loss(&self, ledger: &Ledger) -> Option<&AcceptedLoss> {
         let document = self.suspension.get_documents().first();
         let document = document.filter(|it| it.get_generation_number() == self.excluding_generation)?;
-        document.seal.as_ref()?.accepted_loss.as_ref().filter(|_| self.excluding_generation > ledger.get_generation_number())
+        document
+            .seal
+            .as_ref()?
+            .accepted_loss
+            .as_ref()
+            .filter(|_| self.excluding_generation > ledger.get_generation_number())
     }
 
     /// Runs after each change of the ledger. Entries without a result, such as registrations, keep the earlier time.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use crate::context::Environment;
+use crate::context::{Context, Environment};
 use crate::encoding::decode_versioned;
 use crate::event::Event;
 use crate::feed::{EndorsedLedger, LedgerFeed, read_last_copy, store_copy};
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
+use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::recovery::{AcceptedLoss, Ancestry, LostProposal};
 use crate::message::LedgerStateId;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
@@ -18,6 +19,8 @@ const SUPERSEDED_LEDGER_LOG_NAME: &str = "superseded-ledger.log";
 const LOST_PROPOSAL_LOG_NAME: &str = "lost-proposals.log";
 /// Bounds the size of a status.
 const MAX_LISTED_PROPOSAL_COUNT: usize = 100;
+/// Bounds the commands that a node proposes at once.
+const MAX_REPEATED_REVOCATION_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) fn read_lost_proposals(contents: &StoredContents) -> Result<Option<Vec<LostProposal>>, RecordError> {
@@ -113,12 +116,26 @@ impl SupersededHistory {
         }
     }
 
+    /// Proposes the lost revocations that the ledger lacks. Those may be lost again, so the caller polls.
+    pub(super) fn repeat_revocations(&self, context: &mut Context) {
+        let ledger = context.ledger;
+        let revocations = self.lost_proposals.iter().filter_map(|LostProposal(.., revocation)| revocation.as_ref());
+        for proposal in revocations.filter(|it| ledger.lacks_revocation(it)).take(MAX_REPEATED_REVOCATION_COUNT) {
+            context.propose(AdmissionCommand::RepeatRevocation(proposal.clone()).into());
+        }
+    }
+
     pub fn has_listed_loss(&self, loss: &AcceptedLoss) -> bool {
         self.unconfirmed.as_ref().is_some_and(|(listed, _)| listed == loss)
     }
 
     /// Lists the proposals of `ledger`, which this node keeps, that `loss` may have given up.
-    pub fn record_unconfirmed_proposals(&mut self, environment: &mut Environment, ledger: &Ledger, loss: &AcceptedLoss) {
+    pub fn record_unconfirmed_proposals(
+        &mut self,
+        environment: &mut Environment,
+        ledger: &Ledger,
+        loss: &AcceptedLoss,
+    ) {
         let proposals = loss.list_unconfirmed_proposals(ledger);
         self.unconfirmed = Some((loss.clone(), proposals.iter().map(|it| it.0).collect()));
         self.store_lost_proposals(environment, proposals);
@@ -156,7 +173,7 @@ impl SupersededHistory {
         let is_lost = |it: &&LostProposal| is_unconfirmed(it.0) || !ledger.has_repeated_proposal(it);
         let lost = Vec::from_iter(self.lost_proposals.iter().filter(is_lost));
         let listed = lost.iter().take(MAX_LISTED_PROPOSAL_COUNT);
-        let commands = listed.clone().map(|LostProposal(id, reference, _)| match reference {
+        let commands = listed.clone().map(|LostProposal(id, reference, ..)| match reference {
             Some(reference) => format!("top-up --id {}", hex::encode(reference)),
             None => format!("propose --id {}", hex::encode(id)),
         });
@@ -170,7 +187,7 @@ impl SupersededHistory {
                 Vec::from_iter(commands).join(", ")
             )
         });
-        let effects = Vec::from_iter(listed.filter_map(|LostProposal(id, reference, effect)| {
+        let effects = Vec::from_iter(listed.filter_map(|LostProposal(id, reference, effect, _)| {
             Some(format!("{} {}", hex::encode(reference.unwrap_or(*id)), effect.as_ref()?.describe_effect()?))
         }));
         let effects = (!effects.is_empty()).then(|| format!("of the lost commands, {}", effects.join("; ")));

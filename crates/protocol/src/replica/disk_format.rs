@@ -187,7 +187,8 @@ pub fn restore_saved_version(
         }
         if let Some(name) = contents.archives.keys().find(|name| name.contains(&hex::encode(saved.digest.0))) {
             let snapshot_parts = vec![read_archive(name)?.into()];
-            let stored = StoredState { snapshot_parts, snapshot_digest: saved.digest.0, updates: Vec::new(), bases: None };
+            let stored =
+                StoredState { snapshot_parts, snapshot_digest: saved.digest.0, updates: Vec::new(), bases: None };
             return Ok(Some((saved.position, stored.restore(ledger.get_config().get_stage_config(stage_index))?)));
         }
     }

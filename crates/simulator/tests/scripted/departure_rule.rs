@@ -212,7 +212,7 @@ fn volunteer_leaves_a_forming_run_that_was_recovered() {
     assert_admission(&mut cluster);
     cluster.stop_node(2);
     let voters = Vec::from_iter(cluster.nodes[..2].iter().map(|node| node.identity));
-    cluster.execute_action(0, FounderAction::create_recovery(1, voters, false));
+    cluster.execute_action(0, FounderAction::create_recovery(1, voters, true));
     cluster.wait_until(|cluster| cluster.is_serving(3));
     assert_eq!(cluster.list_validators(), [0, 1]);
     leave_run(&mut cluster, 3);

@@ -3,7 +3,6 @@
 mod dishonest_validators;
 mod lost_entries;
 mod mistyped_keys;
-mod refused_recoveries;
 
 use std::time::Duration;
 
@@ -14,20 +13,20 @@ use shapeshift_protocol::{Input, Ledger, Message, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, TestRun, create_config};
 
 /// Returns the action with which a founder who has only the genesis adds a key and a deposit to the account `name`.
-fn create_account_action(run: &TestRun, name: &str, deposit: u64) -> FounderAction {
+pub(crate) fn create_account_action(run: &TestRun, name: &str, deposit: u64) -> FounderAction {
     let new_key = Some(KeyHash::from_api_key(name));
     seal_update(run, AccountUpdate { member: name.to_owned(), new_key, deposit, ..AccountUpdate::default() })
 }
 
-fn create_revocation(run: &TestRun, name: &str) -> FounderAction {
+pub(crate) fn create_revocation(run: &TestRun, name: &str) -> FounderAction {
     seal_update(run, AccountUpdate { member: name.to_owned(), revoke_keys: true, ..AccountUpdate::default() })
 }
 
-fn has_valid_key(ledger: &Ledger, name: &str) -> bool {
+pub(crate) fn has_valid_key(ledger: &Ledger, name: &str) -> bool {
     ledger.metering.find_account(&KeyHash::from_api_key(name)).is_some()
 }
 
-fn seal_update(run: &TestRun, update: AccountUpdate) -> FounderAction {
+pub(crate) fn seal_update(run: &TestRun, update: AccountUpdate) -> FounderAction {
     let sealed_name = NameSealer::new(&run.genesis, &run.founders[0]).seal_name(&update.member).unwrap();
     let update = Box::new(update.replace_member(sealed_name));
     FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: false })

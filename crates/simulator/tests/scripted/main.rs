@@ -34,6 +34,7 @@ mod joining;
 mod known_issues;
 mod large_ledgers;
 mod ledger_driver;
+mod lost_revocations;
 mod missing_inputs;
 mod old_disks;
 mod open_members;

@@ -8,7 +8,9 @@ use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, FounderAction};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::recovery::{create_paused_cluster, submit_recovery};
+use super::departure_rule::assert_admission;
+use super::recovery::{create_paused_cluster, get_generation_number, submit_recovery};
+use super::signed_restarts::create_restart;
 
 fn stop_all_nodes(cluster: &mut TestCluster) {
     (0..cluster.nodes.len()).for_each(|index| cluster.stop_node(index));
@@ -181,4 +183,44 @@ fn wiped_first_voters_with_an_old_ledger_do_not_recover_a_forming_run() {
     cluster.restart_node(2);
     cluster.wait_until(|cluster| (0..3).all(|index| cluster.get_status(index).is_registered));
     assert!((0..3).all(|index| cluster.get_status(index).total_steps == total_steps));
+}
+
+#[test]
+fn forming_run_accepts_a_loss_with_or_without_an_empty_stage() {
+    for volunteer_count in [0, 1] {
+        let mut cluster = TestCluster::start(create_config(2, 3));
+        cluster.wait_until(|cluster| (0..3).all(|index| cluster.is_serving(index)));
+        (0..volunteer_count).for_each(|_| assert_admission(&mut cluster));
+        assert_eq!(cluster.list_replicas(1).len(), volunteer_count);
+        (1..3).for_each(|index| cluster.stop_node(index));
+        let proposal = cluster.run.create_proposal(create_restart(&cluster, (1, &[0]), None, true), 2);
+        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
+        cluster.wait_until(|it| it.get_status(0).recovery_refusal.is_some() || get_generation_number(it, 0) == 1);
+        assert_eq!(cluster.get_status(0).recovery_refusal, None, "volunteer_count={volunteer_count}");
+    }
+}
+
+#[test]
+fn first_voters_with_backups_from_the_formation_give_up_no_trained_step() {
+    let mut cluster = TestCluster::start(create_config(3, 3));
+    cluster.wait_until(|cluster| (0..3).all(|index| cluster.is_serving(index)));
+    let backups = [0, 1].map(|index| cluster.read_disk(index));
+    cluster.complete_formation();
+    cluster.wait_for_steps(3);
+    stop_all_nodes(&mut cluster);
+    for (index, backup) in backups.into_iter().enumerate() {
+        cluster.edit_disk(index, |contents| *contents = backup);
+        cluster.restart_node(index);
+    }
+    cluster.is_generation_pinned = false;
+    submit_recovery(&mut cluster, &[0, 1]);
+    cluster.wait_until(|it| it.get_status(0).recovery_refusal.is_some() || get_generation_number(it, 0) == 1);
+    assert_eq!(get_generation_number(&cluster, 0), 0);
+
+    let proposal = cluster.run.create_proposal(create_restart(&cluster, (1, &[0, 1]), None, true), 2);
+    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
+    cluster.wait_until(|cluster| get_generation_number(cluster, 0) == 1);
+    cluster.restart_node(2);
+    cluster.wait_until(|it| it.get_status(2).activity.contains("forked") || get_generation_number(it, 2) == 1);
+    assert!(cluster.get_status(2).saved_step > 0);
 }

@@ -294,12 +294,11 @@ fn recovery_from_the_genesis_replaces_no_history() {
         run.run_only(&[0, 1]);
         if knows_of_run {
             (0..2).for_each(|index| run.cluster.set_formation(index, Formation::Never));
-            let reason = run.recover_run(&[0, 1], (1, None), false).unwrap_err();
-            assert!(reason.contains("cannot rule out a loss"), "{reason}");
-        } else {
-            run.recover_run(&[0, 1], (1, None), false).unwrap();
-            assert_halt(&mut run, &[2, 3, 4, 5], id);
         }
+        let reason = run.recover_run(&[0, 1], (1, None), false).unwrap_err();
+        assert!(reason.contains("cannot rule out a loss"), "{reason}");
+        run.check_meeting();
+        assert!((0..6).all(|index| !run.is_halted(index) && run.find_ledger(index).unwrap().has_executed_id(id)));
     }
 }
 
@@ -392,8 +391,9 @@ fn node_whose_admission_is_lost_lists_its_lost_proposals() {
     assert!(run.run_until(TIMEOUT, has_list));
     assert_eq!(list_reported_losses(&run.cluster, joiner), [id]);
 
-    let survivors = [minority[0], minority[2]];
-    run.execute_action(survivors[0], FounderAction::Resume).unwrap();
+    // A save needs two replicas of each stage.
+    run.run_only(&[&minority[..], &[joiner]].concat());
+    run.execute_action(minority[0], FounderAction::Resume).unwrap();
     assert!(run.run_until(TIMEOUT, |run| run.cluster.nodes[joiner].exit_reason == Some(ExitReason::AdmissionLost)));
     assert_eq!(list_reported_losses(&run.cluster, joiner), [id]);
 }

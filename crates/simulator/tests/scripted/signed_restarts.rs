@@ -408,7 +408,14 @@ fn document_ends_a_generation_only_with_the_founders_signatures_and_its_first_vo
     let is_followed = |cluster: &mut TestCluster, proposal: &_, sealing_index: Option<usize>| {
         let digest = cluster.ledger.history_digest;
         let seal = sealing_index.map(|index| {
-            RestartSeal::new(proposal, digest, None, cluster.ledger.get_committee(), Vec::new(), &cluster.nodes[index].key)
+            RestartSeal::new(
+                proposal,
+                digest,
+                None,
+                cluster.ledger.get_committee(),
+                Vec::new(),
+                &cluster.nodes[index].key,
+            )
         });
         let documents = vec![RestartDocument { founder_changes: Vec::new(), proposal: proposal.clone(), seal }];
         let mut ledger = cluster.ledger.compute_id();

@@ -94,13 +94,14 @@ fn one_old_disk_does_not_fork_a_forming_run() {
 }
 
 #[test]
-fn forming_run_recovers_without_a_loss_from_two_of_three_first_voters() {
+fn forming_run_recovers_from_two_of_three_first_voters_only_with_an_accepted_loss() {
     let mut cluster = TestCluster::start(create_config(2, 3));
     cluster.wait_until(|cluster| (0..3).all(|index| cluster.is_serving(index)));
     cluster.execute_action(0, FounderAction::Extend { total_steps: EXTENDED_STEP_COUNT });
     cluster.stop_node(2);
     submit_recovery(&mut cluster, &[0, 1]);
-    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    assert!(super::recovery::wait_for_refusal(&mut cluster, 0).contains("cannot rule out a loss"));
+    cluster.execute_action(0, super::signed_restarts::create_restart(&cluster, (1, &[0, 1]), None, true));
     cluster.invite_node(true);
     cluster.complete_formation();
     assert!(is_extended(&cluster, 0) && is_extended(&cluster, 1));
