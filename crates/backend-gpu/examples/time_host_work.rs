@@ -11,7 +11,7 @@ use anyhow::Context;
 use serde::Deserialize;
 use shapeshift_backend_gpu::{EmulatedGpu, GpuProfile, generate_values};
 use shapeshift_model::compute::*;
-use shapeshift_model::{CodecConfig, Layout, ModelConfig, Residual, RowCodec, Seed};
+use shapeshift_model::{Buffer, CodecConfig, Layout, ModelConfig, Residual, RowCodec, Seed};
 
 /// The allocator of a node.
 #[global_allocator]
@@ -55,6 +55,7 @@ fn run_step(
     let rows = generate_values(model.sequence_length * model.get_boundary_width(), 1);
     let rows = Vec::from_iter(rows.iter().map(|value| 1e-9 * value));
     let tensor = bytes::Bytes::from(RowCodec::for_gradients(model, config.codec).encode(&rows));
+    let rows = model.append_token_column(Buffer::copy_from(&rows), &vec![0; model.sequence_length]);
     let mut activation = bytes::Bytes::from(RowCodec::for_activations(model, config.codec).encode(&rows));
     let is_middle_stage = (1..model.stage_count - 1).contains(&config.stage_index);
     for _ in (0..MICROBATCH_COUNT).filter(|_| is_middle_stage) {

@@ -111,7 +111,10 @@ impl EmulatedGpu {
             self.profile.estimate_muon_seconds(StageSizes::count_muon_operations(update.matrix))
                 + self.profile.estimate_transfer_seconds(UPDATE_TRANSFER_BYTES_PER_VALUE * value_count),
         );
-        let compute_rms = |values: &[f32]| (compute_squared_norm(values) / value_count as f64).sqrt() as f32;
+        // A GPU computes the norms of an update, so a sample suffices here.
+        let sample_length = value_count.min(PARALLEL_CHUNK_LENGTH);
+        let compute_rms =
+            |values: &[f32]| (compute_squared_norm(&values[..sample_length]) / sample_length as f64).sqrt() as f32;
         let trained_rms = column_count as f32 / full_column_count as f32 / (row_count as f32).sqrt();
         let is_untrained = compute_rms(update.weights) < trained_rms / 2.0;
         let step_size = if is_untrained { trained_rms } else { update.get_muon_step_size() };
@@ -119,15 +122,23 @@ impl EmulatedGpu {
         let factor = step_size / gradient_rms / (1.0 + DITHER_RMS * DITHER_RMS).sqrt();
         // A reduced gradient has few distinct values, unlike a sum of many.
         let dither = DITHER_RMS * gradient_rms;
-        // Every replica needs the same values. With coprime lengths, the period is their product.
+        // Every replica needs the same values.
         let [first, second] = &self.noise_tables;
-        let noise = first.iter().cycle().zip(second[1..].iter().cycle()).map(|(first, second)| first + second);
-        for (((weight, momentum), gradient), noise) in
-            update.weights.iter_mut().zip(update.momentum).zip(update.gradient).zip(noise)
-        {
-            let direction = *gradient + dither * noise;
-            (*weight, *momentum) = (*weight - factor * direction, (direction.to_bits() >> 16) as u16);
-        }
+        let chunks = update.weights.par_chunks_mut(NOISE_WINDOW_LENGTH);
+        let inputs =
+            (update.momentum.par_chunks_mut(NOISE_WINDOW_LENGTH), update.gradient.par_chunks(NOISE_WINDOW_LENGTH));
+        chunks.zip(inputs).enumerate().with_min_len(PARALLEL_CHUNK_LENGTH / NOISE_WINDOW_LENGTH).for_each(
+            |(index, (weights, (momentum, gradient)))| {
+                let get_offset = |factor: usize| index * factor % (NOISE_TABLE_LENGTH - NOISE_WINDOW_LENGTH);
+                let noise = first[get_offset(7919)..].iter().zip(&second[get_offset(1009)..]);
+                for (((weight, momentum), gradient), (first, second)) in
+                    weights.iter_mut().zip(momentum).zip(gradient).zip(noise)
+                {
+                    let direction = *gradient + dither * (first + second);
+                    (*weight, *momentum) = (*weight - factor * direction, (direction.to_bits() >> 16) as u16);
+                }
+            },
+        );
         Ok(())
     }
 }

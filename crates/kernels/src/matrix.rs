@@ -116,14 +116,14 @@ impl<'a, T> MatrixViewMut<'a, T> {
     }
 
     /// Splits the view into the rows before `row` and the rest.
-    pub(crate) fn split_at_row(self, row: usize) -> (Self, Self) {
+    pub fn split_at_row(self, row: usize) -> (Self, Self) {
         assert!(row <= self.row_count, "row {row} exceeds row_count {}", self.row_count);
         let pointer = self.pointer.wrapping_add(row * self.row_stride);
         (Self { row_count: row, ..self }, Self { pointer, row_count: self.row_count - row, ..self })
     }
 
     /// Splits the view into the columns before `column` and the rest.
-    pub(crate) fn split_at_column(self, column: usize) -> (Self, Self) {
+    pub fn split_at_column(self, column: usize) -> (Self, Self) {
         assert!(column <= self.column_count, "column {column} exceeds column_count {}", self.column_count);
         let pointer = self.pointer.wrapping_add(column);
         (Self { column_count: column, ..self }, Self { pointer, column_count: self.column_count - column, ..self })
@@ -153,7 +153,7 @@ impl<'a, T> MatrixViewMut<'a, T> {
 
     /// Returns a row of a view with at least one column.
     #[inline]
-    pub(crate) fn get_row_mut(&mut self, row: usize) -> &mut [T] {
+    pub fn get_row_mut(&mut self, row: usize) -> &mut [T] {
         assert!(row < self.row_count && self.column_count > 0, "row {row} is outside the view");
         // SAFETY: the row lies inside the view, to which `&mut self` has exclusive access.
         unsafe { std::slice::from_raw_parts_mut(self.pointer.add(row * self.row_stride), self.column_count) }

@@ -161,34 +161,46 @@ impl PartialUpdate {
             .skip(self.matrix_digests.len())
             .with_min_len(get_min_task_length(get_lengths().sum::<usize>() / matrix_count))
             .map(|(matrix, second_moments, (index, dense_slices, mut subspace))| {
-                let mut update_values = |weights: &mut [f32], momentum: &mut [Bf16]| {
-                    let (mut gradient, offset) = match &*codec {
-                        ReductionCodec::FixedWidth(codec) => {
-                            let blocks = codec.get_covering_blocks(matrix.get_range());
-                            let offset = matrix.offset - codec.get_value_indices(blocks.clone()).start;
-                            (codec.decode_blocks(encoded_prefix, blocks)?, offset)
-                        }
-                        ReductionCodec::Whitened(codec) => {
-                            let subspace = subspace.as_mut().expect("PartialUpdate::new creates the subspaces");
-                            (codec.decode_matrix(encoded_prefix, index, subspace, config.max_gradient_norm)?, 0)
-                        }
-                    };
+                let (mut gradient, offset, moments) = match &*codec {
+                    ReductionCodec::FixedWidth(codec) => {
+                        let blocks = codec.get_covering_blocks(matrix.get_range());
+                        let offset = matrix.offset - codec.get_value_indices(blocks.clone()).start;
+                        (codec.decode_blocks(encoded_prefix, blocks)?, offset, None)
+                    }
+                    ReductionCodec::Whitened(codec) => {
+                        let subspace = subspace.as_ref().expect("PartialUpdate::new creates the subspaces");
+                        let (gradient, moments) = codec.decode_matrix(encoded_prefix, index, subspace)?;
+                        (gradient, 0, Some(moments))
+                    }
+                };
+                let advance_directions = |subspace: &mut Option<&mut Subspace>| {
+                    let inputs = subspace.iter_mut().zip(moments);
+                    inputs.for_each(|(subspace, it)| subspace.advance_directions(it, config.max_gradient_norm));
+                };
+                let mut update_values = move |weights: &mut [f32], momentum: &mut [Bf16]| {
                     let (gradient, momentum) =
                         (&mut gradient[offset..][..weights.len()], bytemuck::cast_slice_mut(momentum));
                     apply_update(MatrixUpdate { step, matrix, weights, gradient, momentum, second_moments })
                 };
                 if let Some((weights, momentum)) = dense_slices {
+                    advance_directions(&mut subspace);
                     update_values(weights, momentum)?;
                     return Ok(([hash_values(weights), hash_values(momentum)], None));
                 }
-                let mut weights = parent_weights.get_stored_values().copy_matrix(index, matrix);
-                let mut momentum = parent_optimizer.momentum.copy_matrix(index, matrix);
-                update_values(&mut weights, &mut momentum)?;
+                // The directions advance on one thread, so the others decode the parent's matrices meanwhile.
+                let ((), (mut weights, mut momentum)) = rayon::join(
+                    || advance_directions(&mut subspace),
+                    || {
+                        let weights = parent_weights.get_stored_values().copy_matrix(index, matrix);
+                        (weights, parent_optimizer.momentum.copy_matrix(index, matrix))
+                    },
+                );
+                update_values(weights.get_values_mut(), momentum.get_values_mut())?;
                 subspace.into_iter().for_each(Subspace::round_directions);
                 let rounding = StateRounding { config, learning_rate_scale, update_count, stage_index };
                 let (weights, momentum) = rayon::join(
-                    || rounding.round_weights(matrix, &weights),
-                    || rounding.round_momentum(matrix, &momentum),
+                    || rounding.round_weights(matrix, weights.get_values_mut()),
+                    || rounding.round_momentum(matrix, momentum.get_values_mut()),
                 );
                 Ok(([weights.get_digest(), momentum.get_digest()], Some((weights, momentum))))
             });

@@ -55,26 +55,33 @@ pub fn transpose_matrix<T: Scalar>(mut destination: MatrixViewMut<T>, source: Ma
     assert_eq!((destination.column_count, destination.row_count, source.column_stride), (row_count, column_count, 1));
     #[cfg(target_arch = "x86_64")]
     let has_avx = size_of::<T>() == 4 && crate::InstructionSet::get_current() >= crate::InstructionSet::Avx2;
-    for first_row in (0..row_count).step_by(BLOCK_SIZE) {
-        for first_column in (0..column_count).step_by(BLOCK_SIZE) {
-            let rows = first_row..row_count.min(first_row + BLOCK_SIZE);
-            let columns = first_column..column_count.min(first_column + BLOCK_SIZE);
-            #[cfg(target_arch = "x86_64")]
-            if has_avx && rows.len() == BLOCK_SIZE && columns.len() == BLOCK_SIZE {
-                // SAFETY: the CPU has AVX2, `T` has 4 bytes, and both blocks are inside their views.
-                unsafe {
-                    transpose_block(
-                        destination.pointer.add(first_column * destination.row_stride + first_row).cast(),
-                        destination.row_stride,
-                        source.values.as_ptr().add(first_row * source.row_stride + first_column).cast(),
-                        source.row_stride,
-                    );
+    // A tile reads and writes whole cache lines. With a stride of a power of two, a partly used line would be evicted.
+    for tile_row in (0..row_count).step_by(2 * BLOCK_SIZE) {
+        for tile_column in (0..column_count).step_by(2 * BLOCK_SIZE) {
+            for [row_offset, column_offset] in [[0, 0], [BLOCK_SIZE, 0], [BLOCK_SIZE, BLOCK_SIZE], [0, BLOCK_SIZE]] {
+                let (first_row, first_column) = (tile_row + row_offset, tile_column + column_offset);
+                if first_row >= row_count || first_column >= column_count {
+                    continue;
                 }
-                continue;
-            }
-            for column in columns {
-                for (value, row) in destination.get_row_mut(column)[rows.clone()].iter_mut().zip(rows.clone()) {
-                    *value = source.values[row * source.row_stride + column];
+                let rows = first_row..row_count.min(first_row + BLOCK_SIZE);
+                let columns = first_column..column_count.min(first_column + BLOCK_SIZE);
+                #[cfg(target_arch = "x86_64")]
+                if has_avx && rows.len() == BLOCK_SIZE && columns.len() == BLOCK_SIZE {
+                    // SAFETY: the CPU has AVX2, `T` has 4 bytes, and both blocks are inside their views.
+                    unsafe {
+                        transpose_block(
+                            destination.pointer.add(first_column * destination.row_stride + first_row).cast(),
+                            destination.row_stride,
+                            source.values.as_ptr().add(first_row * source.row_stride + first_column).cast(),
+                            source.row_stride,
+                        );
+                    }
+                    continue;
+                }
+                for column in columns {
+                    for (value, row) in destination.get_row_mut(column)[rows.clone()].iter_mut().zip(rows.clone()) {
+                        *value = source.values[row * source.row_stride + column];
+                    }
                 }
             }
         }

@@ -53,11 +53,17 @@ impl<'a> RowCodec<'a> {
 
     /// Encodes whole rows. Token IDs, if the rows have any, come first and are exact.
     pub fn encode(&self, values: &[f32]) -> Vec<u8> {
+        let width = self.model.get_boundary_width();
+        let bytes = match (self.is_whitened, self.has_token_column()) {
+            (true, has_tokens) => encode_whitened(values, width, width + usize::from(has_tokens), self.bits),
+            (false, true) => encode_rows(&self.model.remove_token_column(values), width, self.bits),
+            (false, false) => encode_rows(values, width, self.bits),
+        };
         if !self.has_token_column() {
-            return self.encode_channels(values);
+            return bytes;
         }
         let tokens = Vec::from_iter(self.model.split_token_column(values).filter_map(|(_, token)| token));
-        [self.encode_tokens(&tokens), self.encode_channels(&self.model.remove_token_column(values))].concat()
+        [self.encode_tokens(&tokens), bytes].concat()
     }
 
     /// Inverts [`Self::encode`]. Refuses another `row_count`, malformed bytes and non-finite values.
@@ -67,7 +73,13 @@ impl<'a> RowCodec<'a> {
         }
         let (tokens, bytes) = self.decode_tokens(bytes, row_count)?;
         self.model.check_tokens(&tokens)?;
-        Ok(self.model.append_token_column(self.decode_channels(bytes, row_count)?, &tokens))
+        if !self.is_whitened {
+            return Ok(self.model.append_token_column(self.decode_channels(bytes, row_count)?, &tokens));
+        }
+        let width = self.model.get_boundary_width();
+        let mut rows = decode_whitened(bytes, row_count, width, width + 1)?;
+        rows.chunks_exact_mut(width + 1).zip(tokens).for_each(|(row, token)| row[width] = token as f32);
+        Ok(rows)
     }
 
     /// A column that only marks separators takes one bit a row.
@@ -95,15 +107,10 @@ impl<'a> RowCodec<'a> {
         Ok((tokens, remaining_bytes))
     }
 
-    fn encode_channels(&self, values: &[f32]) -> Vec<u8> {
-        let width = self.model.get_boundary_width();
-        if self.is_whitened { encode_whitened(values, width, self.bits) } else { encode_rows(values, width, self.bits) }
-    }
-
     fn decode_channels(&self, bytes: &[u8], row_count: usize) -> Result<Buffer, ModelError> {
         let width = self.model.get_boundary_width();
         if self.is_whitened {
-            decode_whitened(bytes, row_count, width)
+            decode_whitened(bytes, row_count, width, width)
         } else {
             decode_rows_with(bytes, row_count, width, self.bits, Buffer::allocate)
         }

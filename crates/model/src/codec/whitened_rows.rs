@@ -6,13 +6,17 @@
 //! variance, and a vector's only error is the rounding of its remainder. Decoding is a triangular
 //! product.
 //!
-//! A message is the largest row level as a little-endian `i16` and two Zstandard frames. The first holds each row's
+//! A message is the largest row level as a little-endian `i16` and Zstandard frames. The first holds each row's
 //! level below the largest and then, for each vector, its step's level and its coefficient in each later vector of its
-//! group. The second holds the codes. A level is a base-2 logarithm in quarters, and signed bytes are zigzag-coded.
+//! group. The others hold the codes. A level is a base-2 logarithm in quarters, and signed bytes are zigzag-coded.
 
+use std::ops::Range;
+
+use bytes::Bytes;
+use rayon::prelude::*;
 use shapeshift_kernels::{
-    Buffer, MatrixView, MatrixViewMut, compute_dot_product, multiply_add_matrices, multiply_matrices, run_vectorized,
-    transpose_matrix,
+    Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, WriteMode, compute_dot_product, multiply_matrices,
+    multiply_packed, run_vectorized, transpose_matrix,
 };
 
 use super::quantize::ROUNDING_OFFSET;
@@ -22,8 +26,18 @@ use crate::numeric::{are_all_finite, compute_squared_norm};
 
 /// The most vectors that are whitened together. The work for each value is proportional to it.
 const MAX_GROUP_SIZE: usize = 512;
-/// The number of vectors whose codes one product removes from all later vectors.
-const PANEL_SIZE: usize = 16;
+/// The numbers of vectors whose codes one product removes from the later vectors of a group, and of such a panel.
+const PANEL_SIZES: [usize; 2] = [64, 16];
+/// The number of vectors that one thread processes at a time, so that they stay cached between two operations.
+const CHUNK_SIZE: usize = 32;
+/// The number of rows that one thread decodes at a time, for the same reason.
+const BLOCK_ROW_COUNT: usize = 128;
+/// The number of codes that one thread compresses at a time.
+const MAX_FRAME_LENGTH: usize = 1 << 18;
+/// The multiply-adds below which handing work to another thread costs more than it saves.
+const MIN_TASK_WORK: usize = 1 << 22;
+/// The multiply-adds that take as long as copying one value.
+const COPY_WORK: usize = 32;
 /// The number of vectors that one product restores. It skips the triangular factor's zeros beyond them.
 const BAND_SIZE: usize = 96;
 const MAX_CODE: f32 = i8::MAX as f32;
@@ -57,9 +71,20 @@ fn decode_zigzag(byte: u8) -> i8 {
     ((byte >> 1) ^ (byte & 1).wrapping_neg()) as i8
 }
 
+/// `code` is a result of [`round_to_code`].
+#[inline(always)]
+fn encode_code(code: f32) -> u8 {
+    encode_zigzag((code + ROUNDING_OFFSET).to_bits() as i8)
+}
+
 #[inline(always)]
 fn round_to_code(value: f32) -> f32 {
     value.clamp(-MAX_CODE, MAX_CODE).round_ties_even()
+}
+
+/// Returns the `with_min_len` argument for a parallel iterator whose items each take `item_work` multiply-adds.
+fn count_task_items(item_work: usize) -> usize {
+    MIN_TASK_WORK.div_ceil(item_work.max(1))
 }
 
 fn compute_rms(values: &[f32]) -> f32 {
@@ -133,116 +158,195 @@ impl Pivot {
         Self { step_level, coefficient_step, regression_factor, coefficients: Vec::new() }
     }
 
-    /// Records and returns the coefficient in the next vector, from that vector's `product` with the codes.
+    /// Returns the encoded and the actual coefficient in a vector, from that vector's `product` with the codes.
     #[inline(always)]
-    fn append_coefficient(&mut self, product: f32) -> f32 {
+    fn compute_coefficient(&self, product: f32) -> (u8, f32) {
         let code = round_to_code(product * self.regression_factor);
-        self.coefficients.push(encode_zigzag(code as i8));
-        code * self.coefficient_step
+        (encode_code(code), code * self.coefficient_step)
     }
 }
 
-/// Subtracts from `vectors` what the `codes` of each of `pivots` in turn predict.
-fn subtract_panel(vectors: &mut [f32], codes: MatrixView<f32>, pivots: &mut [Pivot]) {
-    let (size, length) = (codes.get_row_count(), codes.get_column_count());
-    let vector_count = vectors.len() / length;
-    let [gram, mut products] = [codes, MatrixView::new(vectors, vector_count, length)].map(|rows| {
-        let mut products = vec![0.0; rows.get_row_count() * size];
-        multiply_matrices(MatrixViewMut::new(&mut products, rows.get_row_count(), size), rows, codes.transpose());
-        transpose_values(&products, rows.get_row_count(), size)
-    });
-    for (index, pivot) in pivots.iter_mut().enumerate() {
-        let (coefficients, later_rows) = products[index * vector_count..].split_at_mut(vector_count);
+/// The codes of consecutive pivots, prepared for their products with all later vectors.
+struct Panel<'a> {
+    pivots: &'a [Pivot],
+    codes: PackedMatrix,
+    transposed_codes: PackedMatrix,
+    gram: Vec<f32>,
+}
+
+impl<'a> Panel<'a> {
+    fn new(codes: &[f32], pivots: &'a [Pivot]) -> Self {
+        let size = pivots.len();
+        let (view, mut gram) = (MatrixView::new(codes, size, codes.len() / size), vec![0.0; size * size]);
+        let [codes, transposed_codes] = [view, view.transpose()].map(|it| PackedMatrix::new(it, Precision::EXACT));
+        multiply_packed(MatrixViewMut::new(&mut gram, size, size), view, &transposed_codes, WriteMode::Overwrite);
+        Self { pivots, codes, transposed_codes, gram }
+    }
+
+    /// Subtracts from `vectors` what the codes of each pivot in turn predict. Returns each pivot's coefficients.
+    fn subtract_from_vectors(&self, vectors: &mut [f32], length: usize) -> Vec<u8> {
+        let (size, vector_count) = (self.pivots.len(), vectors.len() / length);
+        let (mut products, mut bytes) = (vec![0.0; vector_count * size], vec![0; vector_count * size]);
+        let (output, rows) =
+            (MatrixViewMut::new(&mut products, vector_count, size), MatrixView::new(vectors, vector_count, length));
+        multiply_packed(output, rows, &self.transposed_codes, WriteMode::Overwrite);
+        let mut products = transpose_values(&products, vector_count, size);
         run_vectorized(
             #[inline(always)]
             || {
-                for value in &mut *coefficients {
-                    *value = -pivot.append_coefficient(*value)
+                for (index, (pivot, bytes)) in self.pivots.iter().zip(bytes.chunks_exact_mut(vector_count)).enumerate()
+                {
+                    let (coefficients, later_rows) = products[index * vector_count..].split_at_mut(vector_count);
+                    for (value, byte) in coefficients.iter_mut().zip(bytes) {
+                        let (code, coefficient) = pivot.compute_coefficient(*value);
+                        (*byte, *value) = (code, -coefficient);
+                    }
+                    // The codes of nearly equal vectors are not orthogonal, so each subtraction changes the later products.
+                    let overlaps = &self.gram[index * size + index + 1..];
+                    for (row, overlap) in later_rows.chunks_exact_mut(vector_count).zip(overlaps) {
+                        for (product, coefficient) in row.iter_mut().zip(&*coefficients) {
+                            *product += coefficient * overlap;
+                        }
+                    }
                 }
             },
         );
-        // The codes of nearly equal vectors are not orthogonal, so each subtraction changes the later products.
-        for (row, overlap) in later_rows.chunks_exact_mut(vector_count).zip(&gram[index * size + index + 1..]) {
-            zip_values(row, coefficients, |product, coefficient| *product += coefficient * overlap);
-        }
+        let coefficients = MatrixView::new(&products, size, vector_count).transpose();
+        multiply_packed(MatrixViewMut::new(vectors, vector_count, length), coefficients, &self.codes, WriteMode::Add);
+        bytes
     }
-    let coefficients = MatrixView::new(&products, size, vector_count).transpose();
-    multiply_add_matrices(MatrixViewMut::new(vectors, vector_count, length), coefficients, codes);
 }
 
-/// Replaces the `vectors` of one group by their codes, and appends their levels and coefficients to `header`.
-fn whiten_group(mut vectors: &mut [f32], length: usize, bits: u8, header: &mut Vec<u8>) {
+/// Subtracts the `codes` of `pivots` from the later `vectors`, and appends the coefficients to `pivots`.
+fn subtract_panel(vectors: &mut [f32], length: usize, codes: &[f32], pivots: &mut [Pivot]) {
+    let (panel, size) = (Panel::new(codes, pivots), pivots.len());
+    let chunks = vectors.par_chunks_mut(CHUNK_SIZE * length).with_min_len(count_task_items(CHUNK_SIZE * length * size));
+    for bytes in chunks.map(|vectors| panel.subtract_from_vectors(vectors, length)).collect::<Vec<_>>() {
+        let rows = bytes.chunks_exact(bytes.len() / size);
+        pivots.iter_mut().zip(rows).for_each(|(pivot, row)| pivot.coefficients.extend_from_slice(row));
+    }
+}
+
+/// Replaces `vectors` by their codes, in nested panels of `panel_sizes`.
+fn whiten_vectors(mut vectors: &mut [f32], length: usize, bits: u8, panel_sizes: &[usize]) -> Vec<Pivot> {
+    let mut pivots = Vec::with_capacity(vectors.len() / length);
     while !vectors.is_empty() {
-        let panel;
-        (panel, vectors) = vectors.split_at_mut(vectors.len().min(PANEL_SIZE * length));
-        let panel_size = panel.len() / length;
-        let mut pivots = Vec::with_capacity(panel_size);
-        for index in 0..panel_size {
-            let (codes, later_vectors) = panel[index * length..].split_at_mut(length);
-            let mut pivot = Pivot::quantize_vector(codes, bits);
-            for vector in later_vectors.chunks_exact_mut(length) {
-                let coefficient = pivot.append_coefficient(compute_dot_product(codes, vector));
-                zip_values(vector, codes, |value, code| *value -= coefficient * code);
+        let codes;
+        (codes, vectors) = vectors.split_at_mut(vectors.len().min(panel_sizes.first().unwrap_or(&1) * length));
+        if let [_, inner_sizes @ ..] = panel_sizes {
+            let mut panel_pivots = whiten_vectors(codes, length, bits, inner_sizes);
+            if !vectors.is_empty() {
+                subtract_panel(vectors, length, codes, &mut panel_pivots);
             }
-            pivots.push(pivot);
+            pivots.extend(panel_pivots);
+            continue;
         }
-        if !vectors.is_empty() {
-            subtract_panel(vectors, MatrixView::new(panel, panel_size, length), &mut pivots);
+        let mut pivot = Pivot::quantize_vector(codes, bits);
+        for vector in vectors.chunks_exact_mut(length) {
+            let (byte, coefficient) = pivot.compute_coefficient(compute_dot_product(codes, vector));
+            pivot.coefficients.push(byte);
+            zip_values(vector, codes, |value, code| *value -= coefficient * code);
         }
-        for pivot in pivots {
-            header.push(encode_zigzag(pivot.step_level));
-            header.extend(pivot.coefficients);
+        pivots.push(pivot);
+    }
+    pivots
+}
+
+/// The triangular factor and the codes of the vectors that were whitened together.
+struct Group<'a> {
+    size: usize,
+    factor: Vec<f32>,
+    code_bytes: &'a [u8],
+}
+
+impl<'a> Group<'a> {
+    /// Removes the group's part from the start of `header`.
+    fn new(code_bytes: &'a [u8], length: usize, header: &mut &[u8]) -> Self {
+        let size = code_bytes.len() / length;
+        let mut factor = vec![0.0; size * size];
+        for (index, row) in factor.chunks_exact_mut(size).enumerate() {
+            let bytes;
+            (bytes, *header) = header.split_at(size - index);
+            let step_level = decode_zigzag(bytes[0]);
+            let step = get_coefficient_step(step_level, length);
+            zip_values(&mut row[index + 1..], &bytes[1..], |value, byte| {
+                *value = f32::from(decode_zigzag(byte)) * step
+            });
+            row[index] = convert_from_level(step_level.into());
+        }
+        Self { size, factor, code_bytes }
+    }
+
+    /// Inverts [`whiten_vectors`] for the elements at `indices`. The vectors start `stride` apart in `values`.
+    fn restore_vectors(&self, indices: Range<usize>, values: &mut [f32], stride: usize) {
+        let (size, count) = (self.size, indices.len());
+        let mut codes = Buffer::allocate(size * count);
+        for (codes, bytes) in codes.chunks_exact_mut(count).zip(self.code_bytes.chunks(self.code_bytes.len() / size)) {
+            zip_values(codes, &bytes[indices.clone()], |code, byte| *code = f32::from(decode_zigzag(byte)));
+        }
+        let (factor, codes) = (MatrixView::new(&self.factor, size, size), MatrixView::new(&codes, size, count));
+        for (start, band) in (0..size).step_by(BAND_SIZE).zip(values.chunks_mut(BAND_SIZE * stride)) {
+            let end = size.min(start + BAND_SIZE);
+            let factor = factor.transpose().select_rows(start..end).select_columns(0..end);
+            let output = MatrixViewMut::with_stride(band, end - start, count, stride);
+            multiply_matrices(output, factor, codes.select_rows(0..end));
         }
     }
 }
 
-/// Inverts [`whiten_group`], and removes the group's part from the start of `header`.
-fn restore_group(values: &mut [f32], code_bytes: &[u8], length: usize, header: &mut &[u8]) {
-    let size = values.len() / length;
-    let (mut factor, mut codes) = (vec![0.0; size * size], Buffer::allocate(values.len()));
-    for (index, row) in factor.chunks_exact_mut(size).enumerate() {
-        let bytes;
-        (bytes, *header) = header.split_at(size - index);
-        let step_level = decode_zigzag(bytes[0]);
-        let step = get_coefficient_step(step_level, length);
-        zip_values(&mut row[index + 1..], &bytes[1..], |value, byte| *value = f32::from(decode_zigzag(byte)) * step);
-        row[index] = convert_from_level(step_level.into());
+/// Returns the first `row_width` columns of `values` as vectors along the longer dimension, with each row times its scale.
+fn gather_vectors(values: &[f32], row_width: usize, scales: &[f32]) -> Buffer {
+    let (row_count, stride) = (scales.len(), values.len() / scales.len().max(1));
+    let mut vectors = Buffer::allocate(row_count * row_width);
+    if row_count <= row_width {
+        for (index, (vector, scale)) in vectors.chunks_exact_mut(row_width).zip(scales).enumerate() {
+            zip_values(vector, &values[index * stride..], |output, value| *output = value * scale);
+        }
+        return vectors;
     }
-    zip_values(&mut codes, code_bytes, |code, byte| *code = f32::from(decode_zigzag(byte)));
-    let (factor, codes) = (MatrixView::new(&factor, size, size), MatrixView::new(&codes, size, length));
-    for (start, band) in (0..size).step_by(BAND_SIZE).zip(values.chunks_mut(BAND_SIZE * length)) {
-        let end = size.min(start + BAND_SIZE);
-        let factor = factor.transpose().select_rows(start..end).select_columns(0..end);
-        multiply_matrices(MatrixViewMut::new(band, end - start, length), factor, codes.select_rows(0..end));
-    }
+    let chunks = vectors.par_chunks_mut(CHUNK_SIZE * row_count).enumerate();
+    chunks.with_min_len(count_task_items(COPY_WORK * CHUNK_SIZE * row_count)).for_each(|(index, chunk)| {
+        let size = chunk.len() / row_count;
+        let columns = MatrixView::with_stride(&values[index * CHUNK_SIZE..], row_count, size, stride);
+        transpose_matrix(MatrixViewMut::new(chunk, size, row_count), columns);
+        chunk.chunks_exact_mut(row_count).for_each(|vector| zip_values(vector, scales, |value, scale| *value *= scale));
+    });
+    vectors
 }
 
-/// Encodes a row-major matrix with codes of about `bits` bits, at most 8. A non-finite value gives an empty result,
-/// which decoding refuses.
-pub(super) fn encode_whitened(values: &[f32], row_width: usize, bits: u8) -> Vec<u8> {
-    if !are_all_finite(values) {
-        return Vec::new();
-    }
-    let levels = Vec::from_iter(values.chunks_exact(row_width).map(|row| convert_to_level(compute_rms(row))));
-    let (row_count, max_level) = (levels.len(), levels.iter().copied().max().unwrap_or(0));
+/// Encodes the first `row_width` columns of a row-major matrix with `stride` columns, with codes of about `bits` bits, at
+/// most 8. A non-finite value gives an empty result, which decoding refuses.
+pub(super) fn encode_whitened(values: &[f32], row_width: usize, stride: usize, bits: u8) -> Vec<u8> {
+    let rows = values.par_chunks_exact(stride).with_min_len(count_task_items(COPY_WORK * row_width));
+    let levels =
+        rows.map(|row| Some(compute_rms(&row[..row_width])).filter(|rms| rms.is_finite()).map(convert_to_level));
+    let Some(levels) = levels.collect::<Vec<_>>().into_iter().collect::<Option<Vec<_>>>() else { return Vec::new() };
+    let (length, max_level) = (levels.len().max(row_width), levels.iter().copied().max().unwrap_or(0));
     let mut header = Vec::from_iter(levels.iter().map(|level| u8::try_from(max_level - level).unwrap_or(u8::MAX)));
-    let mut vectors = Buffer::copy_from(values);
-    for (row, &offset) in vectors.chunks_exact_mut(row_width).zip(&header) {
-        let scale = convert_from_level(i16::from(offset) - max_level);
-        map_values(row, |value| value * scale);
+    let scales = Vec::from_iter(header.iter().map(|offset| convert_from_level(i16::from(*offset) - max_level)));
+    let mut vectors = gather_vectors(values, row_width, &scales);
+    let groups = vectors.chunks_mut(MAX_GROUP_SIZE * length);
+    for pivot in groups.flat_map(|group| whiten_vectors(group, length, bits, &PANEL_SIZES)) {
+        header.push(encode_zigzag(pivot.step_level));
+        header.extend(pivot.coefficients);
     }
-    if row_count > row_width {
-        vectors = transpose_values(&vectors, row_count, row_width);
-    }
-    let length = row_count.max(row_width);
-    vectors.chunks_mut(MAX_GROUP_SIZE * length).for_each(|group| whiten_group(group, length, bits, &mut header));
-    let mut code_bytes = vec![0; values.len()];
-    zip_values(&mut code_bytes, &vectors, |byte, code| *byte = encode_zigzag((code + ROUNDING_OFFSET).to_bits() as i8));
-    [&max_level.to_le_bytes()[..], &compress_frame(&header), &compress_frame(&code_bytes)].concat()
+    let frames = vectors.par_chunks(MAX_FRAME_LENGTH).map(|codes| {
+        let mut bytes = vec![0; codes.len()];
+        zip_values(&mut bytes, codes, |byte, code| *byte = encode_code(code));
+        compress_frame(&bytes)
+    });
+    let (prefix, frames) = (Bytes::copy_from_slice(&max_level.to_le_bytes()), frames.collect::<Vec<_>>());
+    Vec::from_iter([prefix, compress_frame(&header)].into_iter().chain(frames)).concat()
 }
 
-/// Inverts [`encode_whitened`]. Refuses malformed frames, a wrong length and non-finite values.
-pub(super) fn decode_whitened(bytes: &[u8], row_count: usize, row_width: usize) -> Result<Buffer, ModelError> {
+/// Inverts [`encode_whitened`], and leaves arbitrary values in the further columns. Refuses malformed frames, a wrong
+/// length and non-finite values.
+pub(super) fn decode_whitened(
+    bytes: &[u8],
+    row_count: usize,
+    row_width: usize,
+    stride: usize,
+) -> Result<Buffer, ModelError> {
     let (vector_count, length) = (row_count.min(row_width), row_count.max(row_width));
     let group_sizes = (0..vector_count).step_by(MAX_GROUP_SIZE).map(|start| MAX_GROUP_SIZE.min(vector_count - start));
     let factor_length: usize = group_sizes.map(|size| size * (size + 1) / 2).sum();
@@ -255,16 +359,31 @@ pub(super) fn decode_whitened(bytes: &[u8], row_count: usize, row_width: usize) 
     let (row_offsets, contents) = contents.split_at(row_count);
     let (mut header, code_bytes) = contents.split_at(factor_length);
 
-    let (mut values, group_length) = (Buffer::allocate(code_bytes.len()), MAX_GROUP_SIZE * length);
-    for (values, code_bytes) in values.chunks_mut(group_length).zip(code_bytes.chunks(group_length)) {
-        restore_group(values, code_bytes, length, &mut header);
-    }
-    if row_count > row_width {
-        values = transpose_values(&values, row_width, row_count);
-    }
-    for (row, &offset) in values.chunks_exact_mut(row_width).zip(row_offsets) {
-        let scale = convert_from_level(i16::from_le_bytes(*max_level).saturating_sub(offset.into()));
-        map_values(row, |value| value * scale);
-    }
-    if are_all_finite(&values) { Ok(values) } else { Err(ModelError::NonFinite { name: "encoded tensor".into() }) }
+    let groups = code_bytes.chunks(MAX_GROUP_SIZE * length).map(|codes| Group::new(codes, length, &mut header));
+    let (groups, mut values) = (Vec::from_iter(groups), Buffer::allocate(row_count * stride));
+    let scale_rows = |rows: &mut [f32], first_row_index: usize| {
+        rows.chunks_exact_mut(stride).zip(&row_offsets[first_row_index..]).all(|(row, &offset)| {
+            let scale = convert_from_level(i16::from_le_bytes(*max_level).saturating_sub(offset.into()));
+            map_values(&mut row[..row_width], |value| value * scale);
+            are_all_finite(&row[..row_width])
+        })
+    };
+    let is_finite = if row_count > row_width {
+        let blocks = values.par_chunks_mut(BLOCK_ROW_COUNT * stride).enumerate();
+        blocks.with_min_len(count_task_items(BLOCK_ROW_COUNT * factor_length)).all(|(index, rows)| {
+            let (start, count) = (index * BLOCK_ROW_COUNT, rows.len() / stride);
+            for (first_column, group) in (0..).step_by(MAX_GROUP_SIZE).zip(&groups) {
+                let mut vectors = Buffer::allocate(group.size * count);
+                group.restore_vectors(start..start + count, &mut vectors, count);
+                let output = MatrixViewMut::with_stride(&mut rows[first_column..], count, group.size, stride);
+                transpose_matrix(output, MatrixView::new(&vectors, group.size, count));
+            }
+            scale_rows(rows, start)
+        })
+    } else {
+        let group_rows = values.chunks_mut(MAX_GROUP_SIZE * stride);
+        groups.iter().zip(group_rows).for_each(|(group, rows)| group.restore_vectors(0..length, rows, stride));
+        scale_rows(&mut values, 0)
+    };
+    if is_finite { Ok(values) } else { Err(ModelError::NonFinite { name: "encoded tensor".into() }) }
 }

@@ -8,12 +8,15 @@ use zstd::zstd_safe::CParameter;
 
 /// Shorter matches in noise cost more than the literals that they replace.
 const MIN_MATCH_LENGTH: u32 = 7;
+/// The smallest table still finds runs. A larger one finds chance matches in noise, which only take time.
+const MATCH_TABLE_BITS: u32 = 6;
 
 thread_local! {
     // Creating a context executes CPUID, which in a virtual machine takes longer than coding a small frame.
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new({
         let mut compressor = Compressor::new(1).expect("level 1 is valid");
         compressor.set_parameter(CParameter::MinMatch(MIN_MATCH_LENGTH)).expect("MIN_MATCH_LENGTH is valid");
+        compressor.set_parameter(CParameter::HashLog(MATCH_TABLE_BITS)).expect("MATCH_TABLE_BITS is valid");
         compressor
     });
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();

@@ -8,10 +8,11 @@ mod orthogonalization;
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use shapeshift_kernels::run_vectorized;
 
 use crate::codec::whitened::Subspace;
-use crate::numeric::{Bf16, compute_squared_norm};
+use crate::numeric::{Bf16, compute_squared_norm, get_min_task_length};
 use crate::rounding::MatrixValues;
 use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
@@ -211,10 +212,9 @@ impl Step<'_> {
         let [first_correction, second_correction] =
             [beta1, beta2].map(|beta| (1.0 - libm::pow(f64::from(beta), self.update_count as f64)) as f32);
         let learning_rate = peak_rate * self.learning_rate_scale / first_correction;
-        let rows = weights.chunks_exact_mut(width).zip(gradient.chunks_exact(width));
-        for ((weights, gradient), (momentum, second_moment)) in
-            rows.zip(momentum.chunks_exact_mut(width).zip(second_moments))
-        {
+        let (weights, gradient) = (weights.par_chunks_exact_mut(width), gradient.par_chunks_exact(width));
+        let rows = (weights, gradient, momentum.par_chunks_exact_mut(width), second_moments).into_par_iter();
+        rows.with_min_len(get_min_task_length(width)).for_each(|(weights, gradient, momentum, second_moment)| {
             let mean_square = (compute_squared_norm(gradient) / width as f64) as f32;
             *second_moment = beta2 * *second_moment + (1.0 - beta2) * mean_square;
             let step_size = learning_rate / ((*second_moment / second_correction).sqrt() + ADAM_EPSILON);
@@ -228,6 +228,6 @@ impl Step<'_> {
                     }
                 },
             );
-        }
+        });
     }
 }

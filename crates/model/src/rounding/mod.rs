@@ -8,12 +8,33 @@ mod matrix;
 mod spacing;
 
 use std::borrow::Cow;
+use std::marker::PhantomData;
+
+use shapeshift_kernels::Buffer;
 
 pub(crate) use self::matrix::RoundedMatrix;
 pub(crate) use self::spacing::StateRounding;
 use crate::digest::hash_values;
 use crate::numeric::{Element, copy_in_parallel, split_buffer};
 use crate::{MatrixLayout, OptimizerConfig, StageState};
+
+/// The unrounded values of one matrix. Unlike a `Vec`, it is not zeroed on one thread before all threads overwrite it.
+pub(crate) struct MatrixCopy<T> {
+    buffer: Buffer<f64>,
+    length: usize,
+    element_type: PhantomData<T>,
+}
+
+impl<T: Element> MatrixCopy<T> {
+    fn allocate(length: usize) -> Self {
+        let buffer = Buffer::allocate((length * size_of::<T>()).div_ceil(size_of::<f64>()));
+        Self { buffer, length, element_type: PhantomData }
+    }
+
+    pub fn get_values_mut(&mut self) -> &mut [T] {
+        &mut bytemuck::cast_slice_mut(&mut self.buffer)[..self.length]
+    }
+}
 
 /// The values of consecutive matrices of a [`crate::Layout`].
 #[derive(Clone)]
@@ -40,15 +61,17 @@ impl<T: Element> MatrixValues<T> {
     }
 
     /// Returns a copy of `matrix`, which has `index` in the layout, or zeros if the values end before it. It uses Rayon.
-    pub fn copy_matrix(&self, index: usize, matrix: &MatrixLayout) -> Vec<T> {
-        let mut values = bytemuck::zeroed_vec(matrix.get_range().len());
+    pub fn copy_matrix(&self, index: usize, matrix: &MatrixLayout) -> MatrixCopy<T> {
+        let mut copy = MatrixCopy::allocate(matrix.get_range().len());
+        let values = copy.get_values_mut();
         match self {
-            Self::Dense(dense) => dense.get(matrix.get_range()).into_iter().for_each(|it| values.copy_from_slice(it)),
-            Self::Rounded(matrices) => {
-                matrices.get(index).into_iter().for_each(|it| it.decode_in_parallel(&mut values))
-            }
+            Self::Rounded(matrices) if index < matrices.len() => matrices[index].decode_in_parallel(values),
+            _ => match self.read_matrix(index, matrix) {
+                Some(stored_values) => values.copy_from_slice(&stored_values),
+                None => bytemuck::fill_zeroes(values),
+            },
         }
-        values
+        copy
     }
 
     /// Returns the flat buffer of `matrices`, which must be all that it holds.

@@ -31,13 +31,16 @@ pub(crate) struct StateRounding<'a> {
     pub stage_index: usize,
 }
 
-/// Doubles `spacing` until no code of `values` exceeds `max_code`.
-fn fit_spacing(mut spacing: f32, values: &[f32], max_code: f32) -> f32 {
-    let max_bits = run_vectorized(
+fn find_max_magnitude(values: &[f32]) -> f32 {
+    f32::from_bits(run_vectorized(
         #[inline(always)]
         || values.iter().fold(0, |max_bits, value| value.abs().to_bits().max(max_bits)),
-    );
-    while spacing * max_code < f32::from_bits(max_bits) && 2.0 * spacing <= MAX_SPACING {
+    ))
+}
+
+/// Doubles `spacing` until the code of `max_magnitude` does not exceed `max_code`.
+fn fit_spacing(mut spacing: f32, max_magnitude: f32, max_code: f32) -> f32 {
+    while spacing * max_code < max_magnitude && 2.0 * spacing <= MAX_SPACING {
         spacing *= 2.0;
     }
     spacing
@@ -62,10 +65,16 @@ impl StateRounding<'_> {
     /// changes only by powers of two, so that a weight without an update keeps its value.
     pub fn round_weights(&self, matrix: &MatrixLayout, weights: &[f32]) -> RoundedMatrix {
         if !matrix.is_trainable {
-            return self.round_values(matrix, weights, &[fit_spacing(MIN_SPACING, weights, MAX_FROZEN_CODE)]);
+            return self.round_values(
+                matrix,
+                weights,
+                &[fit_spacing(MIN_SPACING, find_max_magnitude(weights), MAX_FROZEN_CODE)],
+            );
         }
         let peak_rms = self.config.estimate_update_rms(matrix);
-        let weight_rms = (compute_squared_norm(weights) / weights.len() as f64).sqrt();
+        let (squared_norm, max_magnitude) =
+            rayon::join(|| compute_squared_norm(weights), || find_max_magnitude(weights));
+        let weight_rms = (squared_norm / weights.len() as f64).sqrt();
         let mut spacing = f32::from_bits(peak_rms.to_bits() & SPACING_MASK);
         for _ in 0..MAX_REFINEMENT_COUNT {
             if spacing > std::f32::consts::SQRT_2 * peak_rms * self.learning_rate_scale
@@ -74,7 +83,7 @@ impl StateRounding<'_> {
                 spacing /= 2.0;
             }
         }
-        self.round_values(matrix, weights, &[fit_spacing(spacing.max(MIN_SPACING), weights, MAX_WEIGHT_CODE)])
+        self.round_values(matrix, weights, &[fit_spacing(spacing.max(MIN_SPACING), max_magnitude, MAX_WEIGHT_CODE)])
     }
 
     /// Adam normalizes each row by itself, so its rows have their own spacings.

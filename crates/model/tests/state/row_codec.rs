@@ -8,6 +8,7 @@ use shapeshift_model::{
     RowCoding, compute_squared_norm,
 };
 
+use crate::determinism::assert_same_result;
 use crate::fixtures::{create_narrow_config, run_steps};
 
 fn create_codec(model: &ModelConfig, row_coding: RowCoding, activation_bits: u8) -> RowCodec<'_> {
@@ -70,6 +71,24 @@ fn round_correlated_rows_more_finely_than_fixed_codes() {
                 (rate, errors.iter().sum::<f64>())
             });
         assert!(rate < fixed_rate && error < 0.5 * fixed_error, "{rate}, {error} against {fixed_rate}, {fixed_error}");
+    }
+}
+
+#[test]
+fn give_same_values_for_any_thread_count_and_beside_a_token_column() {
+    // The shapes have several tasks in every parallel loop, two groups, and several frames.
+    for (row_count, width) in [(1100, 530), (530, 1100)] {
+        let (plain_model, channels) = (create_model(width), sample_values(1, row_count * width));
+        let model = ModelConfig { document_separator: Some(0), ..plain_model.clone() };
+        let tokens = Vec::from_iter((0..row_count as u32).map(|index| index % 3));
+        let compute_round_trip = |model, values: &[f32]| {
+            let codec = create_codec(model, RowCoding::Whitened, 6);
+            codec.decode(&codec.encode(values), row_count).unwrap()
+        };
+        let rows = model.append_token_column(Buffer::copy_from(&channels), &tokens);
+        let expected = model.append_token_column(compute_round_trip(&plain_model, &channels), &tokens);
+        assert!(model.has_token_column() && compute_round_trip(&model, &rows) == expected);
+        assert_same_result(|| compute_round_trip(&model, &rows));
     }
 }
 

@@ -15,21 +15,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use shapeshift_kernels::{
-    Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, WriteMode, multiply_add_matrices, multiply_packed,
-};
+use shapeshift_kernels::{Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, WriteMode, multiply_packed};
 
 use self::frame::{HEADER_BYTE_COUNT, split_frames};
 use self::quantizer::Codes;
 pub use self::residual::Residual;
-pub(crate) use self::subspace::Subspace;
+pub(crate) use self::subspace::{GradientMoments, Subspace};
 pub(crate) use self::units::UnitMatrix;
 use self::units::{TILE_UNIT_COUNT, Tile, get_section_lengths, list_tiles};
-use crate::numeric::{join_ranges, scale_values};
+use crate::numeric::{join_ranges, scale_values, split_buffer};
 use crate::{CodecConfig, GradientSum, Layout, ModelError, StageState};
 
-/// Bounds the scratch memory of the tiles that are decoded in parallel.
-const MAX_BATCH_TILE_COUNT: usize = 8;
+/// Frames that start within this many units are decoded together, because a short one makes an inefficient product.
+const BATCH_UNIT_COUNT: usize = 4 * TILE_UNIT_COUNT;
 
 /// Encodes ranges of units as variable-length frames. A whole gradient is any sequence of frames that covers its units.
 #[derive(Clone, Debug)]
@@ -102,7 +100,7 @@ impl WhitenedCodec {
             tiles.par_iter().map(move |tile| self.encode_tile(gradient, &directions, feedback, tile))
         });
         let (codes, errors): (Vec<_>, Vec<_>) = encoded_tiles.unzip();
-        let codes = Codes::concatenate_all(&codes);
+        let codes = Codes::concatenate_all(codes);
         let get_offsets = |block| get_section_lengths(&list_tiles(&self.matrices, &(blocks.start..block)));
         let create_frame =
             |shard: &Range<usize>| codes.copy_sections(get_offsets(shard.start), get_offsets(shard.end)).into_frame();
@@ -162,10 +160,8 @@ impl WhitenedCodec {
 
     /// Returns the norm of the coefficients and remainders in `frame`. That of its values is at most 1.42 times as large.
     pub(super) fn compute_norm(&self, frame: &[u8], blocks: &Range<usize>) -> Result<f64, ModelError> {
-        let (tiles, mut squared_norm) = (list_tiles(&self.matrices, blocks), 0.0);
-        let codes = self.read_frame(frame, blocks)?;
-        tiles.iter().for_each(|tile| codes.add_squared_norms(tile, &mut squared_norm));
-        Ok(squared_norm.sqrt())
+        let (tiles, codes) = (list_tiles(&self.matrices, blocks), self.read_frame(frame, blocks)?);
+        Ok(tiles.iter().flat_map(|tile| codes.list_squared_norms(tile)).fold(0.0, |sum, norm| sum + norm).sqrt())
     }
 
     fn read_frame(&self, frame: &[u8], blocks: &Range<usize>) -> Result<Codes, ModelError> {
@@ -177,56 +173,46 @@ impl WhitenedCodec {
         split_frames(bytes).fold((0, 0), |(_, byte_count), (blocks, frame)| (blocks.end, byte_count + frame.len()))
     }
 
-    /// Decodes one matrix from the frames in `bytes`, which must cover it, and advances its `subspace`. Neither result
-    /// depends on the frame boundaries.
+    /// Decodes one matrix from the frames in `bytes`, which must cover it, and measures it along the directions of
+    /// `subspace`. Neither result depends on the frame boundaries.
     pub(crate) fn decode_matrix(
         &self,
         bytes: &[u8],
         matrix_index: usize,
-        subspace: &mut Subspace,
-        max_gradient_norm: f32,
-    ) -> Result<Buffer, ModelError> {
+        subspace: &Subspace,
+    ) -> Result<(Buffer, GradientMoments), ModelError> {
         let matrix = &self.matrices[matrix_index];
-        let UnitMatrix { width, direction_count, .. } = *matrix;
-        let mut gradient = Buffer::allocate_zeroed_in_parallel(matrix.layout.get_range().len());
-        let (mut products, mut squared_norm) = (vec![0.0; direction_count * width], 0.0);
         let frames = Vec::from_iter(split_frames(bytes).filter(|(blocks, _)| !matrix.get_units(blocks).is_empty()));
-        let directions = PackedMatrix::new(subspace.get_view(), Precision::EXACT);
-        let batch_tile_count = rayon::current_num_threads().min(MAX_BATCH_TILE_COUNT);
-        let mut remaining_frames = &frames[..];
-        while let Some((first_blocks, _)) = remaining_frames.first() {
-            let max_end = first_blocks.start + batch_tile_count * TILE_UNIT_COUNT;
-            let frames;
-            (frames, remaining_frames) =
-                remaining_frames.split_at(remaining_frames.partition_point(|(blocks, _)| blocks.end <= max_end).max(1));
-            let codes = frames.par_iter().map(|(blocks, frame)| self.read_frame(frame, blocks));
-            let codes = Codes::concatenate_all(&codes.collect::<Result<Vec<_>, _>>()?);
+        let get_batch_index = |(blocks, _): &(Range<usize>, _)| matrix.get_units(blocks).start / BATCH_UNIT_COUNT;
+        let batches = frames.chunk_by(|left, right| get_batch_index(left) == get_batch_index(right)).map(|frames| {
             let mut tiles = list_tiles(&self.matrices, &join_ranges(frames.iter().map(|(blocks, _)| blocks.clone())));
             tiles.retain(|tile| tile.matrix_index == matrix_index);
-            for tiles in tiles.chunks(batch_tile_count) {
-                let decoded_tiles: Vec<_> =
-                    tiles.par_iter().map(|tile| decode_tile(&codes, tile, &directions)).collect();
-                let add_products = || {
-                    for (tile, [coefficients, values]) in tiles.iter().zip(&decoded_tiles) {
-                        multiply_add_matrices(
-                            MatrixViewMut::new(&mut products, direction_count, width),
-                            MatrixView::new(coefficients, tile.units.len(), direction_count).transpose(),
-                            MatrixView::new(values, tile.units.len(), width),
-                        );
-                    }
-                };
-                let store_values = || {
-                    for (tile, [_, values]) in tiles.iter().zip(&decoded_tiles) {
-                        codes.add_squared_norms(tile, &mut squared_norm);
-                        matrix.write_units(&mut gradient, tile.units.clone(), values);
-                    }
-                };
-                rayon::join(store_values, add_products);
-            }
-        }
-        subspace.clipping_factor = (f64::from(max_gradient_norm) / squared_norm.sqrt()).min(1.0) as f32;
-        subspace.advance_directions(products, squared_norm);
-        Ok(gradient)
+            (frames, tiles)
+        });
+        let batches = Vec::from_iter(batches);
+        let unit_counts = batches.iter().flat_map(|(_, tiles)| tiles).map(|tile| tile.units.len());
+        ModelError::check_length("the gradient's units of a matrix", unit_counts.clone().sum(), matrix.blocks.len())?;
+        let mut gradient = Buffer::allocate(matrix.layout.get_range().len());
+        let mut coefficients = Buffer::allocate(matrix.blocks.len() * matrix.direction_count);
+        let mut outputs = (matrix.split_units(&mut gradient, unit_counts.clone()).into_iter())
+            .zip(split_buffer(&mut coefficients, unit_counts.map(|count| count * matrix.direction_count)));
+        let tasks = batches.iter().map(|batch| (batch, Vec::from_iter(outputs.by_ref().take(batch.1.len()))));
+        let directions = PackedMatrix::new(subspace.get_view(), Precision::EXACT);
+        let squared_norms = Vec::from_iter(tasks).into_par_iter().map(|((frames, tiles), outputs)| {
+            let codes = frames.iter().map(|(blocks, frame)| self.read_frame(frame, blocks));
+            let codes = Codes::concatenate_all(codes.collect::<Result<Vec<_>, _>>()?);
+            let tile_norms = tiles.par_iter().zip(outputs).flat_map_iter(|(tile, (units, tile_coefficients))| {
+                let [coefficients, values] = decode_tile(&codes, tile, &directions);
+                tile_coefficients.copy_from_slice(&coefficients);
+                matrix.write_units(units, &values);
+                codes.list_squared_norms(tile)
+            });
+            Ok(tile_norms.collect::<Vec<_>>())
+        });
+        let squared_norms = squared_norms.collect::<Result<Vec<_>, ModelError>>()?;
+        let squared_norm = squared_norms.iter().flatten().fold(0.0, |sum, norm| sum + norm);
+        let products = matrix.sum_weighted_units(&gradient, &coefficients);
+        Ok((gradient, GradientMoments { products, squared_norm }))
     }
 }
 

@@ -38,7 +38,10 @@ fn expand_coefficient(code: i8) -> f32 {
 }
 
 impl Codes {
-    pub fn concatenate_all(parts: &[Self]) -> Self {
+    pub fn concatenate_all(mut parts: Vec<Self>) -> Self {
+        if parts.len() == 1 {
+            return parts.swap_remove(0);
+        }
         Self {
             steps: Vec::from_iter(parts.iter().map(|part| &part.steps[..])).concat(),
             coefficients: Vec::from_iter(parts.iter().map(|part| &part.coefficients[..])).concat(),
@@ -119,8 +122,9 @@ impl Codes {
         );
     }
 
-    /// Adds the squared norm of each unit's coefficients and remainder to `sum`, in order.
-    pub fn add_squared_norms(&self, tile: &Tile, sum: &mut f64) {
+    /// Returns the squared norm of each unit's coefficients and remainder.
+    pub fn list_squared_norms(&self, tile: &Tile) -> Vec<f64> {
+        let mut norms = Vec::with_capacity(tile.units.len());
         run_vectorized(
             #[inline(always)]
             || {
@@ -137,10 +141,11 @@ impl Codes {
                         remainder_sum = u64::from(magnitude.wrapping_mul(magnitude)).wrapping_add(remainder_sum);
                     }
                     let step = f64::from(step);
-                    *sum += step * step * (coefficient_sum as f64 / 64.0 + remainder_sum as f64);
+                    norms.push(step * step * (coefficient_sum as f64 / 64.0 + remainder_sum as f64));
                 }
             },
         );
+        norms
     }
 
     #[inline(always)]

@@ -30,6 +30,13 @@ pub(crate) struct Subspace {
     pub clipping_factor: f32,
 }
 
+/// What a [`Subspace`] needs of a gradient.
+pub(crate) struct GradientMoments {
+    /// The directions times the gradient's Gram matrix.
+    pub products: Vec<f32>,
+    pub squared_norm: f64,
+}
+
 impl Subspace {
     /// Returns the leading coordinate axes, which a stage uses before its first update.
     pub fn new(matrix: &UnitMatrix) -> Self {
@@ -52,8 +59,10 @@ impl Subspace {
         MatrixView::new(&self.directions, self.eigenvalues.len(), self.get_width())
     }
 
-    /// Follows a gradient of `squared_norm`. `products` is the directions times its Gram matrix.
-    pub(super) fn advance_directions(&mut self, mut products: Vec<f32>, squared_norm: f64) {
+    /// Follows a gradient, which the update clips to `max_gradient_norm`.
+    pub fn advance_directions(&mut self, moments: GradientMoments, max_gradient_norm: f32) {
+        let GradientMoments { mut products, squared_norm } = moments;
+        self.clipping_factor = (f64::from(max_gradient_norm) / squared_norm.sqrt()).min(1.0) as f32;
         if squared_norm < MIN_SQUARED_NORM {
             return;
         }

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use shapeshift_kernels::{Buffer, MatrixView, MatrixViewMut, transpose_matrix};
+use shapeshift_kernels::{Buffer, MatrixView, MatrixViewMut, multiply_matrices, transpose_matrix};
 
 use crate::{Basis, Layout, MatrixLayout};
 
@@ -59,15 +59,51 @@ impl UnitMatrix {
         rows
     }
 
-    /// Inverts [`Self::read_units`].
-    pub(super) fn write_units(&self, matrix: &mut [f32], units: Range<usize>, rows: &[f32]) {
-        if !has_column_units(&self.layout) {
-            return matrix[units.start * self.width..units.end * self.width].copy_from_slice(rows);
+    /// Divides the row-major `matrix` into views of consecutive units, which have `unit_counts`.
+    pub(super) fn split_units<'a>(
+        &self,
+        matrix: &'a mut [f32],
+        unit_counts: impl Iterator<Item = usize>,
+    ) -> Vec<MatrixViewMut<'a, f32>> {
+        let (mut remainder, mut views) =
+            (MatrixViewMut::new(matrix, self.layout.row_count, self.layout.column_count), Vec::new());
+        for count in unit_counts {
+            let view;
+            (view, remainder) = match has_column_units(&self.layout) {
+                true => remainder.split_at_column(count),
+                false => remainder.split_at_row(count),
+            };
+            views.push(view);
         }
-        transpose_matrix(
-            MatrixViewMut::with_stride(&mut matrix[units.start..], self.width, units.len(), self.blocks.len()),
-            MatrixView::new(rows, units.len(), self.width),
-        );
+        views
+    }
+
+    /// Inverts [`Self::read_units`] for one result of [`Self::split_units`].
+    pub(super) fn write_units(&self, mut units: MatrixViewMut<f32>, rows: &[f32]) {
+        if has_column_units(&self.layout) {
+            return transpose_matrix(units, MatrixView::new(rows, rows.len() / self.width, self.width));
+        }
+        rows.chunks_exact(self.width)
+            .enumerate()
+            .for_each(|(index, row)| units.get_row_mut(index).copy_from_slice(row));
+    }
+
+    /// Returns for each direction the sum of the units of the row-major `matrix`, each times its coefficient.
+    pub(super) fn sum_weighted_units(&self, matrix: &[f32], coefficients: &[f32]) -> Vec<f32> {
+        let Self { width, direction_count, .. } = *self;
+        let matrix = MatrixView::new(matrix, self.layout.row_count, self.layout.column_count);
+        let coefficients = MatrixView::new(coefficients, self.blocks.len(), direction_count);
+        let mut sums = vec![0.0; direction_count * width];
+        let output = MatrixViewMut::new(&mut sums, direction_count, width);
+        if has_column_units(&self.layout) {
+            // A transposed right operand would be packed again.
+            let mut columns = Buffer::allocate(width * direction_count);
+            multiply_matrices(MatrixViewMut::new(&mut columns, width, direction_count), matrix, coefficients);
+            transpose_matrix(output, MatrixView::new(&columns, width, direction_count));
+        } else {
+            multiply_matrices(output, coefficients.transpose(), matrix);
+        }
+        sums
     }
 }
 

@@ -41,7 +41,10 @@ impl<'a> TensorCodec<'a> {
         let compute_rms = |values: &[f32]| (compute_squared_norm(values) / values.len() as f64).sqrt();
         let verdict = match kind {
             TensorKind::Activation if config.model.has_token_column() => {
-                config.containment.check_activation(compute_rms(&config.model.remove_token_column(&values)))
+                let rows = config.model.split_token_column(&values);
+                let squared_norm: f64 = rows.map(|(channels, _)| compute_squared_norm(channels)).sum();
+                let value_count = self.token_count * config.model.get_boundary_width();
+                config.containment.check_activation((squared_norm / value_count as f64).sqrt())
             }
             TensorKind::Activation => config.containment.check_activation(compute_rms(&values)),
             _ => config.containment.check_gradient(compute_rms(&values), config.batch_tokens),
