@@ -38,7 +38,9 @@ pub(crate) fn restart_ledger(ledger: &Ledger, id: u128, accepts_loss: bool) -> L
     let voters = ledger.genesis.get_voter_keys();
     let action = FounderAction::create_recovery(ledger.get_generation_number() + 1, voters, accepts_loss);
     let (proposal, key) = (sign_action(ledger, id, action), create_key(MemberId(0)));
-    ledger.create_first_ledger(&proposal, Duration::ZERO, |_| true, Vec::new(), Vec::new(), &key).unwrap()
+    ledger
+        .create_first_ledger(&proposal, Duration::from_millis(id as u64), |_| true, Vec::new(), Vec::new(), &key)
+        .unwrap()
 }
 
 /// Appends `entry_count` entries. With an `index_increment` of 2, each is of another coordinator.
