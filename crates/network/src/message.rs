@@ -18,7 +18,7 @@ pub enum Priority {
     Control,
     /// Inference traffic.
     Serving,
-    /// Activations and gradients.
+    /// Activations and gradients. They keep half of an uplink that inference would saturate.
     Tensor,
     /// State transfer. It keeps a reserved share of a saturated uplink.
     Bulk,

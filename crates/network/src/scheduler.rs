@@ -25,11 +25,14 @@ const MIN_SLICE_BYTES: usize = 4 << 10;
 const MAX_SLICE_BYTES: usize = 256 << 10;
 /// Retransmissions delay new data by at most this long.
 const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(100);
+/// `Serving` precedes waiting tensors for this much link time. After that, both get equal shares (`journal/overload.md`).
+const MAX_SERVING_LEAD: Duration = Duration::from_millis(250);
 /// Wire bytes per payload byte in full packets.
 const WIRE_OVERHEAD_FACTOR: f64 = 1.045;
 
-/// The position of a writer: by priority, then by the rank and the age of its message, then by arrival.
-type WaiterKey = (Priority, u64, Instant, u64);
+/// The position of a writer: by priority, then by the rank and the age of its message, then by arrival. Only the bound of
+/// a search has no age.
+type WaiterKey = (Priority, u64, Option<Instant>, u64);
 
 pub(crate) struct Scheduler {
     /// `None` with a per-connection congestion controller.
@@ -47,19 +50,25 @@ struct State {
     /// `Bulk` precedes `Serving` and `Tensor` while this is positive. It earns a byte for each byte of theirs: a source
     /// uploads at least one update a step for training, so two sources send updates twice as fast as steps make them.
     bulk_credit: i64,
+    /// The link time by which `Serving` is ahead of the tensors that it has delayed.
+    serving_lead: Duration,
     /// The link time that was granted to `Tensor` messages since it was last taken.
     tensor_duration: Duration,
 }
 
 impl State {
-    fn find_bulk_waiter(&self) -> Option<(&WaiterKey, &Arc<Notify>)> {
-        self.waiters.iter().rev().take_while(|(key, _)| key.0 == Priority::Bulk).last()
+    fn find_waiter(&self, priority: Priority) -> Option<(&WaiterKey, &Arc<Notify>)> {
+        self.waiters.range((priority, 0, None, 0)..).next().filter(|(key, _)| key.0 == priority)
     }
 
     fn find_next_waiter(&self) -> Option<(&WaiterKey, &Arc<Notify>)> {
-        let first = self.waiters.first_key_value()?;
-        let is_bulk_due = self.bulk_credit > 0 && first.0.0 != Priority::Control;
-        is_bulk_due.then(|| self.find_bulk_waiter()).flatten().or(Some(first))
+        let shares = [
+            (Priority::Control, true),
+            (Priority::Bulk, self.bulk_credit > 0),
+            (Priority::Tensor, self.serving_lead > MAX_SERVING_LEAD),
+        ];
+        let mut due_priorities = shares.into_iter().filter(|(_, is_due)| *is_due);
+        due_priorities.find_map(|(priority, _)| self.find_waiter(priority)).or(self.waiters.first_key_value())
     }
 }
 
@@ -86,6 +95,7 @@ impl Scheduler {
             waiters: BTreeMap::new(),
             next_waiter_index: 0,
             bulk_credit: 0,
+            serving_lead: Duration::ZERO,
             tensor_duration: Duration::ZERO,
         };
         Self { estimator, upload_limit: limit_bits_per_second.unwrap_or(u64::MAX).into(), state: Mutex::new(state) }
@@ -153,7 +163,7 @@ impl Scheduler {
         let notify = Arc::new(Notify::new());
         let registration = {
             let mut state = self.state.lock();
-            let key = (priority, rank, enqueue_time, state.next_waiter_index);
+            let key = (priority, rank, Some(enqueue_time), state.next_waiter_index);
             state.next_waiter_index += 1;
             state.waiters.insert(key, notify.clone());
             Registration { scheduler: self, key }
@@ -204,10 +214,13 @@ impl Scheduler {
         state.link_idle_time += duration;
         if key.0 == Priority::Tensor {
             state.tensor_duration += duration;
+            state.serving_lead = state.serving_lead.saturating_sub(duration);
+        } else if key.0 == Priority::Serving && state.find_waiter(Priority::Tensor).is_some() {
+            state.serving_lead += duration;
         }
         if key.0 == Priority::Bulk {
             state.bulk_credit = (state.bulk_credit - granted_bytes as i64).max(-(slice_bytes as i64));
-        } else if state.find_bulk_waiter().is_some() {
+        } else if state.find_waiter(Priority::Bulk).is_some() {
             state.bulk_credit = (state.bulk_credit + granted_bytes as i64).min(slice_bytes as i64);
         }
         Ok(granted_bytes)
@@ -256,12 +269,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn control_does_not_wait_for_tensors() {
+    async fn tensors_keep_half_of_an_uplink_that_serving_saturates() {
+        let (_, mut writers) = saturate_scheduler([Priority::Serving, Priority::Tensor]);
+        let tensor_bytes = writers.remove(1).await.unwrap() as f64;
+        let total_bytes = writers.remove(0).await.unwrap() as f64 + tensor_bytes;
+        assert!((11.8e6..12.1e6).contains(&total_bytes), "total_bytes = {total_bytes}");
+        assert!((0.47..0.51).contains(&(tensor_bytes / total_bytes)), "tensor_bytes = {tensor_bytes}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn control_and_light_serving_do_not_wait_for_tensors() {
         let (scheduler, _writers) = saturate_scheduler([Priority::Tensor; 20]);
-        for _ in 0..50 {
+        for (priority, byte_count) in [(Priority::Control, 200), (Priority::Serving, 12_000)].repeat(45) {
             tokio::time::sleep(Duration::from_millis(101)).await;
             let start_time = Instant::now();
-            assert_eq!(scheduler.acquire_bytes((Priority::Control, 0, start_time), 200).await, 200);
+            assert_eq!(scheduler.acquire_bytes((priority, 0, start_time), byte_count).await, byte_count);
             assert_eq!(start_time.elapsed(), Duration::ZERO);
         }
     }

@@ -118,8 +118,8 @@ fn choose_stripe_count(shared: &Shared, session: &Session, message: &Outgoing) -
 
 async fn open_stream(session: &Session, priority: Priority) -> Result<SendStream, StreamError> {
     let mut stream = session.connection.open_uni().await?;
-    // `Tensor` and `Bulk` are equal here, so that `Bulk` progresses when the path, not the uplink, is the bottleneck.
-    stream.set_priority(-(priority.min(Priority::Tensor) as i32)).map_err(WriteError::from)?;
+    // Only `Control` goes first here, so that all others progress when the path, not the uplink, is the bottleneck.
+    stream.set_priority(-(priority.min(Priority::Serving) as i32)).map_err(WriteError::from)?;
     stream.write_all(&[priority as u8]).await?;
     Ok(stream)
 }
