@@ -20,7 +20,7 @@ names that leader in `status`.
 | Also report a single pause for 2 s | Still two transfers in that test: the stage's report lacked the others' stalls, because it was late too |
 | Also wait 15 s before a transfer | Chosen |
 
-**Limits.** The audit's recorder blocks on a full queue by design. A node still creates and deletes directories on the event loop when its stage or a
-consensus generation starts. A node outside stage 0 cannot tell a late coordinator from missing voters.
+**Limits.** The audit's recorder blocks on a full queue by design.
+A node outside stage 0 cannot tell a late coordinator from missing voters.
 
 **Tests.** The scripted `stalled_voters`, and `background_writer::tests`.
