@@ -2,13 +2,15 @@
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
+use shapeshift_model::StageState;
 use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Ledger, Status};
 
-use super::{Connection, ControlRequest};
+use super::{Connection, ControlRequest, EXPORT_TIMEOUT, ExportHeader};
 use crate::error::NodeError;
 use crate::handle::NodeStatus;
 
@@ -80,9 +82,13 @@ impl ControlClient {
     /// Returns the node's saved stage as a `safetensors` file.
     pub async fn export_stage(directory: &Path) -> Result<(Position, Vec<u8>), NodeError> {
         let mut client = Self::send_request(directory, &ControlRequest::ExportStage).await?;
-        let (position, byte_count) = client.read_reply(6 * LOCAL_REQUEST_TIMEOUT).await?;
+        let ExportHeader { position, byte_count, unmerged_stage } = client.read_reply(EXPORT_TIMEOUT).await?;
         let bytes = client.connection.read_bytes(byte_count).await.map_err(|error| client.describe_error(error))?;
-        Ok((position, bytes))
+        let Some((config, stage_index)) = unmerged_stage else { return Ok((position, bytes)) };
+        let state = StageState::from_safetensors(&config, stage_index, &bytes);
+        drop(bytes);
+        let state = Arc::new(state.map_err(|error| client.describe_error(io::Error::other(error)))?);
+        Ok((position, state.merge_bases().to_safetensors(position.step, position.epoch)))
     }
 
     fn describe_error(&self, error: io::Error) -> NodeError {

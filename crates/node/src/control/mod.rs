@@ -50,3 +50,15 @@ pub enum ControlRequest {
     /// Stores all changes or none. Answered by a [`crate::ControlState`].
     ChangeControls(Vec<crate::ControlChange>),
 }
+
+/// Bounds the wait for an export, and its transfer.
+const EXPORT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+
+/// The reply to `ExportStage`, which `byte_count` bytes of a `safetensors` file follow.
+#[derive(Serialize, Deserialize)]
+struct ExportHeader {
+    position: shapeshift_protocol::version::Position,
+    byte_count: usize,
+    /// The model and the stage index, if the receiver has yet to merge the file's bases into its weights.
+    unmerged_stage: Option<(shapeshift_model::ModelConfig, usize)>,
+}

@@ -4,13 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::Serialize;
 use shapeshift_protocol::ledger::admission::Proposal;
 use shapeshift_protocol::status::LedgerQueryResult;
 use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Input, Ledger};
 
-use super::{Connection, ControlRequest, Listener};
+use super::{Connection, ControlRequest, EXPORT_TIMEOUT, ExportHeader, Listener};
 use crate::dataset::run_blocking;
 use crate::driver::Driver;
 use crate::error::NodeError;
@@ -66,7 +67,7 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inferen
             write_reply(connection, reply.await).await
         }
         ControlRequest::QueryLedgers => write_reply(connection, query_ledgers(handle).await).await,
-        ControlRequest::ExportStage => write_export(connection, export_stage(handle).await).await,
+        ControlRequest::ExportStage => send_saved_stage(connection, handle).await,
         ControlRequest::GetLedger => send_ledger(connection, handle).await,
         ControlRequest::SubmitProposal(text) => {
             let proposal = text.parse::<Proposal>().map_err(|error| NodeError::Refused(error.to_string()));
@@ -126,20 +127,39 @@ async fn send_ledger(connection: &mut Connection, handle: &NodeHandle) -> io::Re
     }
 }
 
-async fn export_stage(handle: &NodeHandle) -> Result<(Position, Vec<u8>), NodeError> {
-    let saved = handle.call_driver(|driver| driver.get_saved_state()).await?;
+/// Sends the saved version as the node holds it, without a copy. The command then expands it, in its own memory.
+async fn send_saved_stage(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
+    // An export keeps its version in memory after training has superseded it.
+    static EXPORT_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let _guard = EXPORT_LOCK.lock().await;
     let missing = || NodeError::Refused("the node does not hold the saved version of its stage yet".into());
-    let (position, state) = saved.map(|(version, state)| (version.position, state)).ok_or_else(missing)?;
-    Ok((position, run_blocking(move || state.merge_bases().to_safetensors(position.step, position.epoch)).await))
+    let saved = handle.call_driver(|driver| driver.get_saved_state()).await;
+    let (position, state) = match saved.and_then(|saved| saved.ok_or_else(missing)) {
+        Ok((version, state)) => (version.position, state),
+        Err(error) => return write_reply::<()>(connection, Err(error)).await,
+    };
+    let unmerged_stage = Some((state.get_weights().get_config().clone(), state.get_weights().get_stage_index()));
+    let parts = run_blocking(move || state.to_safetensors_parts(position.step, position.epoch, true)).await;
+    let header = ExportHeader { position, byte_count: parts.iter().map(Bytes::len).sum(), unmerged_stage };
+    let write_parts = async {
+        write_reply(connection, Ok(header)).await?;
+        for part in &parts {
+            connection.write_bytes(part).await?;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(EXPORT_TIMEOUT, write_parts).await?
 }
 
+/// Sends a finished file.
 pub(crate) async fn write_export(
     connection: &mut Connection,
     export: Result<(Position, Vec<u8>), NodeError>,
 ) -> io::Result<()> {
     match export {
         Ok((position, bytes)) => {
-            write_reply(connection, Ok((position, bytes.len()))).await?;
+            write_reply(connection, Ok(ExportHeader { position, byte_count: bytes.len(), unmerged_stage: None }))
+                .await?;
             connection.write_bytes(&bytes).await
         }
         Err(error) => write_reply::<()>(connection, Err(error)).await,
