@@ -139,6 +139,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [One renderer for the API and for `prepare`](one-chat-renderer.md)
 - [Importing Qwen and Mistral](qwen-and-mistral.md)
 - [Draft models](draft-models.md)
+- [Overload](overload.md)
 - [Replicated charges, permanent statements and a gateway's authority](replicated-charges.md)
 - [Paying the hosts](revenue-split.md)
 - [Pinned versions, routes and metering](serving-versions.md)

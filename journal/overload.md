@@ -1,47 +1,39 @@
-# 64 processes a core
+# Overload
 
-## Problem
+**Problem.** Paid load stopped saves through [the disk queue](bugs/peer-charges-fill-disk-queue.md) and through
+[the links](bugs/inference-starves-training.md), [collapsed serving itself](bugs/burst-collapses-links.md), and
+[exceeded the memory budget](bugs/gateway-exceeds-max-memory.md). The options below were compared by reasoning, and only the chosen ones were built.
 
-2,048 processes on 32 vCPUs saved no step ([stragglers.md](stragglers.md)). The nodes' main threads alone used most of
-the machine. Once a lead's heartbeat was late, dozens of replicas took over. Each dialed its stage, retried its
-requests and asked for state, which made more heartbeats late.
+## Sharing a link
 
-## Options
-
-| Option | Verdict |
+| Option | Result |
 | --- | --- |
-| Longer fixed timeouts | Not built. They would slow every failover on idle machines |
-| Each node extends its failure timeouts by the lateness of its own timers | The previous design. A node that happens to get a core accuses one that does not, and retries keep their rate |
-| A stage shares one margin, which also slows heartbeats, ticks and retries (**kept**) | Overload reduces the control plane's load |
+| Keep strict priority, and excuse a stalled sender that reports serving load | Training still stops, and a withholder can report the same |
+| Send validation at a lower priority | A stream's chunks and its `Close` must stay in order, and paid load still starves training |
+| A quarter for tensors | Each validation makes the steps of a slow stage four times as long |
+| Half, once inference is 250 ms of link time ahead (chosen) | A lighter load never waits. At saturation, both lose at most half |
 
-The constant costs were cut too. Ticks no longer visit every member to check peers, sample links or build the status. A
-repair asks only the replicas that share a shard. Keep-alives are sent every 12 s.
+## The gateway's window
 
-## Profile
+The window of prompts now covers decoding steps and drafts too. Each kind may have one window in flight, so that an answer's next token
+does not wait for another account's prompts. An account whose decoding steps wait starts no prompts, so its answers finish in order instead
+of all slowly. Drafts get the window's remainder, because another answer's row always yields a token.
 
-Shares of the main threads' time with 8 x 64 nodes, including callees, before the scans of all members were removed:
+Three details keep the window from leaving its range:
 
-| QUIC connections | Parking | Protocol | QUIC endpoint | Peer checks | Status | Link samples |
-| --- | --- | --- | --- | --- | --- | --- |
-| 28% | 15% | 12% | 10% | 5% | 3.9% | 2.8% |
+- A chunk's traversal grows at most in proportion to its size, so a larger chunk that meets a queue does not inflate the reference delay.
+- The reference rises if even the minimal window is late, as when training resumes, but only to 125 ms a hop. Without that bound, two
+  gateways would raise each other's for ever.
+- Shrunken drafts let the window grow only while it is half full. The first version grew for answers without any drafts.
 
-Packets and wake-ups dominate, so sending less mattered more than faster handlers. The main threads went from 6.7 to
-about 4.7 of 8 vCPUs (one run each).
+Cancelling queued batches was not built, because the window leaves about a second of them.
 
-## Measurements
+## A persistent backlog
 
-8 x 64 nodes on 8 vCPUs for 150 s, in three alternating runs:
+A burst of 1,500 requests must be answered, although that takes over a minute. Yet the same backlog after a long overload would delay every
+request for that minute. As CoDel does, the gateway tells them apart by duration: after three `progress_timeout`, an account may have only as
+many waiting requests as have started within the last third of one. A batch client that keeps more open for that long gets 429s.
 
-| | 0.2.0, release profile | This version, development profile |
-| --- | --- | --- |
-| Saved steps | 0, 0, 1 | 14, 17, 13 |
-| Median save interval | | 6.9, 6.3, 7.9 s |
-| Nodes that became a lead | 2,498, 3,682, 2,747 | 101, 108, 41 |
-| Elections, including the first | 4, 3, 3 | 1, 1, 1 |
-| Quarantines | 48, 42, 52 | 0, 0, 0 |
+## Memory
 
-The first step took 23 to 39 s. The quarantine and failover changes alone saved no step (one run, 2,086 takeovers).
-
-32 x 64 nodes on 32 vCPUs, with the release profile, 100 Mbit/s, 80 ms and 131,072 tokens a step, in one run of 220 s:
-the run formed in 56 s, and saved 11 steps of 9 to 16 s and 6 rotations. It also had 7 elections, 1,062 takeovers and
-3 quarantines, and used about 115 GB with the page cache. It trains, but false failures remain at that size.
+A fixed term for `--http` would raise every gateway's requirement by 720 MB. The API's limits therefore scale with its part of the budget.

@@ -223,7 +223,7 @@ impl Environment {
         | StorageRequest::ReplaceLog { name, .. }
         | StorageRequest::AppendLog { name, .. }
         | StorageRequest::Delete { name }) = &request;
-        self.record_writes.remove(name);
+        self.end_record_writes(name, matches!(request, StorageRequest::AppendLog { .. }));
         self.next_request_id += 1;
         self.storage_monitor.record_request(self.next_request_id, &request);
         self.outbox.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
@@ -334,8 +334,19 @@ impl Context<'_> {
         priority: JobPriority,
         task: impl FnOnce() -> JobOutput + Send + 'static,
     ) {
-        let task: Task = Box::new(|_| task());
-        self.schedule_job(ScheduledJob { lane, priority, is_independent: false, id: None, owner: None, task });
+        self.submit_owned_task(None, lane, priority, task);
+    }
+
+    /// Like [`Self::submit_task`], with the `owner` of [`Self::submit_owned_job`].
+    pub fn submit_owned_task(
+        &mut self,
+        owner: Option<&Arc<()>>,
+        lane: JobLane,
+        priority: JobPriority,
+        task: impl FnOnce() -> JobOutput + Send + 'static,
+    ) {
+        let (task, owner): (Task, _) = (Box::new(|_| task()), owner.map(Arc::downgrade));
+        self.schedule_job(ScheduledJob { lane, priority, is_independent: false, id: None, owner, task });
     }
 
     /// Drops `buffers` outside the event loop.

@@ -1,4 +1,4 @@
-//! Repeats a failed write of a single-record log, whose owner does not wait for the result.
+//! Writes single-record logs, whose owners do not wait for the result: one write of a log at a time, repeated if it fails.
 
 use std::time::{Duration, Instant};
 
@@ -16,13 +16,28 @@ pub(super) struct RecordWrite {
     request_id: u64,
     /// Set once `request_id` has failed.
     retry_time: Option<Instant>,
+    /// The newest of the records that have arisen during the write.
+    next_record: Option<Bytes>,
 }
 
 impl Environment {
     /// Replaces the log `name` with one record, which thereby has a checksum. A failed write is repeated until another
-    /// request changes that log. Returns the `request_id` of the first attempt.
-    pub fn store_record(&mut self, name: &str, value: &impl serde::Serialize) -> u64 {
-        self.start_record_write(name.to_owned(), encode_versioned(value).into())
+    /// request changes that log. During a write of `name`, only the newest record waits, and other logs may overtake it.
+    pub fn store_record(&mut self, name: &str, value: &impl serde::Serialize) {
+        let record = encode_versioned(value).into();
+        match self.record_writes.get_mut(name).filter(|write| write.retry_time.is_none()) {
+            Some(write) => write.next_record = Some(record),
+            None => self.start_record_write(name.to_owned(), record),
+        }
+    }
+
+    /// Precedes every request that changes the log `name`. An append must follow the waiting record, which any other
+    /// request supersedes.
+    pub(super) fn end_record_writes(&mut self, name: &str, is_append: bool) {
+        if let Some(record) = self.record_writes.remove(name).and_then(|write| write.next_record).filter(|_| is_append)
+        {
+            self.store(StorageRequest::ReplaceLog { name: name.to_owned(), records: vec![record] });
+        }
     }
 
     /// Like [`Self::store`], for the write of the vote log with `write_number`.
@@ -38,10 +53,14 @@ impl Environment {
         self.record_writes.contains_key(name)
     }
 
-    fn start_record_write(&mut self, name: String, record: Bytes) -> u64 {
+    /// Whether a record of the log `name` is in the storage queue.
+    pub fn is_record_queued(&self, name: &str) -> bool {
+        self.record_writes.get(name).is_some_and(|write| write.retry_time.is_none())
+    }
+
+    fn start_record_write(&mut self, name: String, record: Bytes) {
         let request_id = self.store(StorageRequest::ReplaceLog { name: name.clone(), records: vec![record.clone()] });
-        self.record_writes.insert(name, RecordWrite { record, request_id, retry_time: None });
-        request_id
+        self.record_writes.insert(name, RecordWrite { record, request_id, retry_time: None, next_record: None });
     }
 
     pub fn handle_storage_result(&mut self, request_id: u64, has_succeeded: bool) {
@@ -50,10 +69,18 @@ impl Environment {
             return;
         }
         self.finished_request_id = request_id;
-        if has_succeeded {
-            self.record_writes.retain(|_, write| write.request_id != request_id);
-        } else if let Some(write) = self.record_writes.values_mut().find(|write| write.request_id == request_id) {
-            write.retry_time = Some(self.now + RETRY_INTERVAL);
+        let Some((name, write)) = self.record_writes.extract_if(.., |_, write| write.request_id == request_id).next()
+        else {
+            return;
+        };
+        match write.next_record {
+            Some(record) => self.start_record_write(name, record),
+            None if has_succeeded => {}
+            None => {
+                _ = self
+                    .record_writes
+                    .insert(name, RecordWrite { retry_time: Some(self.now + RETRY_INTERVAL), ..write })
+            }
         }
     }
 

@@ -240,6 +240,8 @@ pub enum ServingError {
     MemberQueueLimit { queued_count: usize },
     #[error("{0}")]
     GrammarUnavailable(String),
+    #[error("the account keeps sending more requests than the pipeline answers, and {waiting_count} of them wait")]
+    MemberBacklog { waiting_count: usize },
 }
 
 /// Why a stream broke.

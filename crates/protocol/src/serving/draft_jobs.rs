@@ -30,7 +30,7 @@ pub(super) struct DraftJobs {
     has_stop_token: bool,
     /// The latest tokens, until it is known whether they complete the grammar.
     pub withheld_response: Option<ServingResponse>,
-    /// Dropping it ends a job's wait for a grammar worker.
+    /// Dropping it cancels a queued job, and ends a job's wait for a grammar worker.
     job_owner: Arc<()>,
     is_running: bool,
     /// It stays valid through failovers, until the answer has further tokens.
@@ -119,7 +119,8 @@ impl DraftJobs {
         let model =
             request.draft_model.as_ref().filter(|_| may_use_model && !delays_first_token && limits.token_count > 0);
         self.draft_sequence.take_if(|_| model.is_none());
-        if self.is_running || self.prepared.is_some() || (model.is_none() && self.grammar.is_none()) {
+        let needs_job = self.grammar.is_some() || (model.is_some() && limits.depth > 0);
+        if self.is_running || self.prepared.is_some() || !needs_job {
             return;
         }
         self.is_running = true;
@@ -133,10 +134,15 @@ impl DraftJobs {
         let root = match (grammar, self.root_mask.clone()) {
             (Some(grammar), None) => {
                 let (sequence_length, draft_sequence) = (sequence.len(), self.draft_sequence.take());
-                return context.submit_task(JobLane::Grammar, JobPriority::CriticalPath, move || {
-                    let result = DraftResult::RootMask(grammar.compute_mask(&[]));
-                    Box::new(DraftOutput { request_id, sequence_length, draft_sequence, result })
-                });
+                return context.submit_owned_task(
+                    Some(&self.job_owner),
+                    JobLane::Grammar,
+                    JobPriority::CriticalPath,
+                    move || {
+                        let result = DraftResult::RootMask(grammar.compute_mask(&[]));
+                        Box::new(DraftOutput { request_id, sequence_length, draft_sequence, result })
+                    },
+                );
             }
             (grammar, mask) => grammar.zip(mask),
         };
@@ -149,7 +155,7 @@ impl DraftJobs {
         });
         let (sequence, sampling, ngrams) = (sequence.to_vec(), request.sampling, Arc::clone(&request.ngrams));
         let lane = if model.is_some() { JobLane::Draft } else { JobLane::Grammar };
-        context.submit_task(lane, JobPriority::CriticalPath, move || {
+        context.submit_owned_task(Some(&self.job_owner), lane, JobPriority::CriticalPath, move || {
             let mut masks = None;
             let mut build_tree = |predict_tokens: &Predictor| {
                 let last_token = sequence[sequence.len() - 1];
@@ -167,6 +173,11 @@ impl DraftJobs {
             let result = DraftResult::Tree(PreparedTree { tree, masks });
             Box::new(DraftOutput { request_id, sequence_length: sequence.len(), draft_sequence, result })
         });
+    }
+
+    /// Cancels the job of an answer that has ended.
+    pub fn cancel_job(&mut self) {
+        self.job_owner = Arc::default();
     }
 
     /// Keeps the result of `output` if it continues the answer's present `sequence_length` tokens. Returns whether

@@ -1,26 +1,28 @@
 //! The role of a stage-0 node that accepts requests: admission, scheduling of chunks, failover and responses.
 
 mod admission;
+mod backlog;
 mod caching;
 mod final_charges;
 mod results;
+mod scheduling;
 
 pub(crate) use self::final_charges::handle_final_charges;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 pub(super) use self::admission::Slot;
 use self::admission::{QUEUE_TIMEOUT_FACTOR, find_client_id, select_payer_identities};
+use self::backlog::Backlogs;
 use super::charge_replication::ChargeSender;
-use super::draft_model::MAX_MODEL_ANSWER_COUNT;
-use super::lanes::{LANE_NUMBER_STRIDE, check_stages, list_lane_replicas, split_stream_number};
+use super::chunk_window::ChunkWindow;
+use super::lanes::{check_stages, split_stream_number};
 use super::lease::{LeaseHolder, find_refusal};
 use super::pacing::Pacing;
 use super::prefix_caches::PrefixCaches;
-use super::prompt_window::PromptWindow;
 use super::request::{Billing, Phase, Request, list_charged_requests};
 use super::router::Router;
-use super::stream::{Attempt, Stream};
+use super::stream::Stream;
 use super::suspects::Suspects;
 use super::task::Task;
 use super::unpaid_work::UnpaidWork;
@@ -30,8 +32,8 @@ use super::{send_message, send_response};
 use crate::context::{Context, Environment};
 use crate::inference::{Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use crate::ledger::MemberId;
-use crate::ledger::serving::{Lease, get_cache_bytes, get_row_bytes};
-use crate::message::{Chunk, ServingMessage, StreamId};
+use crate::ledger::serving::Lease;
+use crate::message::{ServingMessage, StreamId};
 use crate::metering::{ReservationRequest, TokenCounts};
 use crate::version::Position;
 
@@ -45,6 +47,7 @@ pub(super) struct Gateway {
     /// The slots of `Replay` requests.
     replay_slots: BTreeMap<u64, Slot>,
     unpaid_work: UnpaidWork,
+    backlogs: Backlogs,
     /// The request and the stream index of each attempt, by the stream number of its first lane.
     open_streams: BTreeMap<u64, (u64, usize)>,
     /// Streams whose caches are to be freed.
@@ -60,7 +63,7 @@ pub(super) struct Gateway {
     pub lease: LeaseHolder,
     charge_sender: ChargeSender,
     pacing: Pacing,
-    prompt_window: PromptWindow,
+    chunk_window: ChunkWindow,
     /// When any request last advanced, and the value that this had at the previous tick.
     progress_times: [Option<Instant>; 2],
     pub suspects: Suspects,
@@ -178,6 +181,7 @@ impl Gateway {
         match tasks.and_then(|tasks| self.admit_tasks(context, first_id, tasks)) {
             Ok(requests) => {
                 let is_queued = requests.iter().any(|request| request.phase == Phase::Queued || request.slot.is_vacant);
+                requests.iter().for_each(|request| self.backlogs.record_admission(request.slot.client_id));
                 self.requests.extend(request_ids.clone().zip(requests));
                 self.has_queue_changed |= is_queued;
                 request_ids.filter(|_| !is_queued).for_each(|request_id| self.find_prefix_hit(context, request_id));
@@ -225,6 +229,7 @@ impl Gateway {
             if let Some(delay) = self.unpaid_work.find_delay(client_id, charged_tokens, context_length, context.now) {
                 return Err(ServingError::UnpaidWork { delay_seconds: delay.as_secs() + 1 });
             }
+            self.backlogs.check_client(context.now, config.serving.progress_timeout, client_id)?;
         }
         let mut slots =
             Vec::from_iter(tasks.iter().map(|(task, _)| Slot::new(config, client_id, task.get_required_capacity())));
@@ -265,7 +270,10 @@ impl Gateway {
     fn stop_generation(&mut self, context: &Context, request_id: u64) {
         if self.requests.get(&request_id).is_some_and(|request| matches!(request.phase, Phase::Running(_))) {
             self.retire_stream(context, request_id);
-            self.requests.entry(request_id).and_modify(|request| request.phase = Phase::AwaitingFinish);
+            self.requests.entry(request_id).and_modify(|request| {
+                request.phase = Phase::AwaitingFinish;
+                request.task.draft_jobs.cancel_job();
+            });
         }
     }
 
@@ -395,6 +403,7 @@ impl Gateway {
         }
         self.extend_timeouts(context);
         let timeout = context.ledger.get_config().serving.progress_timeout;
+        self.backlogs.update_counts(context.now, timeout, self.progress_times[0], self.requests.values());
         let find_error = |(request_id, request): (&u64, &Request)| {
             let error = match (request.phase, request.last_failure) {
                 _ if context.now - request.progress_time <= timeout => return None,
@@ -468,108 +477,4 @@ impl Gateway {
         self.send_chunks(context, worker);
         worker.start_job(context);
     }
-
-    /// Sends every decoding step, then prompt chunks while the window has room: least served client first, and among
-    /// those the oldest request.
-    fn send_chunks(&mut self, context: &mut Context, worker: &mut Worker) {
-        let config = context.ledger.get_config();
-        let mut decoding_streams = Vec::new();
-        let mut clients: BTreeMap<u64, ClientQueue> = BTreeMap::new();
-        let mut answer_count = 0;
-        for (&request_id, request) in
-            self.requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Running(_)))
-        {
-            answer_count += usize::from(request.task.is_answer());
-            let client = clients.entry(request.slot.client_id).or_default();
-            for (stream_index, stream) in request.task.streams.iter().enumerate() {
-                client.pending_token_count += stream.count_pending_tokens();
-                match stream.count_unsent_tokens(context.now) {
-                    0 => {}
-                    _ if !request.task.can_send_chunks() => {}
-                    1 if stream.attempt.is_some() => decoding_streams.push((request_id, stream_index)),
-                    _ => client.streams.push_back((request_id, stream_index)),
-                }
-            }
-        }
-        let draft_limit =
-            config.serving.get_draft_token_count(&config.model, answer_count, self.pacing.get_draft_scale());
-        for (&request_id, request) in &mut self.requests {
-            if matches!(request.phase, Phase::Running(_)) {
-                request.task.prepare_draft(context, request_id, draft_limit, answer_count <= MAX_MODEL_ANSWER_COUNT);
-            }
-        }
-        decoding_streams.retain(|(request_id, _)| self.requests[request_id].task.can_send_chunks());
-        for location in decoding_streams {
-            self.send_chunk(context, worker, location, draft_limit);
-        }
-        // Only half of the cache memory can be pending, so that scoring, which has no admission per stream, fits.
-        let window = (self.prompt_window.get_byte_count(config.model.stage_count) / get_row_bytes(&config.model))
-            .min(config.serving.cache_bytes / 2 / get_cache_bytes(&config.model, 1));
-        let mut pending_token_count: usize = clients.values().map(|client| client.pending_token_count).sum();
-        while pending_token_count <= window + answer_count
-            && let Some(client) = clients
-                .values_mut()
-                .filter(|client| !client.streams.is_empty())
-                .min_by_key(|client| (client.pending_token_count, self.requests[&client.streams[0].0].admission_time))
-        {
-            let (token_count, has_more) = self.send_chunk(context, worker, client.streams[0], draft_limit);
-            client.pending_token_count += token_count;
-            pending_token_count += token_count;
-            client.streams.pop_front_if(|_| !has_more);
-        }
-        self.prompt_window.is_limiting = clients.values().any(|client| !client.streams.is_empty());
-    }
-
-    /// Sends a stream's next chunk. Returns its token count and whether the stream has more to send.
-    fn send_chunk(
-        &mut self,
-        context: &mut Context,
-        worker: &mut Worker,
-        location: (u64, usize),
-        draft_limit: usize,
-    ) -> (usize, bool) {
-        let (request_id, stream_index) = location;
-        let Some(Request { phase: Phase::Running(position), task, .. }) = self.requests.get_mut(&request_id) else {
-            return (0, false);
-        };
-        // The incarnation is random, so a restarted gateway does not meet its predecessor's caches.
-        let number = context.incarnation.wrapping_add(self.stream_count).wrapping_mul(LANE_NUMBER_STRIDE);
-        let new_id = StreamId { gateway: context.member_id, number };
-        let mut chunk = task.create_chunk(stream_index, new_id, *position, context, draft_limit);
-        if chunk.index == 0 {
-            chunk.suspects = self.suspects.list_penalties(&task.streams[stream_index].blocked_replicas);
-            if let Some(attempt) = &mut task.streams[stream_index].attempt {
-                attempt.predict_last_replicas(context.ledger, &chunk);
-            }
-            self.stream_count += 1;
-            self.open_streams.insert(new_id.number, location);
-        }
-        let token_count = chunk.token_count as usize;
-        for stream in task.streams[stream_index].attempt.iter().flat_map(Attempt::list_lane_streams) {
-            let chunk = Chunk { stream, ..chunk.clone() };
-            let is_routed = match (chunk.index, chunk.lane_count) {
-                (0, 0) => chunk.get_penalty(context.member_id) > 0,
-                (0, _) => !list_lane_replicas(context.ledger, 0, &chunk).contains(&context.member_id),
-                _ => self.token_router.as_ref().is_some_and(|router| router.has_hop(stream)),
-            };
-            let routed_chunk = if is_routed { Some(chunk) } else { worker.submit_chunk(context, *position, chunk) };
-            if let Some(chunk) = routed_chunk {
-                self.token_router.get_or_insert_with(Router::for_tokens).send_chunks(context, *position, vec![chunk]);
-            }
-        }
-        if let Some((masks, attempt)) = task.find_masks(chunk.index).zip(task.streams[0].attempt.as_ref()) {
-            for (stream_number, recipient) in attempt.list_last_replicas() {
-                let message = ServingMessage::Masks { stream_number, index: chunk.index, masks: masks.to_vec() };
-                send_message(context, recipient, message);
-            }
-        }
-        (token_count, task.streams[stream_index].count_unsent_tokens(context.now) > 0)
-    }
-}
-
-/// One client's streams that have prompt tokens to send, as request and stream index.
-#[derive(Default)]
-struct ClientQueue {
-    pending_token_count: usize,
-    streams: VecDeque<(u64, usize)>,
 }

@@ -8,6 +8,7 @@
 mod attestation;
 mod charge_replication;
 mod check_sample;
+mod chunk_window;
 mod compute;
 mod draft_jobs;
 mod draft_model;
@@ -19,7 +20,6 @@ mod lease;
 mod pacing;
 mod prefix_caches;
 mod probe;
-mod prompt_window;
 mod request;
 mod router;
 mod stored_charges;

@@ -21,7 +21,7 @@ pub(super) struct Request {
     /// The number of the first of the requests that were admitted together, and are reserved together.
     pub group_id: u64,
     pub admission_time: Instant,
-    /// When the request was admitted or last advanced, plus the time that it has since waited for the prompt window.
+    /// When the request was admitted or last advanced, plus the time that it has since waited for the chunk window.
     pub progress_time: Instant,
     /// When the request was admitted or its caller last got a response.
     pub response_time: Instant,

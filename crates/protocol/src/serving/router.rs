@@ -23,8 +23,8 @@ use crate::version::Position;
 pub(super) const STREAM_LOAD: Duration = Duration::from_micros(200);
 /// The part of the receipt timeout that does not depend on the link.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The slowest link on which a batch is not mistaken for lost.
-const MIN_BYTES_PER_SECOND: f64 = 250e3;
+/// The slowest link on which a batch is not mistaken for lost: 2 Mbit/s, of which training may take half.
+const MIN_BYTES_PER_SECOND: f64 = 125e3;
 /// How long a replica is avoided after a refusal.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(5);
 /// The replicas of the next stage that a node uses unless all of them fail. It bounds the number of connections.

@@ -81,8 +81,6 @@ pub(super) struct StoredCharges {
     /// When each charge of the last record was first written, by request ID.
     write_times: BTreeMap<u64, Instant>,
     copied_request_ids: BTreeSet<u64>,
-    /// The storage request of the last write.
-    last_write_id: u64,
     proposal_time: Option<Instant>,
 }
 
@@ -142,7 +140,7 @@ impl StoredCharges {
     /// Replaces the record if `requests` have a charge that it lacks, and the copy if that lacks one after `COPY_DELAY`.
     /// The charges that arise during a write share the next one.
     pub fn store_charges(&mut self, context: &mut Context, requests: &BTreeMap<u64, Request>) {
-        if context.environment.finished_request_id < self.last_write_id {
+        if [CHARGE_LOG_NAME, COPY_LOG_NAME].iter().any(|name| context.environment.is_record_queued(name)) {
             return;
         }
         let request_ids = BTreeSet::from_iter(list_charged_requests(requests).map(|(request_id, _)| *request_id));
@@ -157,11 +155,11 @@ impl StoredCharges {
         if has_new_charge {
             let get_write_time = |id: &u64| (*id, self.write_times.get(id).copied().unwrap_or(context.now));
             self.write_times = request_ids.iter().map(get_write_time).collect();
-            self.last_write_id = context.environment.store_record(CHARGE_LOG_NAME, &record);
+            context.environment.store_record(CHARGE_LOG_NAME, &record);
         }
         if has_delayed_charge {
             self.copied_request_ids = request_ids;
-            self.last_write_id = context.environment.store_record(COPY_LOG_NAME, &record);
+            context.environment.store_record(COPY_LOG_NAME, &record);
         }
     }
 }

@@ -5,18 +5,21 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use shapeshift_model::ModelConfig;
 
 use super::attestation::Transcript;
 use super::drafter::DraftTree;
 use super::lanes::{REQUIRED_OPERATOR_COUNT, list_lane_replicas, verifies_answers};
 use crate::context::Context;
-use crate::ledger::serving::ModelVersion;
+use crate::ledger::serving::{ModelVersion, get_row_bytes};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{Chunk, ChunkResult, OutputKind, StreamId};
 
 /// The pause before the second retry of a stream. It doubles up to `MAX_BACKOFF_EXPONENT` times.
 const RETRY_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// The approximate size of a chunk without its payload.
+const CHUNK_OVERHEAD_BYTES: usize = 128;
 
 pub(super) struct Stream {
     /// The sequence so far. A new attempt sends all of it again, which rebuilds the caches.
@@ -53,6 +56,8 @@ pub(super) struct Attempt {
     pub sent_chunks: VecDeque<SentChunk>,
     /// When the last result or notice of a reroute arrived.
     pub activity_time: Option<Instant>,
+    /// Whether a stage has moved a lane to another replica, so that its results may come over two routes.
+    pub is_rerouted: bool,
     sent_token_count: usize,
     next_index: u32,
     accepted_nodes: Vec<u16>,
@@ -80,6 +85,17 @@ pub(super) struct SentChunk {
     pub send_time: Instant,
     /// The attempt's chunks up to this one.
     pub transcript: Transcript,
+}
+
+/// Returns the size of a chunk of `row_count` rows on its way between two stages.
+pub(super) fn get_chunk_bytes(model: &ModelConfig, row_count: usize) -> usize {
+    CHUNK_OVERHEAD_BYTES + row_count * get_row_bytes(model)
+}
+
+impl SentChunk {
+    pub fn get_byte_count(&self, model: &ModelConfig) -> usize {
+        get_chunk_bytes(model, self.token_range.len() + self.tree.as_ref().map_or(0, |tree| tree.parents.len()))
+    }
 }
 
 impl Attempt {
@@ -210,6 +226,7 @@ impl Stream {
             transcript: Transcript::default(),
             sent_chunks: VecDeque::new(),
             activity_time: None,
+            is_rerouted: false,
             sent_token_count: 0,
             next_index: 0,
             accepted_nodes: Vec::new(),

@@ -19,9 +19,9 @@ const MAX_LIVE_ENTRY_COUNT: u64 = 100;
 fn set_lost_votes(environment: &mut Environment, has_lost_votes: bool) {
     match (std::mem::replace(&mut environment.has_lost_votes, has_lost_votes), has_lost_votes) {
         (false, true) => environment.store_record(MARKER_LOG_NAME, &true),
-        (true, false) => environment.store(StorageRequest::Delete { name: MARKER_LOG_NAME.to_owned() }),
-        _ => return,
-    };
+        (true, false) => _ = environment.store(StorageRequest::Delete { name: MARKER_LOG_NAME.to_owned() }),
+        _ => {}
+    }
 }
 
 /// Must precede the first write of the ledger, after which an empty disk looks like an intact one.

@@ -54,9 +54,8 @@ impl Gateway {
         let Some((chunk, mut results)) = attempt.add_result(lane_index, sender, stage_count, result) else { return };
         attempt.activity_time = Some(context.now);
         self.pacing.record_traversal(context.now - chunk.send_time, context.now);
-        let byte_count =
-            chunk.token_range.len() * crate::ledger::serving::get_row_bytes(&context.ledger.get_config().model);
-        self.prompt_window.record_traversal(byte_count, context.now - chunk.send_time);
+        let (byte_count, is_rerouted) = (chunk.get_byte_count(&context.ledger.get_config().model), attempt.is_rerouted);
+        self.chunk_window.record_traversal(stage_count, byte_count, context.now - chunk.send_time);
         if let Err(failure) = check_route_members(context.ledger, &results) {
             return self.handle_failure(context, stream_number, failure);
         }
@@ -78,10 +77,14 @@ impl Gateway {
         }
         let result = match verdict {
             Ok(result) => result,
+            // A replica that was presumed lost may have forwarded some chunks, which other replicas have then attested.
+            Err(Failure::InvalidResult { stage_index, .. }) if is_rerouted => {
+                return self.handle_failure(context, stream_number, Failure::MissingCache { stage_index });
+            }
             Err(failure) => return self.handle_failure(context, stream_number, failure),
         };
         request.route = result.routes;
-        let answered_token_count = chunk.token_range.end;
+        let (answered_token_count, had_tokens) = (chunk.token_range.end, request.task.count_generated_tokens() > 0);
         let response =
             match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
             {
@@ -91,6 +94,9 @@ impl Gateway {
                     return self.handle_failure(context, stream_number, failure);
                 }
             };
+        if !had_tokens && request.task.count_generated_tokens() > 0 {
+            self.backlogs.record_first_token(request.slot.client_id);
+        }
         let stream = &mut request.task.streams[stream_index];
         let is_stream_complete = stream.is_complete;
         // Both conditions end a rebuild that repeats forever.
@@ -170,7 +176,7 @@ impl Gateway {
         let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };
         let request = self.requests.get_mut(&request_id);
         if let Some(attempt) = request.and_then(|request| request.task.streams[stream_index].attempt.as_mut()) {
-            attempt.activity_time = Some(context.now);
+            (attempt.activity_time, attempt.is_rerouted) = (Some(context.now), true);
         }
     }
 
@@ -196,6 +202,12 @@ impl Gateway {
         let Some((request_id, stream_index)) = self.find_stream(stream_number) else {
             return self.prefix_caches.remove_stream(stream_number);
         };
+        if matches!(failure, Failure::Timeout | Failure::Unreachable { .. }) {
+            let chunks =
+                self.requests[&request_id].task.streams[stream_index].attempt.iter().flat_map(|it| &it.sent_chunks);
+            self.chunk_window
+                .record_timeout(chunks.map(|it| it.get_byte_count(&context.ledger.get_config().model)).sum());
+        }
         self.close_stream(request_id, stream_index);
         let Some(request) = self.requests.get_mut(&request_id) else { return };
         if request.task.count_generated_tokens() == 0 {

@@ -41,6 +41,10 @@ pub struct Cluster {
     pub broken_links: BTreeSet<(usize, usize)>,
     /// Nodes that send NaN in place of their activations and log-probabilities.
     pub faulty_nodes: BTreeSet<usize>,
+    /// Limits each node's inference messages, except receipts. Later ones wait in order.
+    pub uplink_bytes_per_second: Option<usize>,
+    /// When each node's uplink will have sent its delivered messages.
+    uplink_idle_times: BTreeMap<usize, Duration>,
     /// Sees every inference message before its delivery.
     pub alter_message: Box<dyn FnMut(&mut ServingMessage)>,
     versions: BTreeMap<Position, Vec<Arc<StageState>>>,
@@ -119,6 +123,8 @@ impl Cluster {
             stopped_nodes,
             broken_links: BTreeSet::new(),
             faulty_nodes,
+            uplink_bytes_per_second: None,
+            uplink_idle_times: BTreeMap::new(),
             alter_message: Box::new(|_| {}),
             versions,
             next_request_id: 0,
@@ -265,13 +271,29 @@ impl Cluster {
         });
     }
 
+    /// Returns whether the uplink of `sender` can start `message` in this tick.
+    fn reserve_uplink(&mut self, sender: usize, message: &ServingMessage) -> bool {
+        let is_limited = !matches!(message, ServingMessage::Receipt { .. });
+        let Some(rate) = self.uplink_bytes_per_second.filter(|_| is_limited) else { return true };
+        let (now, idle_time) = (self.cluster.elapsed, self.uplink_idle_times.entry(sender).or_default());
+        let is_free = *idle_time < now + TICK_INTERVAL;
+        if is_free {
+            let byte_count = Message::Serving(message.clone()).encode().len();
+            *idle_time = now.max(*idle_time) + Duration::from_secs_f64(byte_count as f64 / rate as f64);
+        }
+        is_free
+    }
+
     fn run_tick(&mut self) {
         self.filter_lease_commands();
         self.run_round(TICK_INTERVAL);
         self.held_messages.extend(self.sent_messages.try_iter());
         self.held_messages.retain(|(sender, recipient, _)| !self.broken_links.contains(&(*sender, *recipient)));
         for (sender, recipient, mut message) in std::mem::take(&mut self.held_messages) {
-            if self.stopped_nodes.contains(&sender) || self.stopped_nodes.contains(&recipient) {
+            if self.stopped_nodes.contains(&sender)
+                || self.stopped_nodes.contains(&recipient)
+                || !self.reserve_uplink(sender, &message)
+            {
                 self.held_messages.push((sender, recipient, message));
                 continue;
             }

@@ -1,8 +1,5 @@
 //! Open bugs of serving and metering. A control omits each trigger.
 
-use std::collections::BTreeMap;
-
-use shapeshift_model::{ModelConfig, Seed, StageState};
 use shapeshift_protocol::Input;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::{AvailableVersions, ReservationRequest, TokenCounts};
@@ -169,78 +166,6 @@ fn short_request_is_answered_with_memory_for_two_pinned_versions() {
 #[should_panic(expected = "known issue: the required memory covers only one of two pins")]
 fn known_issue_short_request_is_answered_with_the_required_memory() {
     assert_short_request_is_answered(1);
-}
-
-/// Finishes 12 requests for one token in sequence, at a gateway whose jobs are slow and which computes no lane itself.
-fn assert_finished_requests_leave_no_backlog(has_draft_model: bool) {
-    let mut cluster = Cluster::new(ServingConfig::default());
-    let config = ModelConfig { stage_count: 1, ..cluster.ledger.get_config().model.clone() };
-    let weights = Arc::new(StageState::initialize(&config, 0, &Seed::from_bytes([1; 32])).get_weights().clone());
-    let gateway = cluster.list_replicas(0)[2];
-    cluster.handle_input(gateway, Input::MemoryLimits(MemoryLimits { cache_byte_count: 0, ..MemoryLimits::UNLIMITED }));
-    cluster.set_job_duration(gateway, Duration::from_secs(60));
-    for _ in 0..12 {
-        let request =
-            GenerationRequest { draft_model: has_draft_model.then(|| weights.clone()), ..create_generation(1) };
-        let request_id = cluster.submit_request(2, ServingRequest::Generate(request));
-        cluster.wait_for_answer(request_id);
-        assert_eq!(cluster.finish_request(2, request_id, 1), ServingResponse::Settled);
-    }
-    // A gateway uses its draft model for at most four answers at once.
-    assert!(cluster.count_queued_jobs(gateway) <= 4, "known issue: a finished request leaves its draft job queued");
-}
-
-#[test]
-fn finished_requests_leave_no_backlog_without_a_draft_model() {
-    assert_finished_requests_leave_no_backlog(false);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a finished request leaves its draft job queued")]
-fn known_issue_finished_requests_leave_no_backlog_of_draft_jobs() {
-    assert_finished_requests_leave_no_backlog(true);
-}
-
-/// Delivers 200 answers, one in each `interval`, while nothing commits and a write takes up to 400 ms. Then trains.
-fn assert_save_follows_delayed_charges(interval: Duration) {
-    let mut cluster = Cluster::new(ServingConfig::default());
-    cluster.add_account("alice", None);
-    let request_ids = cluster.submit_choices(1, vec![create_paid_choice("alice", 1, None); 200]);
-    request_ids.iter().for_each(|request_id| drop(cluster.wait_for_answer(*request_id)));
-    (0..cluster.nodes.len()).for_each(|index| cluster.set_write_duration(index, Duration::from_millis(400)));
-    // The gateway's repetitions are lost, so each copy becomes overdue by itself, as it does at a lagging recipient.
-    let mut sent_ids = BTreeMap::new();
-    cluster.alter_message = Box::new(move |message| {
-        if let ServingMessage::Charges(charges) = message {
-            let request_ids = Vec::from_iter(charges.settlements.iter().map(|charge| charge.request_id));
-            if *sent_ids.entry(request_ids[0]).or_insert(request_ids.len()) != request_ids.len() {
-                charges.settlements.clear();
-            }
-        }
-    });
-    cluster.is_consensus_stopped = true;
-    let end_time = cluster.elapsed + Duration::from_secs(12);
-    for request_id in request_ids {
-        cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 1 });
-        cluster.run_for(interval);
-    }
-    cluster.run_until(|cluster| cluster.elapsed >= end_time);
-    cluster.is_consensus_stopped = false;
-    cluster.execute_action(0, FounderAction::Extend { total_steps: 1 });
-    cluster.run_until(|cluster| cluster.ledger.get_saved_step() == 1);
-    let delay = cluster.elapsed - end_time;
-    assert!(delay < Duration::from_secs(15), "known issue: copies of charges fill the disk queue: delay={delay:?}");
-}
-
-#[test]
-fn simultaneous_delayed_charges_do_not_delay_a_save() {
-    assert_save_follows_delayed_charges(Duration::ZERO);
-}
-
-#[test]
-#[should_panic(expected = "known issue: copies of charges fill the disk queue")]
-fn known_issue_successive_delayed_charges_do_not_delay_a_save() {
-    assert_save_follows_delayed_charges(Duration::from_millis(50));
 }
 
 /// Retries a delivered answer at gateway 1 after a further step. With `is_delayed`, the charge commits only afterward.

@@ -8,6 +8,7 @@ mod grammars;
 mod growth;
 mod known_issues;
 mod options;
+mod overload;
 mod prefix_caches;
 mod progress;
 mod publications;
