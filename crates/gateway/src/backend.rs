@@ -28,6 +28,11 @@ pub trait Backend: Send + Sync + 'static {
     /// How long a request may wait for the backend, in total, without a [`GenerationEvent`].
     fn get_progress_timeout(&self) -> Duration;
 
+    /// The part of the limits on connections and on buffered bodies that the memory allows, above 0 and at most 1.
+    fn get_memory_fraction(&self) -> f64 {
+        1.0
+    }
+
     /// Checks that `api_key` exists. It is called before the request body is read.
     fn authenticate(&self, api_key: &str) -> Authentication<'_>;
 

@@ -21,7 +21,7 @@ const SMALL_BODY_BYTES: usize = 8 << 10;
 
 pub(crate) struct BodyReader {
     config: GatewayConfig,
-    /// One permit is one byte.
+    /// One permit is one byte at the full limits.
     total_budget: Arc<Semaphore>,
     /// The budgets of the API keys that have uploads in progress.
     key_budgets: Mutex<HashMap<String, Weak<Semaphore>>>,
@@ -60,14 +60,20 @@ impl BodyReader {
         Self { config, total_budget, key_budgets: Mutex::default() }
     }
 
-    /// Leaves `body` in its socket until the budget of `api_key` and the total one have room for it.
-    pub(crate) async fn read_body(&self, body: Body, api_key: &str) -> Result<BufferedBody, ApiError> {
+    /// Leaves `body` in its socket until the budget of `api_key` and the total one have room for it. Both shrink
+    /// to `memory_fraction`, but a key's always holds one body.
+    pub(crate) async fn read_body(
+        &self,
+        body: Body,
+        api_key: &str,
+        memory_fraction: f64,
+    ) -> Result<BufferedBody, ApiError> {
         let GatewayConfig { max_request_bytes, client_timeout, .. } = self.config;
         let declared_bytes = body.size_hint().exact().map(|count| usize::try_from(count).unwrap_or(usize::MAX));
         let capacity = self.check_length(declared_bytes.unwrap_or(max_request_bytes))?;
         let permits = match capacity {
             ..=SMALL_BODY_BYTES => None,
-            _ => Some(self.acquire_budget(api_key, capacity).await?),
+            _ => Some(self.acquire_budget(api_key, capacity, memory_fraction).await?),
         };
         let collect_frames = async {
             let (mut bytes, mut frames) = (Vec::with_capacity(capacity), body.into_data_stream());
@@ -88,10 +94,18 @@ impl BodyReader {
         get_keyed_semaphore(&self.key_budgets, api_key, KEY_BODY_COUNT * self.config.max_request_bytes)
     }
 
-    async fn acquire_budget(&self, api_key: &str, byte_count: usize) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
+    async fn acquire_budget(
+        &self,
+        api_key: &str,
+        byte_count: usize,
+        memory_fraction: f64,
+    ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
+        let [key_permit_count, total_permit_count] = [KEY_BODY_COUNT, TOTAL_BODY_COUNT].map(|body_count| {
+            ((byte_count as f64 / memory_fraction) as usize).min(body_count * self.config.max_request_bytes) as u32
+        });
         let acquire_permits = async {
-            let key_permit = self.get_key_budget(api_key).acquire_many_owned(byte_count as u32).await?;
-            Ok([key_permit, Arc::clone(&self.total_budget).acquire_many_owned(byte_count as u32).await?])
+            let key_permit = self.get_key_budget(api_key).acquire_many_owned(key_permit_count).await?;
+            Ok([key_permit, Arc::clone(&self.total_budget).acquire_many_owned(total_permit_count).await?])
         };
         let timeout = self.config.client_timeout;
         match tokio::time::timeout(timeout, acquire_permits).await {

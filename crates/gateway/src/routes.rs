@@ -167,7 +167,8 @@ async fn create_completion(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let body = deadline.suspend_during(state.body_reader.read_body(body, &api_key)).await?;
+    let read_body = state.body_reader.read_body(body, &api_key, state.backend.get_memory_fraction());
+    let body = deadline.suspend_during(read_body).await?;
     let model_name = read_model_name(body.get_bytes());
     let model = state.backend.find_model(model_name.as_deref()).await?;
     let permit = Arc::clone(&state.tokenization_permits).acquire_owned().await.map_err(ApiError::from_internal)?;

@@ -1,6 +1,7 @@
 //! Accepts connections, and bounds what each client can hold.
 
 use std::collections::HashMap;
+use std::io::{Read, Write};
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use crate::metrics::Metrics;
 use crate::overview::Overview;
 use crate::routes;
 
-/// Connections over a limit get a 503 response. Beyond this many at once, they are closed without one.
+/// Connections over a limit get a 503 response. Beyond this many at once, only if their request has already arrived.
 const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
 /// The file descriptors that HTTP connections leave to the rest of the node, or half of a lower limit.
 const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
@@ -80,11 +81,17 @@ pub async fn serve(
     let metrics = Arc::new(Metrics::new());
     let dashboard = Dashboard::new(overview, Arc::clone(&metrics), Arc::clone(&backend));
     let is_aborting = Arc::new(AtomicBool::new(false));
-    let router = routes::create_router(backend, metrics, config, dashboard.create_router(), Arc::clone(&is_aborting));
+    let router = routes::create_router(
+        Arc::clone(&backend),
+        metrics,
+        config,
+        dashboard.create_router(),
+        Arc::clone(&is_aborting),
+    );
     let (shutdown_sender, shutdown) = watch::channel(());
     let serve_clients = async {
         let mut connections = JoinSet::new();
-        let acceptor = accept_connections(listener, router, config, &mut connections, &shutdown);
+        let acceptor = accept_connections(listener, router, config, &*backend, &mut connections, &shutdown);
         tokio::select! {
             _ = async { tokio::join!(acceptor, dashboard.record_history()) } => {}
             () = shutdown_signal => {}
@@ -102,6 +109,7 @@ async fn accept_connections(
     listener: TcpListener,
     router: Router,
     config: GatewayConfig,
+    backend: &dyn Backend,
     connections: &mut JoinSet<()>,
     shutdown: &watch::Receiver<()>,
 ) {
@@ -109,8 +117,7 @@ async fn accept_connections(
     if max_connection_count < config.max_connection_count {
         tracing::warn!(max_connection_count, "RLIMIT_NOFILE lowers the limit on HTTP connections");
     }
-    let refusal_router =
-        Router::new().fallback(async || ApiError::from_unavailable("the gateway has too many connections"));
+    let refusal_router = Router::new().fallback(async || create_refusal());
     let mut refusals = JoinSet::new();
     let mut addresses: HashMap<tokio::task::Id, IpAddr> = HashMap::new();
     loop {
@@ -127,7 +134,8 @@ async fn accept_connections(
         }
         while refusals.try_join_next().is_some() {}
         let address_count = addresses.values().filter(|&&other| other == address).count();
-        let max_connection_count = config.compute_connection_limit();
+        let memory_limit = (config.max_connection_count as f64 * backend.get_memory_fraction()) as usize;
+        let max_connection_count = config.compute_connection_limit().min(memory_limit);
         if connections.len() < max_connection_count && address_count < max_connection_count.div_ceil(2) {
             let task = connections.spawn(serve_connection(
                 stream,
@@ -145,8 +153,27 @@ async fn accept_connections(
                 false,
                 shutdown.clone(),
             ));
+        } else if let Err(error) = refuse_without_waiting(stream) {
+            tracing::debug!(%error, "closed an HTTP connection without a response");
         }
     }
+}
+
+fn create_refusal() -> ApiError {
+    ApiError::from_unavailable("the gateway has too many connections")
+}
+
+/// Answers a request that has already arrived, and closes its connection. The socket does not block.
+fn refuse_without_waiting(stream: TcpStream) -> std::io::Result<()> {
+    let mut stream = stream.into_std()?;
+    if stream.read(&mut [0; CONNECTION_BUFFER_BYTES])? == 0 {
+        return Ok(());
+    }
+    let body = create_refusal().to_json().to_string();
+    let headers = "content-type: application/json\r\nconnection: close\r\nretry-after: 3";
+    let response =
+        format!("HTTP/1.1 503 Service Unavailable\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(response.as_bytes())
 }
 
 async fn serve_connection(

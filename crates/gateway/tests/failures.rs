@@ -131,6 +131,26 @@ async fn answer_that_completes_just_after_the_disconnect_is_not_counted() {
 }
 
 #[tokio::test]
+async fn burst_beyond_the_refused_connections_gets_responses() {
+    let config = GatewayConfig { max_connection_count: 4, ..Default::default() };
+    let server = Server::start_gateway(ScriptedBackend::default(), config).await;
+    // These calls block, so the server finds all requests waiting.
+    let streams = Vec::from_iter((0..32).map(|_| {
+        let mut stream = std::net::TcpStream::connect(server.address).unwrap();
+        std::io::Write::write_all(&mut stream, b"GET /v1/models HTTP/1.0\r\n\r\n").unwrap();
+        stream.set_nonblocking(true).unwrap();
+        tokio::net::TcpStream::from_std(stream).unwrap()
+    }));
+    for stream in streams.into_iter().skip(2) {
+        let response = read_response(stream).await;
+        assert_eq!(
+            (response.status, response.parse_json()["error"]["code"].as_str()),
+            (503, Some("service_unavailable"))
+        );
+    }
+}
+
+#[tokio::test]
 async fn stalled_uploads_do_not_delay_small_requests() {
     let config = GatewayConfig::default();
     let server = Server::start_gateway(ScriptedBackend::from_text("a"), config).await;

@@ -345,6 +345,7 @@ impl Driver {
     fn update_memory_limits(&mut self) {
         let status = self.compute.backend.get_device_status();
         if let Some(limits) = self.memory_budget.update_limits(status.gpu_name.is_some(), status.memory_bytes) {
+            *self.inference.memory_fraction.lock() = self.memory_budget.api_fraction;
             self.handle_input(Input::MemoryLimits(limits));
         }
     }

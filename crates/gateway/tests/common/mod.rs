@@ -132,7 +132,7 @@ pub struct Server {
     pub backend: Arc<ScriptedBackend>,
     #[allow(dead_code)]
     pub shutdown: Arc<Notify>,
-    address: SocketAddr,
+    pub address: SocketAddr,
 }
 
 pub struct Response {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::{Genesis, Ledger, MemoryLimits};
 
+use super::api::{MAX_API_BYTES, MIN_API_BYTES, select_api_bytes};
 use super::model::ReplicaWorkload;
 use super::{MemoryModel, Processor};
 use crate::resources::{get_available_memory_bytes, get_cgroup_memory_limit, get_total_memory_bytes};
@@ -30,6 +31,10 @@ pub(crate) struct MemoryBudget {
     /// What the present limits assume.
     has_gpu: Option<bool>,
     workload: ReplicaWorkload,
+    has_api: bool,
+    draft_model_bytes: u64,
+    /// The part of its full limits that the API may use.
+    pub api_fraction: f64,
     logged_limits: Option<MemoryLimits>,
     /// Present if the budget is below the stage's requirement.
     pub warning: Option<String>,
@@ -52,6 +57,9 @@ impl MemoryBudget {
             stage: None,
             has_gpu: None,
             workload: ReplicaWorkload::default(),
+            has_api: settings.http.is_some(),
+            draft_model_bytes: 0,
+            api_fraction: 1.0,
             logged_limits: None,
             warning: None,
             wait_reason: None,
@@ -66,6 +74,11 @@ impl MemoryBudget {
         if let Some((_, stage_index)) = self.stage.as_ref().filter(|(previous, _)| previous.config != genesis.config) {
             self.set_stage(genesis.clone(), *stage_index);
         }
+    }
+
+    /// Sets memory aside for a draft model of `parameter_count` weights, and for their packed copy.
+    pub fn set_draft_model_size(&mut self, parameter_count: usize) {
+        (self.draft_model_bytes, self.has_gpu) = (8 * parameter_count as u64, None);
     }
 
     /// Follows the largest share that the plans give `member_id`, and the `shard_count` of the open datasets.
@@ -91,22 +104,32 @@ impl MemoryBudget {
         // This precedes the workload, since a node that waits has no share.
         self.wait_reason = self.find_wait_reason(genesis, &model);
         model.set_workload(self.workload);
-        let required_bytes = model.estimate_required_bytes();
+        let [required_bytes, preferred_bytes] =
+            [model.estimate_required_bytes(), model.estimate_preferred_bytes()].map(|it| it + self.draft_model_bytes);
+        // Other stages serve only the dashboard.
+        let max_api_bytes = u64::from(self.has_api) * if *stage_index == 0 { MAX_API_BYTES } else { MIN_API_BYTES };
+        let min_bytes = required_bytes + max_api_bytes.min(MIN_API_BYTES);
         // A shortage at the start may be temporary, and must not delay the run's steps permanently.
-        let default_bytes = self.available_bytes.clamp(required_bytes, model.estimate_preferred_bytes());
+        let default_bytes = self.available_bytes.clamp(min_bytes, preferred_bytes + max_api_bytes);
         let budget_bytes =
             self.limits.memory_bytes.unwrap_or(default_bytes).min(get_cgroup_memory_limit().unwrap_or(u64::MAX));
-        let mut limits = model.limit_tapes(model.select_limits(budget_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
+        let api_bytes = select_api_bytes(budget_bytes, required_bytes, preferred_bytes).min(max_api_bytes);
+        self.api_fraction = api_bytes.max(MIN_API_BYTES) as f64 / MAX_API_BYTES as f64;
+        // The API's minimum never takes the stage below its requirement.
+        let stage_bytes = budget_bytes.saturating_sub(api_bytes).max(required_bytes.min(budget_bytes));
+        let stage_bytes = stage_bytes.saturating_sub(self.draft_model_bytes);
+        let mut limits = model.limit_tapes(model.select_limits(stage_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
         limits.weight_tape_count += model.count_spare_weight_tapes(gpu_bytes);
         let token_count = genesis.config.get_microbatch_tokens();
         // Under the settings that admission has checked, a node trains even if its budget is below the estimate.
         limits.microbatch_token_count = if self.wait_reason.is_some() { 0 } else { token_count };
-        self.warning = (budget_bytes < required_bytes).then(|| {
-            let [budget, required] = [budget_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
-            format!("the memory budget is {budget} MB, but the stage can need {required} MB on this device")
+        self.warning = (budget_bytes < min_bytes).then(|| {
+            let [budget, required] = [budget_bytes, min_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
+            let api = if self.has_api { " with --http" } else { "" };
+            format!("the memory budget is {budget} MB, but the stage can need {required} MB on this device{api}")
         });
         if self.logged_limits.replace(limits) != Some(limits) {
-            tracing::info!(budget_bytes, required_bytes, has_gpu, ?limits, "divided the memory budget");
+            tracing::info!(budget_bytes, required_bytes, api_bytes, has_gpu, ?limits, "divided the memory budget");
         }
         BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
         shapeshift_model::limit_buffer_pools(limits.pool_byte_count);

@@ -1,5 +1,6 @@
 //! A node's memory budget (`journal/memory-budget.md`).
 
+mod api;
 mod budget;
 mod model;
 

@@ -78,6 +78,10 @@ impl Backend for ClusterBackend {
         self.inference.progress_timeout.lock().saturating_add(2 * PROGRESS_RESPONSE_INTERVAL)
     }
 
+    fn get_memory_fraction(&self) -> f64 {
+        *self.inference.memory_fraction.lock()
+    }
+
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {
         let key_hash = KeyHash::from_api_key(api_key);
         let is_known = move || self.inference.keys.lock().contains_key(&key_hash);
@@ -229,9 +233,10 @@ pub(super) fn convert_error(error: ServingError) -> Refusal {
         }
         ServingError::Metering(error) if error.is_transient() => Refusal::RateLimited(message),
         ServingError::Metering(_) => Refusal::InsufficientQuota(message),
-        ServingError::MemberLimit { .. } | ServingError::MemberQueueLimit { .. } | ServingError::UnpaidWork { .. } => {
-            Refusal::RateLimited(message)
-        }
+        ServingError::MemberLimit { .. }
+        | ServingError::MemberQueueLimit { .. }
+        | ServingError::MemberBacklog { .. }
+        | ServingError::UnpaidWork { .. } => Refusal::RateLimited(message),
         _ => Refusal::Unavailable(message),
     }
 }

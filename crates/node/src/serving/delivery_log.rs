@@ -16,7 +16,7 @@ use crate::background_writer::{BackgroundWriter, QueuedItem};
 
 /// A longer append marks the disk as slow. The page cache takes microseconds, but the thread may be preempted.
 const MAX_FAST_APPEND_DURATION: Duration = Duration::from_millis(100);
-/// How long a disk counts as slow after its last slow append.
+/// A disk counts as slow until an append is fast at least this long after the last slow one.
 const SLOW_DISK_DURATION: Duration = Duration::from_secs(600);
 /// The log keeps the last two segments. A gateway settles its oldest charges first, so older ones are obsolete.
 const SEGMENT_RECORD_COUNT: usize = 8192;
@@ -33,7 +33,7 @@ pub(super) struct DeliveryWriter {
 
 struct TimedLog {
     append_records: Box<AppendRecords>,
-    /// When the last slow append ended.
+    /// When the last slow append ended, while the disk counts as slow.
     slow_append_time: Option<Instant>,
 }
 
@@ -74,8 +74,7 @@ impl DeliveryWriter {
     /// Returns once `record` is written, or without waiting if the disk is slow. The other operators' copies then
     /// protect the charge.
     pub fn append_record(&self, record: Vec<u8>) {
-        match self.log.try_lock().filter(|log| log.slow_append_time.is_none_or(|it| it.elapsed() > SLOW_DISK_DURATION))
-        {
+        match self.log.try_lock().filter(|log| log.slow_append_time.is_none()) {
             Some(mut log) => log.write_records(&[record]),
             None => self.writer.queue_item(record),
         }
@@ -89,6 +88,7 @@ impl TimedLog {
             // The state machine reports a failure of its own write of these charges.
             tracing::debug!(%error, record_count = records.len(), "cannot append to the delivery log");
         }
+        self.slow_append_time.take_if(|time| time.elapsed() > SLOW_DISK_DURATION);
         if start_time.elapsed() > MAX_FAST_APPEND_DURATION {
             self.slow_append_time = Some(Instant::now());
         }

@@ -186,6 +186,7 @@ impl Generations {
             let tokens = generation.output.borrow().tokens[..delivered_tokens].into();
             let answer = StoredAnswer { tokens, max_token_count: generation.max_token_count };
             self.replay_cache.insert_answer(generation.account_id.clone(), idempotency, answer);
+            self.replay_cache.evict_answers(*inference.memory_fraction.lock());
         }
     }
 }
@@ -267,7 +268,8 @@ impl Inference {
     /// Submits choices of one HTTP request and runs them until their settlement.
     async fn run_generations(self: Arc<Self>, requests: Vec<NewChoice>, producers: Vec<Producer>) {
         let Ok(run) = self.get_run() else { return };
-        let requests = convert_requests(requests, &run.get_ngrams(), self.draft_model.get());
+        let requests =
+            convert_requests(requests, &run.get_ngrams(*self.memory_fraction.lock()), self.draft_model.get());
         let pending_requests = self.submit_requests(requests.len(), ServingRequest::GenerateChoices(requests));
         let generations = pending_requests.into_iter().zip(producers);
         join_all(generations.map(|(pending, producer)| self.run_generation(pending, producer))).await;

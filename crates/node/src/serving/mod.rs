@@ -72,6 +72,8 @@ pub(crate) struct Inference {
     pub max_cache_length: Mutex<usize>,
     /// The ledger's `serving.progress_timeout`, which the event loop also updates.
     pub progress_timeout: Mutex<Duration>,
+    /// The part of the API's full limits that the memory budget allows.
+    pub memory_fraction: Mutex<f64>,
 }
 
 /// What a node of stage 0 knows once it has the dataset.
@@ -126,6 +128,7 @@ impl Inference {
             publications: Mutex::default(),
             max_cache_length: Mutex::new(usize::MAX),
             progress_timeout: ServingConfig::default().progress_timeout.into(),
+            memory_fraction: Mutex::new(1.0),
         })
     }
 
@@ -135,7 +138,10 @@ impl Inference {
             let model = ImportedModel::open_directory(directory.clone(), 1);
             match model.and_then(|model| model.load_stage(0, &Seed::from_bytes([0; 32]))) {
                 Ok(state) => {
-                    self.draft_model.get_or_init(|| Arc::new(state.get_weights().clone()));
+                    let weights = self.draft_model.get_or_init(|| Arc::new(state.get_weights().clone()));
+                    let parameter_count =
+                        weights.get_layout().get_matrices().iter().map(|it| it.get_range().len()).sum();
+                    self.handle.post_call(move |driver| driver.memory_budget.set_draft_model_size(parameter_count));
                     tracing::info!(?directory, "loaded the draft model");
                 }
                 Err(error) => tracing::warn!(?directory, %error, "cannot load --draft-model"),
@@ -236,12 +242,12 @@ impl Run {
     }
 
     /// The first call starts to build the n-gram model. Until then, and without a readable corpus, the drafter uses only
-    /// each request's tokens.
-    fn get_ngrams(&self) -> Arc<NgramModel> {
+    /// each request's tokens. `memory_fraction` shrinks the sample of the corpus.
+    fn get_ngrams(&self, memory_fraction: f64) -> Arc<NgramModel> {
         let dataset = self.get_dataset();
         let build_model = move || {
             let corpus_length = dataset.get_manifest().map_or(0, |manifest| manifest.get_training_token_count());
-            let token_count = corpus_length.min(NgramModel::MAX_TOKEN_COUNT as u64);
+            let token_count = corpus_length.min((NgramModel::MAX_TOKEN_COUNT as f64 * memory_fraction) as u64);
             let length = EXCERPT_LENGTH.max((token_count / MAX_EXCERPT_COUNT) as usize);
             let excerpts = dataset.read_training_sequences(&[0; 32], 0..token_count / length as u64, length);
             Arc::new(excerpts.map(|excerpts| NgramModel::build(&excerpts.inputs)).unwrap_or_default())

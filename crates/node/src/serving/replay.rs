@@ -41,8 +41,7 @@ impl ReplayCache {
         self.answers.get(idempotency)
     }
 
-    /// Stores the first answer for `idempotency`. Beyond a bound, the account with the largest part of it loses its oldest
-    /// answers, so that it cannot displace those of the others.
+    /// Stores the first answer for `idempotency`. The caller then calls `evict_answers`.
     pub fn insert_answer(&mut self, account_id: String, idempotency: Idempotency, answer: StoredAnswer) {
         self.answers.entry(idempotency).or_insert_with(|| {
             let (account, token_count) = (self.accounts.entry(account_id).or_default(), count_tokens(&answer));
@@ -51,10 +50,15 @@ impl ReplayCache {
             self.token_count += token_count;
             answer
         });
-        while self.token_count > MAX_TOKEN_COUNT {
+    }
+
+    /// Keeps `memory_fraction` of the bounds. The account with the largest part loses its oldest answers, so that it
+    /// cannot displace those of the others.
+    pub fn evict_answers(&mut self, memory_fraction: f64) {
+        while self.token_count as f64 > MAX_TOKEN_COUNT as f64 * memory_fraction {
             self.evict_answer(|account| account.token_count);
         }
-        while self.answers.len() > MAX_ANSWER_COUNT {
+        while self.answers.len() as f64 > MAX_ANSWER_COUNT as f64 * memory_fraction {
             self.evict_answer(|account| account.insertion_order.len());
         }
     }
@@ -83,6 +87,7 @@ mod tests {
         let mut cache = ReplayCache::default();
         keys.iter().for_each(|key| cache.insert_answer("alice".into(), *key, create_answer(&tokens)));
         cache.insert_answer("alice".into(), keys[2], create_answer(&tokens[..1]));
+        cache.evict_answers(1.0);
         let lengths = keys.map(|key| cache.get_answer(&key).map(|answer| answer.tokens.len()));
         assert_eq!(lengths, [None, Some(tokens.len()), Some(tokens.len())]);
     }
@@ -96,6 +101,7 @@ mod tests {
                 let (account_id, length) = if index == 0 { ("alice", 1) } else { ("bob", token_count) };
                 let answer = StoredAnswer { tokens: vec![Arc::default(); length].into(), max_token_count: length };
                 cache.insert_answer(account_id.into(), create_key(index), answer);
+                cache.evict_answers(1.0);
             }
             assert_eq!([0, 1, 2].map(|index| cache.get_answer(&create_key(index)).is_some()), [true, false, true]);
         }

@@ -107,7 +107,7 @@ impl Inference {
             stop_tokens: stop_tokens.clone(),
             sampling: request.sampling,
             max_draft_tokens: request.max_draft_tokens,
-            ngrams: run.get_ngrams(),
+            ngrams: run.get_ngrams(*self.memory_fraction.lock()),
             draft_model: self.draft_model.get().cloned(),
             options: Default::default(),
             uses_prefix_cache: false,
