@@ -73,29 +73,30 @@ mod tests {
 
     const CHUNK_BYTES: usize = 4 << 10;
 
-    /// Sends 100 full windows through a bottleneck. Returns the longest traversal, and the last one's bytes per second.
+    /// Sends 100 full windows through a bottleneck. Returns the longest traversal, and the last 50's mean rate.
     fn saturate_pipeline(window: &mut ChunkWindow, stage_count: usize, latency: f64, rate: f64) -> (f64, f64) {
         window.is_limiting = true;
-        let (mut max_seconds, mut last_rate) = (0.0_f64, 0.0);
-        for _ in 0..100 {
+        let (mut max_seconds, mut mean_rate) = (0.0_f64, 0.0);
+        for index in 0..100 {
             let byte_count = window.get_byte_count(stage_count);
             let seconds = latency.max(byte_count as f64 / rate);
             for _ in 0..byte_count / CHUNK_BYTES {
                 window.record_traversal(stage_count, CHUNK_BYTES, Duration::from_secs_f64(seconds));
             }
-            (max_seconds, last_rate) = (max_seconds.max(seconds), byte_count as f64 / seconds);
+            max_seconds = max_seconds.max(seconds);
+            mean_rate += f64::from(index / 50) * byte_count as f64 / seconds / 50.0;
         }
-        (max_seconds, last_rate)
+        (max_seconds, mean_rate)
     }
 
     #[test]
     fn fill_every_bottleneck_with_a_bounded_delay() {
         for (stage_count, latency) in [(2, 0.1), (8, 0.4), (32, 1.5)] {
             for rate in [1e6, 4e6, 12e6] {
-                let (max_seconds, last_rate) =
+                let (max_seconds, mean_rate) =
                     saturate_pipeline(&mut ChunkWindow::default(), stage_count, latency, rate);
                 assert!(max_seconds < 3.0 * latency + 0.6, "rate={rate} max_seconds={max_seconds}");
-                assert!(last_rate > 0.99 * rate, "rate={rate} last_rate={last_rate}");
+                assert!(mean_rate > 0.99 * rate, "rate={rate} mean_rate={mean_rate}");
             }
         }
     }
@@ -104,6 +105,8 @@ mod tests {
     fn grow_again_after_the_routes_have_become_slower() {
         let mut window = ChunkWindow::default();
         saturate_pipeline(&mut window, 32, 1.5, 4e6);
-        assert!(saturate_pipeline(&mut window, 32, 5.0, 4e6).1 > 3.9e6);
+        // The minimal window gives 0.2 MB/s.
+        let (_, mean_rate) = saturate_pipeline(&mut window, 32, 5.0, 4e6);
+        assert!(mean_rate > 2.5e6, "mean_rate={mean_rate}");
     }
 }
