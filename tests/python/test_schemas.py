@@ -228,7 +228,8 @@ def test_costly_schemas_affect_only_their_own_requests(cluster: LocalCluster, cl
     assert read_peak_bytes(gateway_id) - initial_bytes < 200 << 20
 
 
-def test_an_answer_outlasts_its_worker(cluster: LocalCluster, client: openai.OpenAI) -> None:
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_an_answer_outlasts_its_worker(cluster: LocalCluster, client: openai.OpenAI, signal_number: int) -> None:
     schema, parameters = {"type": "string", "minLength": 1500, "maxLength": 1500}, {"max_tokens": 1900}
     [expected] = complete_chat(client, schema, **parameters)
     stream = create_chat(client, schema, stream=True, **parameters)
@@ -237,7 +238,7 @@ def test_an_answer_outlasts_its_worker(cluster: LocalCluster, client: openai.Ope
     assert worker_ids
     for worker_id in worker_ids:
         with suppress(ProcessLookupError):
-            os.kill(worker_id, signal.SIGKILL)
+            os.kill(worker_id, signal_number)
     assert first_text + "".join(chunk.choices[0].delta.content or "" for chunk in stream) == expected.message.content
 
 

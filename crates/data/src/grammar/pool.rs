@@ -5,6 +5,7 @@
 
 mod process;
 mod scheduler;
+mod supervisor;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};

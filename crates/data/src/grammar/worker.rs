@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use serde::de::DeserializeOwned;
@@ -23,6 +23,8 @@ pub(super) const MEMORY_LIMIT_EXIT_CODE: i32 = 72;
 /// llguidance recurses for each reference and each property. The used part counts as memory.
 const STACK_BYTES: usize = 2 * MAX_MEMORY_BYTES as usize;
 const LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// During an operation, a worker sends `None` instead of a [`WorkerResponse`] at this interval.
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// That of a training pass.
 const NICE_INCREMENT: i32 = 5;
 
@@ -92,6 +94,7 @@ impl Watchdog {
     }
 
     fn enforce_limits(&self) -> ! {
+        let mut heartbeat_time = Instant::now();
         loop {
             std::thread::sleep(LIMIT_CHECK_INTERVAL);
             let mut limits = self.limits.lock();
@@ -100,6 +103,11 @@ impl Watchdog {
                 Some(it) if get_process_cpu_time() > it.cpu_time => std::process::exit(TIME_LIMIT_EXIT_CODE),
                 Some(it) if read_resident_bytes() > Some(it.resident_bytes) => {
                     std::process::exit(MEMORY_LIMIT_EXIT_CODE)
+                }
+                Some(_) if heartbeat_time.elapsed() >= HEARTBEAT_INTERVAL => {
+                    // The other thread exits if the pipe is closed.
+                    let _ = write_message(&mut io::stdout().lock(), &None::<WorkerResponse>);
+                    heartbeat_time = Instant::now();
                 }
                 Some(_) => {}
             }
@@ -136,17 +144,20 @@ impl WorkerState {
 
 fn serve_requests(watchdog: &Watchdog) -> io::Result<()> {
     lower_thread_priority(NICE_INCREMENT);
-    let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
+    let mut input = io::stdin().lock();
     let (mut state, mut base_bytes) = (WorkerState::default(), None);
     let (mut memory_bytes, mut unmeasured_time) = (0, Duration::ZERO);
     loop {
         let WorkerRequest { released_grammar_ids, max_cpu_time, operation } = read_message(&mut input)?;
         released_grammar_ids.iter().for_each(|grammar_id| drop(state.grammars.remove(grammar_id)));
         let start_time = get_process_cpu_time();
-        if !matches!(operation, Operation::SetVocabulary(_)) {
-            let resident_bytes = base_bytes.unwrap_or(0) + MAX_MEMORY_BYTES;
-            watchdog.set_limits(Some(Limits { cpu_time: start_time + max_cpu_time, resident_bytes }));
-        }
+        watchdog.set_limits(Some(match operation {
+            Operation::SetVocabulary(_) => Limits { cpu_time: Duration::MAX, resident_bytes: u64::MAX },
+            _ => Limits {
+                cpu_time: start_time + max_cpu_time,
+                resident_bytes: base_bytes.unwrap_or(0) + MAX_MEMORY_BYTES,
+            },
+        }));
         let result = state.run_operation(operation);
         watchdog.set_limits(None);
         let cpu_time = get_process_cpu_time().saturating_sub(start_time);
@@ -161,7 +172,7 @@ fn serve_requests(watchdog: &Watchdog) -> io::Result<()> {
         if memory_bytes > MAX_MEMORY_BYTES {
             std::process::exit(MEMORY_LIMIT_EXIT_CODE);
         }
-        write_message(&mut output, &WorkerResponse { result, cpu_time, memory_bytes })?;
+        write_message(&mut io::stdout().lock(), &Some(WorkerResponse { result, cpu_time, memory_bytes }))?;
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::io::{self, BufReader};
-use std::process::{Child, ChildStdin, ChildStdout, ExitStatus, Stdio};
+use std::process::{ChildStdin, ChildStdout, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use shapeshift_platform::process::{create_own_command, detach_from_terminal, was_killed};
 
+use super::supervisor::Supervisor;
 use super::{GrammarDefinition, GrammarReference};
 use crate::grammar::GrammarVocabulary;
 use crate::grammar::worker::{
@@ -24,7 +25,7 @@ pub(super) enum WorkerFailure {
     TimeLimit,
     MemoryLimit,
     Crash(ExitStatus),
-    /// It could not start, or another process has killed it.
+    /// It could not start, or it was killed or has stopped responding.
     Unavailable(String),
 }
 
@@ -36,8 +37,7 @@ impl From<io::Error> for WorkerFailure {
 
 /// Dropping it kills the process.
 pub(super) struct WorkerProcess {
-    /// `None` once it is reaped.
-    child: Option<Child>,
+    supervisor: Supervisor,
     input: ChildStdin,
     output: BufReader<ChildStdout>,
     vocabulary: Option<Arc<GrammarVocabulary>>,
@@ -54,7 +54,14 @@ impl WorkerProcess {
         let mut child = command.env("MIMALLOC_ALLOW_THP", "0").spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both streams are piped");
         let (vocabulary, grammars, memory_bytes) = Default::default();
-        Ok(Self { child: Some(child), input, output: BufReader::new(output), vocabulary, grammars, memory_bytes })
+        Ok(Self {
+            supervisor: Supervisor::start_thread(child)?,
+            input,
+            output: BufReader::new(output),
+            vocabulary,
+            grammars,
+            memory_bytes,
+        })
     }
 
     pub(super) fn has_grammar(&self, grammar_id: u64) -> bool {
@@ -94,33 +101,32 @@ impl WorkerProcess {
         let released_grammars = self.grammars.extract_if(|_, grammar| grammar.strong_count() == 0);
         let released_grammar_ids = released_grammars.map(|(grammar_id, _)| grammar_id).collect();
         let request = WorkerRequest { released_grammar_ids, max_cpu_time, operation };
-        let response = write_message(&mut self.input, &request).and_then(|()| read_message(&mut self.output));
-        let response: WorkerResponse = response.map_err(|_| self.read_failure())?;
+        let response = self.exchange_messages(&request).map_err(|_| self.read_failure())?;
         self.memory_bytes = response.memory_bytes;
         Ok(response)
     }
 
-    /// A process whose exit has closed the pipes keeps its exit code through the kill.
-    fn read_failure(&mut self) -> WorkerFailure {
-        match self.child.take().map(kill_process) {
-            Some(Ok(status)) if status.code() == Some(TIME_LIMIT_EXIT_CODE) => WorkerFailure::TimeLimit,
-            Some(Ok(status)) if status.code() == Some(MEMORY_LIMIT_EXIT_CODE) => WorkerFailure::MemoryLimit,
-            Some(Ok(status)) if !was_killed(status) => WorkerFailure::Crash(status),
-            _ => WorkerFailure::Unavailable("the worker was killed".into()),
+    fn exchange_messages(&mut self, request: &WorkerRequest) -> io::Result<WorkerResponse> {
+        self.supervisor.restart_timeout();
+        write_message(&mut self.input, request)?;
+        loop {
+            match read_message(&mut self.output)? {
+                Some(response) => {
+                    self.supervisor.cancel_timeout();
+                    return Ok(response);
+                }
+                None => self.supervisor.restart_timeout(),
+            }
         }
     }
-}
 
-fn kill_process(mut child: Child) -> io::Result<ExitStatus> {
-    let _ = child.kill();
-    child.wait()
-}
-
-impl Drop for WorkerProcess {
-    /// The event loop can drop a worker, and must not wait for its exit.
-    fn drop(&mut self) {
-        if let Some(child) = self.child.take() {
-            let _ = std::thread::Builder::new().spawn(move || kill_process(child));
+    /// A process whose exit has closed the pipes keeps its exit code through the kill.
+    fn read_failure(&mut self) -> WorkerFailure {
+        match self.supervisor.kill_process() {
+            Some(status) if status.code() == Some(TIME_LIMIT_EXIT_CODE) => WorkerFailure::TimeLimit,
+            Some(status) if status.code() == Some(MEMORY_LIMIT_EXIT_CODE) => WorkerFailure::MemoryLimit,
+            Some(status) if !was_killed(status) => WorkerFailure::Crash(status),
+            _ => WorkerFailure::Unavailable("the worker was killed or has stopped responding".into()),
         }
     }
 }
