@@ -87,7 +87,11 @@ pub fn prepare_dataset_with_progress(
     if !output_directory.join(DatasetManifest::FILE_NAME).exists() {
         // A dataset that has lost only its manifest must get the same tokens again.
         let template_time = read_recorded_time(output_directory)?.unwrap_or_else(get_current_time);
-        let preparation = Preparation::new(options, Rules::Current, template_time, None, report_progress)?;
+        let create_preparation = |rules| Preparation::new(options, rules, template_time, None, report_progress);
+        let preparation = match find_preparation_of_files(output_directory, options, create_preparation) {
+            Some(preparation) => preparation,
+            None => create_preparation(Rules::Current)?,
+        };
         if let Some(definition) = &preparation.tokenizer_definition
             && fs::read(output_directory.join(TOKENIZER_FILE_NAME)).is_ok_and(|stored| stored != definition.as_bytes())
         {
@@ -143,6 +147,30 @@ fn find_preparation<'a>(
     }
 }
 
+/// Returns the preparation under the newest rules whose files are all in `directory`, which has no manifest.
+fn find_preparation_of_files<'a>(
+    directory: &Path,
+    options: &PrepareOptions,
+    create_preparation: impl Fn(Rules) -> Result<Preparation<'a>, DataError>,
+) -> Option<Preparation<'a>> {
+    // An interrupted preparation must not cost a pass over the corpus for each of the rules.
+    if !shard::has_last_shard(directory) {
+        return None;
+    }
+    let has_all_files = |preparation: &Preparation| {
+        let has_definition = |definition: &String| {
+            fs::read(directory.join(TOKENIZER_FILE_NAME)).is_ok_and(|stored| stored == definition.as_bytes())
+        };
+        preparation.tokenizer_definition.as_ref().is_none_or(has_definition)
+            && (preparation.encode_corpus(None))
+                .is_ok_and(|(manifest, _)| manifest.iterate_files().all(|file| directory.join(file.name).exists()))
+    };
+    // Under the first rules, only the manifest had a tokenizer's settings.
+    let first_rules = options.tokenizer.is_none().then_some(Rules::Version1);
+    let rules = [Rules::Current, Rules::Version5, Rules::Version3].into_iter().chain(first_rules);
+    rules.filter_map(|rules| create_preparation(rules).ok()).find(has_all_files)
+}
+
 /// Whether `path` is the directory of a dataset of byte tokens, without a `tokenizer.json` that it could refer to instead.
 fn is_byte_dataset(path: &Path) -> bool {
     !resolve_tokenizer_path(path).exists() && DatasetManifest::read(path).is_ok_and(|it| it.tokenizer.is_none())
@@ -172,8 +200,10 @@ impl<'a> Preparation<'a> {
         let (tokenizer, tokenizer_definition) = match options.tokenizer.as_ref().filter(|path| !is_byte_dataset(path)) {
             Some(path) => {
                 let path = resolve_tokenizer_path(path);
-                let is_stored_copy =
-                    || path.parent().and_then(|parent| DatasetManifest::read(parent).ok()).as_ref() == stored_manifest;
+                let is_stored_copy = || {
+                    let manifest = path.parent().and_then(|parent| DatasetManifest::read(parent).ok());
+                    manifest.is_some() && manifest.as_ref() == stored_manifest
+                };
                 let files = if rules == Rules::Version1 || (rules == Rules::Version3 && is_stored_copy()) {
                     let stored = stored_manifest.and_then(|manifest| manifest.tokenizer.as_ref());
                     let config = stored.map(|tokenizer| tokenizer.config.clone()).unwrap_or_default();
@@ -182,7 +212,7 @@ impl<'a> Preparation<'a> {
                     read_tokenizer_files(&path, rules)?
                 };
                 // The releases ignored missing tokens and unknown classes, and their datasets must still be recognized.
-                if stored_manifest.is_none() {
+                if stored_manifest.is_none() && rules == Rules::Current {
                     files.check_settings(&path)?;
                 }
                 let TokenizerFiles { definition, mut config, .. } = files;

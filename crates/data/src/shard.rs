@@ -50,6 +50,15 @@ pub fn encode_shard(tokens: &[u32], vocabulary_size: usize) -> (Shard, Vec<u8>) 
     (writer.describe_contents(), writer.contents)
 }
 
+/// Returns whether `directory` has a shard below the size limit. Only the last shard of a split is one.
+pub(crate) fn has_last_shard(directory: &Path) -> bool {
+    let is_last_shard = |entry: std::fs::DirEntry| {
+        entry.path().extension().is_some_and(|extension| extension == "tokens")
+            && entry.path().metadata().is_ok_and(|it| it.len() < (HEADER_BYTES + MAX_PAYLOAD_BYTES) as u64)
+    };
+    directory.read_dir().into_iter().flatten().flatten().any(is_last_shard)
+}
+
 /// Cuts a stream of packed tokens into shard files.
 pub(crate) struct ShardWriter<'a> {
     /// `None` only computes the hashes.

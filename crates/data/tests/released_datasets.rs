@@ -50,3 +50,23 @@ fn dataset_with_tool_calls_keeps_its_tokens() {
     assert_eq!(prepare_dataset(&options, directory).unwrap(), DatasetManifest::read(&fixture).unwrap());
     assert!(Dataset::open(directory).unwrap().read_training_sequences(&[1; 32], 0..8, 40).unwrap().has_targets());
 }
+
+#[test]
+fn dataset_without_its_manifest_keeps_its_digest() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/v38/conversations");
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, manifest_path) = (directory.path(), directory.path().join(DatasetManifest::FILE_NAME));
+    let corpus = vec![fixture.join("chat.jsonl")];
+    let options = PrepareOptions { corpus, tokenizer: Some(fixture.join("model")), ..Default::default() };
+    fs::copy(fixture.join(DatasetManifest::FILE_NAME), &manifest_path).unwrap();
+    let stored = prepare_dataset(&options, directory).unwrap();
+    fs::remove_file(&manifest_path).unwrap();
+    assert_eq!(prepare_dataset(&options, directory).unwrap(), stored);
+
+    // Earlier rules never create a dataset, and the current ones refuse this corpus.
+    fs::remove_file(&manifest_path).unwrap();
+    let corpus_directory = tempfile::tempdir().unwrap();
+    let corpus_path = corpus_directory.path().join("chat.jsonl");
+    fs::write(&corpus_path, fs::read(&options.corpus[0]).unwrap().repeat(2)).unwrap();
+    assert!(prepare_dataset(&PrepareOptions { corpus: vec![corpus_path], ..options }, directory).is_err());
+}
