@@ -56,7 +56,8 @@ A tokenizer whose decoder changes the text of its tokens, such as WordPiece's, s
 
 Grammars run in up to four [child processes](../grammar-workers.md) of the gateway, of which one account uses at most two at
 a time. A schema is too complex if its compilation takes 5 s of CPU time, if its answers together take 5 s more than 50 ms for
-each token, or if it needs 256 MiB. The last two can also fail an answer in progress, without a charge.
+each token, or if it needs 256 MiB. The last two can also fail an answer in progress, without a charge. A worker that sends nothing for
+8 s during an operation is replaced, and the schema is not blamed.
 
 The model writes a call as `<tool_call>{"name": ..., "arguments": ...}</tool_call>`. A chat template that uses this format,
 as Qwen's do, receives `tools`. For any other, the gateway describes the tools in the system message, or in the first message
@@ -65,8 +66,10 @@ to call a tool.
 
 With `tool_choice` `auto` and no `response_format`, text and special tokens may precede and follow each call. Otherwise one line
 break separates calls, and two spaces or line breaks may precede the first or end the answer. Whitespace before a call, or at the end of an answer with calls, is
-not returned. The two tags are ordinary text in every answer, even if the tokenizer declares them special, unless it has
-`split_special_tokens`.
+not returned. The two tags are ordinary text in every answer, even if the tokenizer declares them special.
+
+If the grammar allows no free text, the prompt ends with what the template writes before a reply's content, as far as that forms whole tokens.
+Those tokens count as prompt tokens.
 
 ## Answers
 

@@ -4,7 +4,7 @@ The exact rules and measurements behind the [data reference](../../docs/referenc
 
 `--corpus` cannot be a pipe. `--chat-template` may have 32 KiB. `--output` must be outside the corpus.
 A different dataset, `manifest.json` or `tokenizer.json` there is never replaced, and the same dataset is repaired, also if an earlier
-release prepared it.
+release prepared it. A dataset that has lost only its manifest gets the newest rules that give its files. From 0.1.0, that works only with byte tokens.
 
 What was read and skipped is printed to standard error:
 
@@ -100,7 +100,8 @@ A corpus whose first JSON line has a list of `messages` instead of the text fiel
   `"weight": 0` excludes a reply from the loss. A conversation has at most 1,024 messages and 1 MiB of content, and is skipped as
   empty if it has no reply.
 - A reply's tool calls are taught as the text that the API's grammar enforces, whatever the template's own format. `arguments` is an
-  object or its JSON text. With `tools`, its keys are sorted as in the schema, and a call that the grammar forbids is refused.
+  object or its JSON text. With `tools`, its keys are sorted as in the schema, or in the member of a union that it satisfies. Numbers
+  lose their exponent or zero fraction if the grammar requires it, and a call that the grammar still forbids is refused.
   Without `tools`, a conversation that teaches a call is rendered like a chat with them, less their description.
 - If the template ends a reply with no special token, `eos_token` replaces that ending, and the conversation is repeated for each
   reply. A tokenizer without any stop token gets a warning.

@@ -8,9 +8,9 @@ use crate::chat::ChatMessage;
 use crate::dataset::Sequences;
 use crate::error::DataError;
 use crate::messages::{MessageError, MessageFields};
-use crate::prompt::{ChatPrompt, convert_calls_to_text};
+use crate::prompt::{ChatPrompt, append_calls_to_content, convert_calls_to_text};
 use crate::tokenizer::Tokenizer;
-use crate::tools::{ToolDefinitions, check_returnable_call};
+use crate::tools::{ToolDefinitions, format_returnable_call};
 use crate::version_1::Rules;
 use crate::version_3;
 
@@ -65,7 +65,7 @@ fn parse_message(index: usize, json: &RawValue, rules: Rules) -> Result<(ChatMes
 }
 
 /// Returns the text with which a model must continue `prompt` to give the last of `messages`.
-fn extract_reply<'a>(
+pub(crate) fn extract_reply<'a>(
     tokenizer: &Tokenizer,
     messages: &[ChatMessage],
     tools: Option<&[Value]>,
@@ -92,6 +92,21 @@ fn extract_reply<'a>(
     }
 }
 
+/// Returns the tokens of the rendered `prompt`, followed by those with which a model continues it with `reply`.
+pub(crate) fn encode_prompt_and_reply(
+    tokenizer: &Tokenizer,
+    prompt: &str,
+    reply: &str,
+) -> Result<AnsweredTokens, DataError> {
+    let prompt_tokens = tokenizer.encode_rendered_chat(prompt)?;
+    let mut tokens = tokenizer.encode_rendered_chat(&format!("{prompt}{reply}"))?;
+    if !tokens.starts_with(&prompt_tokens) {
+        // A token spans the start of the reply, which a model that is given the prompt cannot generate.
+        tokens = [&prompt_tokens[..], &tokenizer.encode_continuation(reply)?].concat();
+    }
+    Ok(AnsweredTokens { tokens, reply_index: prompt_tokens.len() })
+}
+
 /// Returns the prompt for the last of `messages`, followed by that reply. `stop_token` replaces the template's end of the reply.
 fn encode_answered_chat(
     tokenizer: &Tokenizer,
@@ -103,14 +118,9 @@ fn encode_answered_chat(
     let answered = tokenizer.render_chat(messages, tools, false)?;
     let reply = extract_reply(tokenizer, messages, tools, &prompt, &answered)?;
     let reply = stop_token.and_then(|_| reply.strip_suffix(&tokenizer.get_reply_end().text)).unwrap_or(reply);
-    let prompt_tokens = tokenizer.encode_rendered_chat(&prompt)?;
-    let mut tokens = tokenizer.encode_rendered_chat(&(prompt + reply))?;
-    if !tokens.starts_with(&prompt_tokens) {
-        // A token spans the start of the reply, which a model that is given the prompt cannot generate.
-        tokens = [&prompt_tokens[..], &tokenizer.encode_continuation(reply)?].concat();
-    }
-    tokens.extend(stop_token);
-    Ok(AnsweredTokens { tokens, reply_index: prompt_tokens.len() })
+    let mut answered = encode_prompt_and_reply(tokenizer, &prompt, reply)?;
+    answered.tokens.extend(stop_token);
+    Ok(answered)
 }
 
 /// Returns the API's prompt for the last of `messages`, followed by the tokens for which the API returns that reply.
@@ -121,13 +131,14 @@ fn encode_reply(
     may_call: bool,
 ) -> Result<AnsweredTokens, String> {
     let index = messages.len() - 1;
-    for (call_index, call) in messages[index].tool_calls.iter().enumerate() {
-        check_returnable_call(call, tools)
-            .map_err(|reason| format!("messages[{index}]: tool_calls[{call_index}]: {reason}"))?;
-    }
+    let calls = messages[index].tool_calls.iter().enumerate().map(|(call_index, call)| {
+        format_returnable_call(call, tools)
+            .map_err(|reason| format!("messages[{index}]: tool_calls[{call_index}]: {reason}"))
+    });
+    let reply = append_calls_to_content(&messages[index], calls.collect::<Result<Vec<_>, _>>()?);
     let prompt =
         ChatPrompt::convert_messages(tokenizer, &messages[..index], tools, may_call).map_err(describe_message_error)?;
-    let messages = [&prompt.messages[..], &[convert_calls_to_text(&messages[index])]].concat();
+    let messages = [&prompt.messages[..], &[reply]].concat();
     let encode_tokens = |stop_token| {
         encode_answered_chat(tokenizer, &messages, prompt.tools, stop_token).map_err(|error| error.to_string())
     };
@@ -179,7 +190,9 @@ pub(crate) fn encode_conversation(
         ));
     }
     if let Some(tools) = tools {
-        messages.iter_mut().flat_map(|it| &mut it.tool_calls).for_each(|call| *call = tools.order_arguments(call));
+        for call in messages.iter_mut().flat_map(|it| &mut it.tool_calls) {
+            *call = tools.order_arguments(call)?;
+        }
     }
     let reply_indices = Vec::from_iter((1..messages.len()).filter(|index| is_target[*index]));
     // The API returns calls only in a chat with tools.

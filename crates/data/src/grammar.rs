@@ -22,6 +22,7 @@ pub use self::exact_json::parse_exact_json;
 pub use self::pool::GrammarWorkers;
 use self::pool::PooledGrammar;
 pub use self::schema::find_inexact_number;
+pub(crate) use self::validation::SchemaValidator;
 pub(crate) use self::vocabulary::GrammarVocabulary;
 pub use self::worker::{GRAMMAR_WORKER_COMMAND, run_grammar_worker};
 use crate::tokenizer::Tokenizer;

@@ -3,8 +3,10 @@
 use serde_json::Value;
 
 use crate::chat::ChatMessage;
+use crate::conversation::{AnsweredTokens, encode_prompt_and_reply, extract_reply};
 use crate::error::DataError;
 use crate::messages::MessageError;
+use crate::reply_end::REPLY_MARKER;
 use crate::tokenizer::Tokenizer;
 use crate::tool_call::{CALL_START, ToolCall, format_call};
 use crate::tools::ToolDefinitions;
@@ -32,6 +34,11 @@ fn has_native_calls(tokenizer: &Tokenizer) -> bool {
 /// Returns `message` with its calls in its content, in the form that the API's grammar enforces and its parser reads.
 pub(crate) fn convert_calls_to_text(message: &ChatMessage) -> ChatMessage {
     let calls = message.tool_calls.iter().map(ToolCall::get_function).map(|(name, json)| format_call(&name, &json));
+    append_calls_to_content(message, calls)
+}
+
+/// Returns `message` with the texts `calls` in its content instead of its `tool_calls`.
+pub(crate) fn append_calls_to_content(message: &ChatMessage, calls: impl IntoIterator<Item = String>) -> ChatMessage {
     let text = Vec::from_iter(message.content.clone().filter(|it| !it.is_empty()).into_iter().chain(calls)).join("\n");
     ChatMessage { name: message.name.clone(), ..ChatMessage::from_text(&message.role, text) }
 }
@@ -134,8 +141,31 @@ impl<'a> ChatPrompt<'a> {
     }
 
     /// Returns the tokens up to the start of the assistant's reply.
-    pub fn encode_tokens(&self) -> Result<Vec<u32>, DataError> {
-        self.tokenizer.encode_rendered_chat(&self.tokenizer.render_chat(&self.messages, self.tools, true)?)
+    ///
+    /// If a grammar forces the reply to begin with a text such as `forced_start`, they include the template's prefix of
+    /// a reply, such as an empty `<think>` block. A model is trained to generate that prefix, and the grammar would mask it.
+    pub fn encode_tokens(&self, forced_start: Option<&str>) -> Result<Vec<u32>, DataError> {
+        let prompt = self.tokenizer.render_chat(&self.messages, self.tools, true)?;
+        let Some((start, prefix)) = forced_start.and_then(|start| Some((start, self.find_reply_prefix(&prompt)?)))
+        else {
+            return self.tokenizer.encode_rendered_chat(&prompt);
+        };
+        // The tokens of `prefix` depend on the text that follows it.
+        let AnsweredTokens { mut tokens, reply_index } =
+            encode_prompt_and_reply(self.tokenizer, &prompt, &(prefix + start))?;
+        let mut removed_byte_count = 0;
+        while removed_byte_count < start.len() && tokens.len() > reply_index {
+            removed_byte_count += tokens.pop().map_or(0, |token| self.tokenizer.get_token_bytes(token).len());
+        }
+        Ok(tokens)
+    }
+
+    /// Returns what the template writes between `prompt` and the content of the reply, unless that is empty.
+    fn find_reply_prefix(&self, prompt: &str) -> Option<String> {
+        let messages = [&self.messages[..], &[ChatMessage::from_text("assistant", REPLY_MARKER)]].concat();
+        let answered = self.render_messages(&messages, false).filter(|_| !self.messages.is_empty())?;
+        let reply = extract_reply(self.tokenizer, &messages, self.tools, prompt, &answered).ok()?;
+        Some(reply.rsplit_once(REPLY_MARKER)?.0.to_owned()).filter(|prefix| !prefix.is_empty())
     }
 
     /// Returns whether the template renders the chat alike without its tools.

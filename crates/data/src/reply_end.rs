@@ -3,7 +3,7 @@
 use crate::chat::ChatMessage;
 use crate::tokenizer::Tokenizer;
 
-const REPLY_MARKER: &str = "SHAPESHIFTREPLY";
+pub(crate) const REPLY_MARKER: &str = "SHAPESHIFTREPLY";
 
 /// What a chat template writes after the text of the last reply.
 #[derive(Clone, Default)]

@@ -74,6 +74,7 @@ struct JsonStyle {
     item_separator: String,
     key_separator: String,
     sort_keys: bool,
+    format_float: fn(f64) -> String,
 }
 
 fn format_json(value: &Value, ensure_ascii: Option<Value>, keywords: Kwargs) -> Result<String, Error> {
@@ -88,12 +89,27 @@ fn format_json(value: &Value, ensure_ascii: Option<Value>, keywords: Kwargs) -> 
     let ensure_ascii = ensure_ascii.or(keywords.get("ensure_ascii")?).is_some_and(|flag| flag.is_true());
     let sort_keys = keywords.get::<Option<Value>>("sort_keys")?.is_some_and(|flag| flag.is_true());
     keywords.assert_all_used()?;
-    JsonStyle { ensure_ascii, indent, item_separator, key_separator, sort_keys }.format_value(value, 0)
+    JsonStyle { ensure_ascii, indent, item_separator, key_separator, sort_keys, format_float }.format_value(value, 0)
 }
 
 /// Returns the text of `tojson` without arguments.
 pub(crate) fn format_default_json(value: &Value) -> Result<String, Error> {
     format_json(value, None, Kwargs::from_iter(std::iter::empty::<(&str, Value)>()))
+}
+
+/// Like [`format_default_json`], in the spelling that the grammar of every schema allows: numbers have neither an exponent
+/// nor a zero fraction, and U+007F is escaped.
+pub(crate) fn format_decimal_json(value: &Value) -> Result<String, Error> {
+    let style = JsonStyle {
+        ensure_ascii: false,
+        indent: None,
+        item_separator: ", ".into(),
+        key_separator: ": ".into(),
+        sort_keys: false,
+        // The sum removes the sign of a zero.
+        format_float: |number| (number + 0.0).to_string(),
+    };
+    Ok(style.format_value(value, 0)?.replace('\x7f', "\\u007f"))
 }
 
 impl JsonStyle {
@@ -104,7 +120,7 @@ impl JsonStyle {
         let is_map = match value.kind() {
             ValueKind::Map => true,
             ValueKind::Seq | ValueKind::Iterable => false,
-            ValueKind::Number if !value.is_integer() => return f64::try_from(value.clone()).map(format_float),
+            ValueKind::Number if !value.is_integer() => return f64::try_from(value.clone()).map(self.format_float),
             _ => return self.format_scalar(value),
         };
         let mut items: Vec<Value> = value.try_iter()?.collect();

@@ -112,11 +112,13 @@ impl Tokenizer {
             tokenizers::canonicalize_value(&mut parsed)?;
             for token in parsed.get_mut("added_tokens").and_then(|it| it.as_array_mut()).into_iter().flatten() {
                 let text = token["content"].as_str().unwrap_or_default().to_owned();
-                // The API finds calls in an answer's text. With `split_special_tokens`, the flag affects the encoding.
-                if token["special"] == true && is_call_tag(&text) && !config.split_special_tokens {
+                // The API finds calls in an answer's text. With `split_special_tokens`, the flag affects the encoding,
+                // so `decode_tokens` ignores it instead.
+                if token["special"] == true && !is_call_tag(&text) {
+                    special_texts.push(text);
+                } else if token["special"] == true && !config.split_special_tokens {
                     token["special"] = false.into();
                 }
-                special_texts.extend((token["special"] == true).then_some(text));
             }
             let input_adapter = InputAdapter::new(&mut parsed, config.split_special_tokens);
             Ok((tokenizers::from_json(&serialize_with_source_scores(parsed, definition)?)?, input_adapter))
@@ -311,6 +313,10 @@ impl Tokenizer {
 
     pub(crate) fn decode_tokens(&self, tokens: &[u32], includes_special_tokens: bool) -> Result<String, DataError> {
         match &self.model {
+            Some(_) if self.config.split_special_tokens && !includes_special_tokens => {
+                let is_text = |token: &u32| self.special_tokens.binary_search(token).is_err();
+                self.decode_tokens(&Vec::from_iter(tokens.iter().copied().filter(is_text)), true)
+            }
             Some(model) => model
                 .decode(tokens, &DecodeOptions::default().with_skip_special_tokens(!includes_special_tokens))
                 .map_err(|error| DataError::Tokenizer(error.to_string())),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 
 use crate::argument_order::order_keys;
-use crate::template_environment::format_default_json;
+use crate::template_environment::{format_decimal_json, format_default_json};
 
 /// Starts the text of a call.
 pub const CALL_START: &str = "<tool_call>";
@@ -92,6 +92,11 @@ impl ToolCall {
         (self.get_function_field("name").to_string(), json)
     }
 
+    /// Returns the JSON text of the arguments as [`format_decimal_json`] spells it.
+    pub(crate) fn format_decimal_arguments(&self) -> String {
+        format_decimal_json(&self.get_parsed_arguments()).unwrap_or_default()
+    }
+
     fn with_arguments(&self, arguments: Value) -> Self {
         let function = Value::from_pairs([("name", self.get_function_field("name")), ("arguments", arguments)]);
         let fields = ["id", "type"].map(|key| (key, self.0.get_attr(key).unwrap_or_default()));
@@ -106,7 +111,7 @@ impl ToolCall {
 
     /// Returns the call with the keys of its arguments in the order of `schema`.
     pub(crate) fn order_arguments(&self, schema: &serde_json::Value) -> Self {
-        self.with_arguments(order_keys(&self.get_parsed_arguments(), schema, schema))
+        self.with_arguments(order_keys(&self.get_parsed_arguments(), schema))
     }
 }
 

@@ -5,10 +5,10 @@ use serde_json::{Map, Value, json};
 
 use crate::grammar::Grammar;
 use crate::tokenizer::Tokenizer;
-use crate::tool_call::ToolCall;
+use crate::tool_call::{ToolCall, format_call};
 
 const MAX_NAME_BYTES: usize = 64;
-/// llguidance recurses once for each property and reference of a schema.
+/// llguidance and the validator recurse once for each property and reference of a schema.
 const GRAMMAR_STACK_BYTES: usize = 256 << 20;
 
 /// The functions that a model may call.
@@ -72,27 +72,32 @@ impl Function {
         format_schema(self.get_schema(), self.strict == Some(true))
     }
 
-    /// Fails unless the API's grammar allows the JSON text `arguments`.
-    fn check_arguments(&self, arguments: &str) -> Result<(), String> {
-        let match_arguments = || {
+    /// Returns the first of the JSON texts `spellings` that the API's grammar allows as the arguments.
+    fn find_allowed_arguments<'a>(&self, spellings: &'a [String; 2]) -> Result<&'a String, String> {
+        run_with_large_stack(|| {
             let source = format!("start: {}\n", self.format_arguments_rule());
             let grammar = Grammar::compile(&Tokenizer::for_bytes(), &source)
                 .map_err(|error| format!("the parameters of {} are invalid or unsupported: {error}", self.name))?;
-            let tokens = Vec::from_iter(arguments.bytes().map(u32::from));
-            grammar.compute_mask(0, &tokens, &[], &|| false).map(drop).map_err(|_| {
+            let is_allowed = |(arguments, answer_id): &(&String, u64)| {
+                let tokens = Vec::from_iter(arguments.bytes().map(u32::from));
+                grammar.compute_mask(*answer_id, &tokens, &[], &|| false).is_ok()
+            };
+            spellings.iter().zip(0..).find(is_allowed).map(|(arguments, _)| arguments).ok_or_else(|| {
                 format!(
-                    "the arguments {arguments:.200} do not match the parameters of {}, as the API requires",
-                    self.name
+                    "the arguments {:.200} do not match the parameters of {}, as the API requires",
+                    spellings[0], self.name
                 )
             })
-        };
-        std::thread::scope(|scope| {
-            let thread =
-                std::thread::Builder::new().stack_size(GRAMMAR_STACK_BYTES).spawn_scoped(scope, match_arguments);
-            let thread = thread.map_err(|error| format!("cannot start a thread: {error}"))?;
-            thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
         })
     }
+}
+
+fn run_with_large_stack<T: Send>(operation: impl FnOnce() -> Result<T, String> + Send) -> Result<T, String> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(GRAMMAR_STACK_BYTES).spawn_scoped(scope, operation);
+        let thread = thread.map_err(|error| format!("cannot start a thread: {error}"))?;
+        thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+    })
 }
 
 impl ToolDefinitions {
@@ -118,21 +123,23 @@ impl ToolDefinitions {
     }
 
     /// Returns `call` with its arguments in the order that the API's grammar enforces.
-    pub(crate) fn order_arguments(&self, call: &ToolCall) -> ToolCall {
+    pub(crate) fn order_arguments(&self, call: &ToolCall) -> Result<ToolCall, String> {
         match self.find_function(&call.get_function().0) {
-            Some(function) => call.order_arguments(&Value::Object(function.get_schema())),
-            None => call.clone(),
+            Some(function) => run_with_large_stack(|| Ok(call.order_arguments(&Value::Object(function.get_schema())))),
+            None => Ok(call.clone()),
         }
     }
 }
 
-/// Fails unless the API can return `call`, for a chat with `tools` if they are known.
-pub(crate) fn check_returnable_call(call: &ToolCall, tools: Option<&ToolDefinitions>) -> Result<(), String> {
+/// Returns the text for which the API returns `call`, in a chat with `tools` if they are known. Fails if there is none.
+pub(crate) fn format_returnable_call(call: &ToolCall, tools: Option<&ToolDefinitions>) -> Result<String, String> {
     let (name, arguments) = call.get_function();
     check_function_name(&name)?;
     if !call.has_object_arguments() {
         return Err(format!("the arguments of {name} are {arguments:.80}, expected a JSON object"));
     }
-    let Some(tools) = tools else { return Ok(()) };
-    tools.find_function(&name).ok_or_else(|| format!("tools has no function {name}"))?.check_arguments(&arguments)
+    let Some(tools) = tools else { return Ok(format_call(&name, &arguments)) };
+    let function = tools.find_function(&name).ok_or_else(|| format!("tools has no function {name}"))?;
+    // The first spelling is that of the call in later prompts.
+    Ok(format_call(&name, function.find_allowed_arguments(&[arguments, call.format_decimal_arguments()])?))
 }

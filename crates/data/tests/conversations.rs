@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use common::Fixture;
 use serde_json::{Value, json};
-use shapeshift_data::{ChatMessage, Dataset, PrepareOptions, Sequences, Tokenizer};
+use shapeshift_data::{ChatMessage, Dataset, PrepareOptions, Sequences, Tokenizer, format_call};
 use shapeshift_kernels::IGNORED_TARGET;
 
 const SIMPLE_TEMPLATE: &str = "{% for message in messages %}{{ message.role[0] }}:{{ message.content }};{% endfor %}\
@@ -288,6 +288,49 @@ fn call_that_the_api_cannot_return_is_refused() {
         let record = json!({"messages": [{"role": "user", "content": "1"}, reply], "tools": tools});
         let error = encode_line(SIMPLE_TEMPLATE, record).unwrap_err();
         assert!(error.contains("messages[1]: tool_calls[0]: ") && error.contains(expected_error), "{error}");
+    }
+}
+
+#[test]
+fn valid_call_is_taught_as_the_grammar_allows_it() {
+    let create_member = |kind: Value, keys: [&str; 3]| {
+        let properties = keys.map(|key| (key, if key == "kind" { kind.clone() } else { json!({"type": "integer"}) }));
+        json!({"type": "object", "properties": Value::from_iter(properties), "required": keys})
+    };
+    let create_union = |keyword: &str, kinds: [Value; 2]| {
+        let members = kinds.into_iter().zip([["kind", "a", "b"], ["b", "a", "kind"]]);
+        json!({keyword: Vec::from_iter(members.map(|(kind, keys)| create_member(kind, keys)))})
+    };
+    let literals = [json!({"const": "x"}), json!({"const": "y"})];
+    let patterns = ["^x$", "^y$"].map(|pattern| json!({"type": "string", "pattern": pattern}));
+    let [first, second] = ["a", "b"].map(|key| json!({"type": "object", "properties": {key: {}}}));
+    let (member, ordered_member) = (r#"{"a":1,"kind":"y","b":2}"#, r#"{"b": 2, "a": 1, "kind": "y"}"#);
+    for (schema, value, expected) in [
+        (create_union("anyOf", literals.clone()), member, ordered_member),
+        (create_union("oneOf", literals.clone()), member, ordered_member),
+        (create_union("anyOf", patterns), member, ordered_member),
+        (json!({"$ref": "#/$defs/union"}), member, ordered_member),
+        (json!({"$ref": "#/$defs/union"}), r#"{"a":1,"kind":"x","b":2}"#, r#"{"kind": "x", "a": 1, "b": 2}"#),
+        (json!({"allOf": [first], "properties": second["properties"]}), r#"{"b":2,"a":1}"#, r#"{"a": 1, "b": 2}"#),
+        (json!({"properties": second["properties"], "allOf": [first]}), r#"{"a":1,"b":2}"#, r#"{"b": 2, "a": 1}"#),
+        (json!({"type": "object", "required": ["a", "b"]}), r#"{"c":3,"b":2,"a":1}"#, r#"{"a": 1, "b": 2, "c": 3}"#),
+        (json!({"enum": [1, {"b": 2, "a": 1}]}), r#"{"a":1,"b":2}"#, r#"{"b": 2, "a": 1}"#),
+        (json!({"patternProperties": {"^k": second}}), r#"{"k":{"a":1,"b":2}}"#, r#"{"k": {"b": 2, "a": 1}}"#),
+        (json!({"type": "number", "minimum": 0}), "0.00001", "0.00001"),
+        (json!({"type": "number", "minimum": 0}), "1e16", "10000000000000000"),
+        (json!({"type": "integer", "minimum": 0}), "-0.0", "0"),
+        (json!({"type": "number"}), "0.00001", "1e-05"),
+        (json!({"type": "integer"}), "5.0", "5"),
+        (json!({"type": "string"}), r#""\u007f""#, r#""\u007f""#),
+    ] {
+        let definitions = json!({"union": create_union("oneOf", literals.clone())});
+        let parameters = json!({"type": "object", "properties": {"v/ %41#": schema}, "$defs": definitions});
+        let tools = json!([{"type": "function", "function": {"name": "f", "parameters": parameters}}]);
+        let call = json!({"function": {"name": "f", "arguments": format!(r#"{{"v/ %41#":{value}}}"#)}});
+        let messages = json!([{"role": "user", "content": "1"}, {"role": "assistant", "tool_calls": [call]}]);
+        let result = encode_line(SIMPLE_TEMPLATE, json!({"messages": messages, "tools": tools}));
+        let expected_call = format_call("f", &format!(r#"{{"v/ %41#": {expected}}}"#));
+        assert!(result.as_ref().is_ok_and(|it| it[1].contains(&expected_call)), "{schema}, {value}: {result:?}");
     }
 }
 

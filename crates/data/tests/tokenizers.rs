@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use common::Fixture;
 use serde_json::{Value, json};
 use shapeshift_data::{
-    ChatMessage, PrepareOptions, StreamDecoder, Tokenizer, prepare_dataset, prepare_dataset_with_progress,
+    ChatMessage, ChatPrompt, PrepareOptions, StreamDecoder, Tokenizer, prepare_dataset, prepare_dataset_with_progress,
 };
 
 const BOS_TOKEN: u32 = 256;
@@ -148,6 +148,35 @@ proptest::proptest! {
         let tokens: Vec<u32> = bytes.iter().map(|&byte| byte.into()).collect();
         let streamed = decode_stream(&tokenizer, &tokenizer.encode(&prompt).unwrap(), &tokens);
         proptest::prop_assert_eq!(streamed, String::from_utf8_lossy(&bytes));
+    }
+}
+
+#[test]
+fn special_call_tag_is_text_and_keeps_its_encoding() {
+    const TAG_TOKEN: u32 = 261;
+    for split_special_tokens in [false, true] {
+        let fixture = Fixture::new();
+        let directory = write_tokenizer(&fixture);
+        let settings = json!({"split_special_tokens": split_special_tokens, "added_tokens_decoder": {
+            TAG_TOKEN.to_string(): {"content": "<tool_call>", "special": true, "normalized": false},
+        }});
+        fixture.write_file("model/tokenizer_config.json", settings.to_string());
+        let tokenizer = Arc::new(Tokenizer::load(&directory).unwrap());
+        assert_eq!(tokenizer.encode("<tool_call>").unwrap().contains(&TAG_TOKEN), !split_special_tokens);
+        assert_eq!(decode_stream(&tokenizer, &[], &[BOS_TOKEN, TAG_TOKEN, u32::from(b'b')]), "<tool_call>b");
+        assert_eq!(tokenizer.list_hidden_tokens(), [BOS_TOKEN]);
+    }
+}
+
+#[test]
+fn prompt_omits_a_space_that_is_part_of_the_first_forced_token() {
+    let template = "{% for message in messages %}{{ message.role }}: {{ message.content }};{% endfor %}\
+        {% if add_generation_prompt %}assistant:{% endif %}";
+    let fixture = Fixture::new();
+    let tokenizer = Tokenizer::load(&write_tokenizer(&fixture)).unwrap().with_chat_template(template);
+    let prompt = ChatPrompt::new(&tokenizer, &[ChatMessage::from_text("user", "1")], None).ok().unwrap();
+    for (forced_start, expected) in [("a", "user: 1;assistant:"), ("b", "user: 1;assistant: ")] {
+        assert_eq!(tokenizer.decode(&prompt.encode_tokens(Some(forced_start)).unwrap()).unwrap(), expected);
     }
 }
 

@@ -6,11 +6,13 @@ use crate::error::ApiError;
 use crate::parameters::Parameters;
 use crate::tools::Tools;
 
-/// Returns the prompt, and the tool calls as the template receives them.
+/// Returns the prompt, and the tool calls as the template receives them. See [`ChatPrompt::encode_tokens`] for
+/// `forced_start`.
 pub(crate) fn take_messages(
     parameters: &mut Parameters,
     tokenizer: &Tokenizer,
     tools: Option<&Tools>,
+    forced_start: Option<&str>,
 ) -> Result<(Vec<u32>, Vec<ToolCall>), ApiError> {
     let expected = "an array of objects with a role, and text content or function tool_calls";
     let messages: Vec<MessageFields> = parameters.take_messages(expected)?;
@@ -28,7 +30,10 @@ pub(crate) fn take_messages(
         return Err(ApiError::for_parameter("unsupported_parameter", "tools", message));
     }
     prompt.check_rendered_fields(None).map_err(convert_message_error)?;
-    Ok((prompt.encode_tokens().map_err(|error| ApiError::for_invalid_value("messages", error))?, tool_calls))
+    Ok((
+        prompt.encode_tokens(forced_start).map_err(|error| ApiError::for_invalid_value("messages", error))?,
+        tool_calls,
+    ))
 }
 
 fn convert_message_error(MessageError { index, field, reason, is_unsupported }: MessageError) -> ApiError {
@@ -53,7 +58,7 @@ mod tests {
             {"function": {"name": "f", "arguments": {"b": 12345678901234567890123, "a": {"d": 1e-7, "c": null}}}}]}]}"#;
         let tokenizer = Tokenizer::for_bytes();
         let (prompt, _) =
-            take_messages(&mut Parameters::parse_body(body.as_bytes()).unwrap(), &tokenizer, None).unwrap();
+            take_messages(&mut Parameters::parse_body(body.as_bytes()).unwrap(), &tokenizer, None, None).unwrap();
         let expected = "Assistant: f({'b': 12345678901234567890123, 'a': {'d': 1e-07, 'c': None}})\nAssistant:";
         assert_eq!(tokenizer.decode(&prompt).unwrap(), expected);
     }
@@ -75,7 +80,7 @@ mod tests {
             (json!({"role": "assistant", "tool_calls": [call]}), Err(json!("messages[0].tool_calls"))),
         ] {
             let mut parameters = Parameters::parse_body(json!({"messages": [message]}).to_string().as_bytes()).unwrap();
-            let result = take_messages(&mut parameters, &tokenizer, None).map(|(prompt, _)| prompt);
+            let result = take_messages(&mut parameters, &tokenizer, None, None).map(|(prompt, _)| prompt);
             assert_eq!(result.map_err(|error| error.to_json()["error"]["param"].take()), expected);
         }
     }

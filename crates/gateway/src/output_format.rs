@@ -42,6 +42,8 @@ pub(crate) struct GrammarSource {
     pub(crate) strict_rules: Vec<(Option<String>, String)>,
     /// Whether an answer without a call can end anywhere.
     pub(crate) allows_free_text: bool,
+    /// How a typical answer begins, unless it may begin with any text.
+    pub(crate) forced_start: Option<&'static str>,
 }
 
 /// Refuses the parameter `name` if `value` is too large to be compiled, or requires a number that would be rounded.
@@ -134,7 +136,9 @@ pub(crate) fn format_grammar(
         .chain(format.filter(|format| format.is_strict).map(|_| (None, format_rule_name.to_owned())))
         .collect();
     let allows_free_text = format.is_none() && tools.is_some_and(|tools| tools.choice == ToolChoice::Auto);
-    Some(GrammarSource { text, parameter_name, strict_rules, allows_free_text })
+    let requires_call = tools.is_some_and(|tools| tools.choice != ToolChoice::Auto);
+    let forced_start = if requires_call { Some(CALL_START) } else { format.map(|_| "{") };
+    Some(GrammarSource { text, parameter_name, strict_rules, allows_free_text, forced_start })
 }
 
 #[cfg(test)]

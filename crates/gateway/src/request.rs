@@ -131,7 +131,9 @@ impl CompletionRequest {
                 if parameters.take_flag("logprobs")? {
                     top_count = parameters.take_number("top_logprobs", 0..=MAX_TOP_COUNT)?.or(Some(0));
                 }
-                let (prompt, tool_calls) = take_messages(&mut parameters, &model.tokenizer, tools.as_ref())?;
+                let forced_start = grammar_source.as_ref().and_then(|source| source.forced_start);
+                let (prompt, tool_calls) =
+                    take_messages(&mut parameters, &model.tokenizer, tools.as_ref(), forced_start)?;
                 if !tool_calls.is_empty() {
                     let json = serde_json::to_vec(&tool_calls).map_err(ApiError::from_internal)?;
                     (digest, released_digest) = (blake3::keyed_hash(&digest, &json).into(), Some(digest));

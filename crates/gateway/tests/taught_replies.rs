@@ -29,7 +29,7 @@ const REASONING_TAG: &str = "<think>";
 
 /// Writes the tools and the calls itself, with `SPACE` inside the tags.
 const NATIVE_TEMPLATE: &str = "{% if tools %}<start>{{ tools | tojson }}<end>{% endif %}{% for message in messages %}\
-    <start>{{ message.role }}:{{ message.content }}{% for call in message.tool_calls %}\
+    <start>{{ message.role }}:PREFIX{{ message.content }}{% for call in message.tool_calls %}\
     {{ '\\n' if message.content or not loop.first }}<tool_call>SPACE{\"name\": \"{{ call.function.name }}\", \
     \"arguments\": {{ call.function.arguments | tojson }}}SPACE</tool_call>{% endfor %}END{% endfor %}\
     {% if add_generation_prompt %}<start>assistant:{% endif %}";
@@ -37,8 +37,11 @@ const NATIVE_TEMPLATE: &str = "{% if tools %}<start>{{ tools | tojson }}<end>{% 
 const FOREIGN_TEMPLATE: &str = "{% for message in messages %}{% if message.role in ['user', 'assistant'] %}\
     [{{ message.role }}] {{ message.content }}{% for call in message.tool_calls %}[CALL]{{ call | tojson }}{% endfor %}\
     END{% endif %}{% endfor %}{% if add_generation_prompt %}[assistant]{% endif %}";
-const GENERIC_TEMPLATE: &str = "{% for message in messages %}<start>{{ message.role }}\n{{ message.content }}END\
+const GENERIC_TEMPLATE: &str = "{% for message in messages %}<start>{{ message.role }}\nPREFIX{{ message.content }}END\
     {% endfor %}{% if add_generation_prompt %}<start>assistant\n{% endif %}";
+
+/// What a template writes before the content of the last reply, as those of Qwen3 do.
+const REPLY_PREFIX: &str = "<think>\n\n</think>\n\n";
 
 /// Writes a random tokenizer of single characters. Returns whether its template renders a system message.
 fn write_tokenizer(directory: &Path, rng: &mut StdRng) -> bool {
@@ -64,6 +67,8 @@ fn write_tokenizer(directory: &Path, rng: &mut StdRng) -> bool {
     let end = *["<eos>", "<end>", "<end>{{ '\\n' }}", "{{ '\\n' }}<end>", ";;", ""].choose(rng).unwrap();
     let text = template.map(|it| it.replace("END", end).replace("SPACE", ["\n", ""].choose(rng).unwrap()));
     let has_eos_token = (template.is_some() && !end.contains("<end>")) || rng.random_bool(0.5);
+    let prefix = format!("{{{{ {REPLY_PREFIX:?} if loop.last and message.role == 'assistant' }}}}");
+    let text = text.map(|it| it.replace("PREFIX", if rng.random_bool(0.3) { &prefix } else { "" }));
     let settings = json!({"eos_token": has_eos_token.then_some("<eos>"), "chat_template": text});
     std::fs::write(directory.join("tokenizer.json"), definition.to_string()).unwrap();
     std::fs::write(directory.join("tokenizer_config.json"), settings.to_string()).unwrap();
@@ -155,7 +160,7 @@ fn summarize_message(message: &Value) -> (String, Vec<[Value; 2]>) {
         let arguments = arguments.as_str().map_or(arguments.clone(), |text| serde_json::from_str(text).unwrap());
         [call["function"]["name"].clone(), arguments]
     };
-    let text = message["content"].as_str().unwrap_or_default().replace(REASONING_TAG, "");
+    let text = message["content"].as_str().unwrap_or_default().replace(REASONING_TAG, "").replace("</think>", "");
     (text.trim().to_owned(), message["tool_calls"].as_array().into_iter().flatten().map(summarize_call).collect())
 }
 
@@ -167,7 +172,15 @@ async fn check_conversation(seed: u64) {
     let (tokenizer, replies) = prepare_replies(directory.path(), &record, rng.random_bool(0.1));
     let reply_indices = Vec::from_iter((0..messages.len()).filter(|index| messages[*index]["role"] == "assistant"));
     assert_eq!(replies.len(), reply_indices.len(), "seed={seed}");
-    for (index, [prompt, targets]) in reply_indices.into_iter().zip(replies) {
+    let prefix_tokens = tokenizer.encode(REPLY_PREFIX).unwrap();
+    for (index, [mut prompt, mut targets]) in reply_indices.into_iter().zip(replies) {
+        let requires_call = messages[index]["content"].is_null() && rng.random_bool(0.5);
+        for prefix in [&prefix_tokens[..], &[u32::from(b' ')]] {
+            if requires_call && targets.starts_with(prefix) {
+                prompt.extend(targets.drain(..prefix.len()));
+            }
+        }
+        let has_content = !messages[index]["content"].is_null() || targets.starts_with(&prefix_tokens);
         let description = format!("seed={seed}, index={index}, targets={:?}", tokenizer.decode(&targets).unwrap());
         // The model continues with text that was never taught.
         let script = targets.iter().copied().chain([u32::from(b'?'); 4]);
@@ -179,7 +192,6 @@ async fn check_conversation(seed: u64) {
             ..Default::default()
         };
         let server = Server::start_gateway(backend, GatewayConfig::default()).await;
-        let requires_call = messages[index]["content"].is_null() && rng.random_bool(0.5);
         let tool_choice = if requires_call { "required" } else { "auto" };
         let body = json!({"messages": messages[..index], "tools": record["tools"], "tool_choice": tool_choice});
         let response = server.post_json("/v1/chat/completions", body).await;
@@ -194,7 +206,7 @@ async fn check_conversation(seed: u64) {
         let expected = summarize_message(&messages[index]);
         assert_eq!(summarize_message(&choice["message"]), expected, "{description}");
         assert_eq!(choice["finish_reason"], if expected.1.is_empty() { "stop" } else { "tool_calls" }, "{description}");
-        assert_eq!(choice["message"]["content"].is_null(), messages[index]["content"].is_null(), "{description}");
+        assert_eq!(choice["message"]["content"].is_null(), !has_content, "{description}");
         // A client sends back the calls that the API has returned.
         for (call_index, call) in choice["message"]["tool_calls"].as_array().into_iter().flatten().enumerate() {
             messages[index]["tool_calls"][call_index]["function"] = call["function"].clone();
@@ -266,6 +278,22 @@ async fn blank_line_after_a_required_call_ends_the_answer() {
     assert!(grammar.compute_mask(0, &tokens, &[], &|| false).unwrap().is_none());
 }
 
+async fn prompt_has_the_reply_prefix_only_if_the_grammar_would_mask_it() {
+    for (prefix, parameters, expected_end) in [
+        ("<a/>", json!({}), "assistant\n"),
+        ("<a/>", json!({"tools": create_tools()}), "assistant\n"),
+        ("<a/>", json!({"tools": create_tools(), "tool_choice": "required"}), "assistant\n<a/>"),
+        ("<a/>", json!({"response_format": {"type": "json_object"}}), "assistant\n<a/>"),
+        ("<a/>", json!({"tools": create_tools(), "response_format": {"type": "json_object"}}), "assistant\n<a/>"),
+        (" ", json!({"response_format": {"type": "json_object"}}), "assistant\n "),
+    ] {
+        let mut body = parameters.clone();
+        body["messages"] = json!([{"role": "user", "content": "Go."}]);
+        let prompt = request_prompt(&GENERIC_TEMPLATE.replace("PREFIX", prefix), body).await.unwrap();
+        assert!(prompt.ends_with(expected_end), "{parameters}: {prompt}");
+    }
+}
+
 async fn parsed_answer_can_be_sent_back() {
     let create_body = |parsed| json!({"messages": [{"role": "assistant", "content": "{\"a\": 1}", "parsed": parsed}]});
     let expected = request_prompt(GENERIC_TEMPLATE, create_body(Value::Null)).await.unwrap();
@@ -286,6 +314,10 @@ fn main() -> std::io::Result<()> {
         (
             "blank_line_after_a_required_call_ends_the_answer",
             blank_line_after_a_required_call_ends_the_answer().boxed_local(),
+        ),
+        (
+            "prompt_has_the_reply_prefix_only_if_the_grammar_would_mask_it",
+            prompt_has_the_reply_prefix_only_if_the_grammar_would_mask_it().boxed_local(),
         ),
         ("parsed_answer_can_be_sent_back", parsed_answer_can_be_sent_back().boxed_local()),
         ("every_taught_reply_is_returned_by_the_api", every_taught_reply_is_returned_by_the_api().boxed_local()),

@@ -16,14 +16,20 @@ const MAX_EXACT_PATTERN_BYTES: usize = 256 << 10;
 const IGNORED_KEYWORDS: [&str; 7] =
     [OPTIONS_KEYWORD, "$schema", "$comment", "title", "description", "examples", "deprecated"];
 
-pub(super) struct SchemaValidator {
+pub(crate) struct SchemaValidator {
     schemas: Schemas,
     index: SchemaIndex,
 }
 
 impl SchemaValidator {
-    /// Takes the newest draft in which `schema` is valid, because llguidance accepts the keywords of all of them.
-    pub(super) fn new(mut schema: Value) -> Result<Self, GrammarError> {
+    pub(super) fn new(schema: Value) -> Result<Self, GrammarError> {
+        Self::for_subschema(schema, "")
+    }
+
+    /// Compiles the part of `schema` at the JSON pointer `pointer`. Takes the newest draft in which `schema` is valid,
+    /// because llguidance accepts the keywords of all of them.
+    pub(crate) fn for_subschema(mut schema: Value, pointer: &str) -> Result<Self, GrammarError> {
+        let url = format!("{SCHEMA_URL}#{}", pointer.replace('%', "%25"));
         visit_schemas(&mut schema, &mut prepare_schema).map_err(GrammarError::Rejected)?;
         let compile_schema = |draft| {
             let (mut compiler, mut schemas) = (Compiler::new(), Schemas::new());
@@ -31,7 +37,7 @@ impl SchemaValidator {
             compiler.use_loader(Box::new(SchemeUrlLoader::new()));
             compiler.set_default_draft(draft);
             compiler.add_resource(SCHEMA_URL, schema.clone()).ok()?;
-            Some(compiler.compile(SCHEMA_URL, &mut schemas).map(|index| Self { schemas, index }))
+            Some(compiler.compile(&url, &mut schemas).map(|index| Self { schemas, index }))
         };
         let mut results =
             [Draft::V2020_12, Draft::V2019_09, Draft::V7, Draft::V4].into_iter().filter_map(compile_schema);
@@ -44,7 +50,7 @@ impl SchemaValidator {
         }
     }
 
-    pub(super) fn validate_text(&self, text: &str) -> Result<(), GrammarError> {
+    pub(crate) fn validate_text(&self, text: &str) -> Result<(), GrammarError> {
         let value =
             parse_exact_json(text).map_err(|error| GrammarError::Rejected(format!("the text is not JSON: {error}")))?;
         self.schemas.validate(&value, self.index).map_err(|error| GrammarError::Rejected(describe_violation(&error)))
