@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{PublicKey, Signature};
+use crate::identity::{PublicKey, Signature, SignedDigest, compute_digest, verify_batch};
 
 /// Signatures over one value, keyed by the signer's index in a list that the verifier already has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,15 @@ impl SignatureSet {
         };
         let valid_count = self.0.iter().filter(is_valid).take(required_count).count();
         if valid_count < required_count { Err(QuorumError { valid_count, required_count }) } else { Ok(()) }
+    }
+
+    /// Whether every signature is that of its member of `signers` over `value` in `domain`. It verifies them as one batch.
+    pub(crate) fn verify_all<T: Serialize>(&self, signers: &[PublicKey], domain: &str, value: &T) -> bool {
+        let digest = compute_digest(domain, value);
+        let create_item = |(index, signature): (&u16, &Signature)| {
+            Some(SignedDigest { signer: *signers.get(usize::from(*index))?, digest, signature: *signature })
+        };
+        self.0.iter().map(create_item).collect::<Option<Vec<_>>>().is_some_and(|items| verify_batch(&items))
     }
 
     /// Checks that a majority of `signers` signed `value` in `domain`.

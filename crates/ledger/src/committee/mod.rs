@@ -1,5 +1,6 @@
 //! The validators, which order the ledger, and their ratifications (`docs/design/consensus.md`).
 
+mod changes;
 mod ratification;
 #[cfg(test)]
 mod tests;

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shapeshift_bft::NodeId;
 
+use super::changes::{CommitteeChanges, contains_quorum};
 use super::{Committee, list_keys};
 use crate::admission::{AdmissionCommand, AdmissionRefusal, SignatureSet, get_majority_size};
 use crate::identity::{PublicKey, Signature, Signer, compute_digest};
@@ -34,20 +35,25 @@ struct Statement {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct SignedStatement {
+pub(super) struct SignedStatement {
     statement: Statement,
     /// By index in the committee that precedes the statement.
     signatures: SignatureSet,
+    /// That committee, if the ratification that has named it is dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signing_committee: Option<Committee>,
 }
 
 /// The ratifications of the present generation. They begin with the voters that the founders have named.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ratifications {
     /// The last ratified committee.
-    committee: Committee,
+    pub(super) committee: Committee,
     member_count: u32,
-    /// The ratifications that have changed the committee, oldest first.
-    changes: Segmented<Vec<SignedStatement>>,
+    pub(super) changes: Segmented<CommitteeChanges>,
+    /// The number of `changes` that compactions have retained.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    compacted_count: usize,
     /// The last ratification, unless it is in `changes`.
     latest: Option<SignedStatement>,
     pending: Option<SignedStatement>,
@@ -62,19 +68,49 @@ fn create_first_committee(voters: &[PublicKey]) -> Option<Committee> {
     create_committee(voters.iter().copied(), get_majority_size(voters.len()))
 }
 
-impl Statement {
-    fn derive_committee(&self, previous: &Committee) -> Option<Committee> {
-        let toggled = BTreeSet::from_iter(self.toggled.iter().copied());
-        create_committee(&BTreeSet::from_iter(list_keys(previous)) ^ &toggled, self.quorum)
-    }
-}
-
 impl SignedStatement {
-    /// Returns the committee that follows `previous`, if more than two thirds of `previous` have signed.
-    fn verify_signatures(&self, run_id: [u8; 32], previous: &Committee) -> Option<Committee> {
-        let (signers, content) = (Vec::from_iter(list_keys(previous)), (run_id, previous, &self.statement));
-        self.signatures.verify(&signers, previous.get_supermajority(), RATIFICATION_DOMAIN, &content).ok()?;
-        self.statement.derive_committee(previous)
+    pub fn get_index(&self) -> u64 {
+        self.statement.ledger_index
+    }
+
+    pub fn count_signatures(&self) -> usize {
+        self.signatures.get_count()
+    }
+
+    pub fn has_same_signatures(&self, other: &Self) -> bool {
+        (&self.statement, &self.signatures) == (&other.statement, &other.signatures)
+    }
+
+    pub fn follows_gap(&self) -> bool {
+        self.signing_committee.is_some()
+    }
+
+    pub fn with_signing_committee(self, signing_committee: Option<Committee>) -> Self {
+        Self { signing_committee, ..self }
+    }
+
+    /// Returns the members of `signing_committee` that have a signature, valid or not.
+    pub fn list_signers(&self, signing_committee: &Committee) -> Vec<NodeId> {
+        let validators = signing_committee.get_validators().iter().enumerate();
+        validators.filter(|(index, _)| self.signatures.has_signer(*index)).map(|(_, validator)| *validator).collect()
+    }
+
+    /// Returns the committee that the statement names. `previous` is that of the preceding retained statement.
+    pub fn derive_committee(&self, previous: &Committee) -> Option<Committee> {
+        let signers = BTreeSet::from_iter(list_keys(self.signing_committee.as_ref().unwrap_or(previous)));
+        let toggled = BTreeSet::from_iter(self.statement.toggled.iter().copied());
+        create_committee(&signers ^ &toggled, self.statement.quorum)
+    }
+
+    /// Returns the committee that the statement names, if more than two thirds of the committee before it have signed,
+    /// and among them a quorum of `trusted`. Those differ only after a gap.
+    fn verify_signatures(&self, run_id: [u8; 32], trusted: &Committee) -> Option<Committee> {
+        let previous = self.signing_committee.as_ref().unwrap_or(trusted);
+        let (signers, content) = (self.list_signers(previous), (run_id, previous, &self.statement));
+        let is_valid = signers.len() >= previous.get_supermajority()
+            && (!self.follows_gap() || contains_quorum(&signers, trusted))
+            && self.signatures.verify_all(&Vec::from_iter(list_keys(previous)), RATIFICATION_DOMAIN, &content);
+        self.derive_committee(trusted).filter(|_| is_valid)
     }
 }
 
@@ -82,7 +118,7 @@ impl Ratifications {
     /// Begins with `voters`, which the founders have signed, and with the members below `member_count`.
     pub fn new(voters: &[PublicKey], member_count: u32) -> Self {
         let committee = create_first_committee(voters).expect("a generation has at least one voter");
-        Self { committee, member_count, changes: Segmented::default(), latest: None, pending: None }
+        Self { committee, member_count, changes: Segmented::default(), compacted_count: 0, latest: None, pending: None }
     }
 
     /// Returns the last ratified committee, which signs the next statement.
@@ -106,7 +142,7 @@ impl Ratifications {
 
     /// Whether a statement is pending and none is ratified. Only the first voters can authenticate a snapshot then.
     pub fn awaits_first_ratification(&self) -> bool {
-        self.pending.is_some() && self.latest.is_none() && self.changes.is_empty()
+        self.pending.is_some() && self.latest.is_none() && self.changes.get_last().is_none()
     }
 
     /// Returns the validators that may still sign the pending statement.
@@ -120,12 +156,12 @@ impl Ratifications {
     pub fn list_signing_committees(&self) -> Vec<(Committee, Vec<PublicKey>)> {
         let list_all = |committee: Committee| (committee.clone(), list_keys(&committee).collect());
         let Some(pending) = &self.pending else { return vec![list_all(self.committee.clone())] };
-        let next = pending.statement.derive_committee(&self.committee).map(list_all);
+        let next = pending.derive_committee(&self.committee).map(list_all);
         [(self.committee.clone(), self.list_missing_signers().collect())].into_iter().chain(next).collect()
     }
 
     fn get_last_ratified(&self) -> Option<&Statement> {
-        self.latest.as_ref().or(self.changes.last()).map(|signed| &signed.statement)
+        self.latest.as_ref().or(self.changes.get_last()).map(|signed| &signed.statement)
     }
 
     /// Returns the last ratified statement and the pending one.
@@ -174,7 +210,8 @@ impl Ledger {
             toggled: Vec::from_iter(&previous ^ &next),
             quorum: committee.get_quorum(),
         };
-        self.ratifications.pending = Some(SignedStatement { statement, signatures: SignatureSet::default() });
+        self.ratifications.pending =
+            Some(SignedStatement { statement, signatures: SignatureSet::default(), signing_committee: None });
     }
 
     /// Signs the pending statement. This ledger must be durable, or else a restart could follow another fork.
@@ -192,14 +229,14 @@ impl Ledger {
     ) -> Result<(), AdmissionRefusal> {
         let run_id = self.get_run_id();
         let is_missing = self.ratifications.list_missing_signers().any(|signer| signer == validator);
-        let Ratifications { committee, member_count, changes, latest, pending } = &mut self.ratifications;
+        let Ratifications { committee, member_count, changes, latest, pending, .. } = &mut self.ratifications;
         let is_valid = |it: &&mut SignedStatement| {
             is_missing && validator.verify(RATIFICATION_DOMAIN, &(run_id, &*committee, &it.statement), &signature)
         };
         let signed = pending.as_mut().filter(is_valid).ok_or(AdmissionRefusal::InvalidVote(validator))?;
         signed.signatures.insert(&Vec::from_iter(list_keys(committee)), validator, signature);
         if let Some(signed) = pending.take_if(|it| it.signatures.get_count() >= committee.get_supermajority())
-            && let Some(next) = signed.statement.derive_committee(committee)
+            && let Some(next) = signed.derive_committee(committee)
         {
             *member_count = signed.statement.member_count;
             if std::mem::replace(committee, next) == *committee {
@@ -207,9 +244,16 @@ impl Ledger {
             } else {
                 *latest = None;
                 changes.push(signed);
+                self.compact_committee_changes();
             }
         }
         Ok(())
+    }
+
+    fn compact_committee_changes(&mut self) {
+        let first = create_first_committee(&self.get_generation().voters).filter(|_| !self.awaits_upgrade());
+        let Ratifications { changes, compacted_count, .. } = &mut self.ratifications;
+        *compacted_count = first.and_then(|first| changes.compact(first, *compacted_count)).unwrap_or(*compacted_count);
     }
 
     /// Returns the last ratified committee of this snapshot, if its ratifications are authentic and match its members.
@@ -220,10 +264,17 @@ impl Ledger {
         let (claimed, run_id) = (&self.ratifications, self.get_run_id());
         let known = own.filter(|own| own.get_generation_number() == self.get_generation_number());
         let (first, changes) = match known.map(|own| &own.ratifications) {
-            Some(known) => (known.committee.clone(), claimed.changes.strip_prefix(&known.changes[..])?),
-            None => (create_first_committee(&self.get_generation().voters)?, &claimed.changes[..]),
+            Some(known) => (known.committee.clone(), claimed.changes.list_successors(known.changes.get_last())?),
+            None => (create_first_committee(&self.get_generation().voters)?, claimed.changes.get_all()),
         };
         let mut statements = changes.iter().chain(&claimed.latest);
+        // After a gap, the signatures do not name the trusted committee, so they could be older, or of another generation.
+        if !statements.clone().is_sorted_by(|earlier, later| earlier.get_index() < later.get_index())
+            || statements.clone().any(|it| it.follows_gap() && self.compare_generation(it.get_index()).is_ne())
+            || claimed.changes.get_all().first().into_iter().chain(&claimed.latest).any(SignedStatement::follows_gap)
+        {
+            return None;
+        }
         let last = statements.try_fold(first, |previous, signed| signed.verify_signatures(run_id, &previous))?;
         let has_ratified_members = match claimed.get_last_ratified() {
             Some(statement) => {

@@ -1,5 +1,9 @@
 use std::collections::BTreeSet;
 
+use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::Ratifications;
 use crate::admission::AdmissionRefusal;
 use crate::encoding::encode_versioned;
@@ -7,7 +11,7 @@ use crate::identity::SecretKey;
 use crate::{Command, Ledger, MemberId, Refusal};
 
 fn create_key(member_id: MemberId) -> SecretKey {
-    SecretKey::from_bytes([member_id.0 as u8; 32])
+    SecretKey::from_bytes(std::array::from_fn(|index| member_id.0.to_le_bytes()[index % 4]))
 }
 
 fn apply_commands(ledger: &mut Ledger, commands: &[Command]) -> Vec<Result<(), Refusal>> {
@@ -132,6 +136,76 @@ fn snapshot_cannot_claim_what_was_not_ratified() {
         }
     }
     assert_eq!(older.verify_ratifications(Some(&ledger)), None, "a snapshot has undone a ratification");
+}
+
+/// Lets a random two thirds of the validators sign the pending statement.
+fn ratify_statement(ledger: &mut Ledger, rng: &mut impl Rng) {
+    let signers = ledger.ratifications.list_missing_signers().map(|key| ledger.find_member_id(&key).unwrap().0);
+    let mut signer_ids = Vec::from_iter(signers);
+    signer_ids.shuffle(rng);
+    signer_ids.truncate(ledger.ratifications.get_committee().get_supermajority());
+    sign_statement(ledger, signer_ids);
+}
+
+/// Returns the ledger of a run with 40 validators after each of 500 evictions and admissions.
+fn list_states_under_churn() -> Vec<Ledger> {
+    let (mut ledger, rng) = (create_ledger(4, 10), &mut ChaCha8Rng::seed_from_u64(0));
+    let states = (0..500).map(|change_index| {
+        ratify_statement(&mut ledger, rng);
+        let (state, stage_index) = (ledger.clone(), change_index / 2 % 4);
+        if change_index % 2 == 0 {
+            let key = create_key(MemberId(ledger.members.len() as u32)).get_public_key();
+            let member_id = ledger.add_member(key, stage_index, Vec::new());
+            ledger.admission.records.insert(member_id, ledger.admission.records[&MemberId(0)].clone());
+            ledger.replicas[stage_index].insert(member_id);
+        } else {
+            let replicas = &mut ledger.replicas[stage_index];
+            replicas.remove(&replicas.iter().copied().choose(rng).unwrap());
+        }
+        apply_commands(&mut ledger, &[]);
+        state
+    });
+    states.collect()
+}
+
+#[test]
+fn nodes_of_any_age_authenticate_a_compacted_chain() {
+    let states = list_states_under_churn();
+    let last = Ledger::from_bytes(&states.last().unwrap().to_bytes()).unwrap();
+    for own in states.iter().step_by(3).map(Some).chain([None]) {
+        assert_eq!(last.verify_ratifications(own), Some(&last.get_committee()), "{:?}", own.map(|it| it.index));
+    }
+    // Both ledgers have just been compacted.
+    let count_bytes = |index: usize| encode_versioned(&states[index].ratifications).len();
+    assert!(count_bytes(416) - count_bytes(160) < count_bytes(100), "{:?}", [100, 160, 416].map(count_bytes));
+    assert!(states[1..].iter().step_by(50).all(|older| older.verify_ratifications(Some(&last)).is_none()));
+}
+
+#[test]
+fn gap_needs_a_quorum_of_the_trusted_committee() {
+    let mut ledger = create_ledger(4, 10);
+    sign_statement(&mut ledger, 0..3);
+    let quorum = ledger.ratifications.get_committee().get_quorum() as u32;
+    for (signer_count, index_offset, is_accepted) in
+        [(quorum - 1, 0, false), (quorum, 0, true), (quorum, 1 << 50, false)]
+    {
+        // The signers claim to be exactly two thirds of a smaller committee.
+        let mut forged = ledger.clone();
+        forged.index += index_offset;
+        let excluded_ids = ((3 * signer_count - 1) / 2..40).map(MemberId).collect();
+        let committee = forged.predict_committee_without(&excluded_ids);
+        forged.ratifications.committee = committee.clone();
+        apply_commands(&mut forged, &[]);
+        sign_statement(&mut forged, 0..signer_count);
+        let change = forged.ratifications.changes.get_last().unwrap().clone();
+        assert_eq!(forged.ratifications.get_pending_index(), None);
+        forged.index -= index_offset;
+        forged.ratifications.changes = ledger.ratifications.changes.clone();
+        forged.ratifications.changes.push(change.with_signing_committee(Some(committee)));
+        for own in [None, Some(&ledger)] {
+            assert_eq!(forged.verify_ratifications(own).is_some(), is_accepted, "signer_count={signer_count}");
+        }
+    }
 }
 
 #[test]
