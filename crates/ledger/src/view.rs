@@ -41,7 +41,8 @@ impl RunView<'_> {
 
     pub fn get_operator(&self, member_id: MemberId) -> Option<PublicKey> {
         let identity = self.members.get(&member_id)?.public_key;
-        Some(self.admission.get_invitation(member_id).map_or(identity, |terms| terms.get_operator(identity)))
+        let terms = self.admission.is_delegated(member_id).then(|| self.admission.get_invitation(member_id)).flatten();
+        Some(terms.map_or(identity, |terms| terms.get_operator(identity)))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The records of all members that a run has had, with indices, so that no query has to visit the departed ones.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
@@ -19,10 +20,21 @@ type KeyPrefix = [u8; 8];
 pub struct MemberRecords {
     records: Segmented<RecordMap>,
     present_ids: BTreeSet<MemberId>,
+    /// By member ID, up to the first ID without a record.
+    summaries: Vec<RecordSummary>,
     /// The invitations, the delegating operator and the vetter of each member.
     key_index: BTreeSet<(KeyPrefix, MemberId)>,
     /// The record that was last borrowed mutably. The next change indexes it.
     modified_id: Option<MemberId>,
+}
+
+/// What quorums and every entry read of each member. A search of the records takes about 20 times as long.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RecordSummary {
+    pub status: AdmissionStatus,
+    pub is_vetted: bool,
+    /// Whether the invitation names an operator.
+    pub is_delegated: bool,
 }
 
 fn get_key_prefix(key: PublicKey) -> KeyPrefix {
@@ -30,6 +42,14 @@ fn get_key_prefix(key: PublicKey) -> KeyPrefix {
 }
 
 impl MemberRecord {
+    fn get_summary(&self) -> RecordSummary {
+        RecordSummary {
+            status: self.status,
+            is_vetted: self.invitation.is_none_or(|terms| terms.is_vetted),
+            is_delegated: self.invitation.is_some_and(|terms| terms.delegation.is_some()),
+        }
+    }
+
     pub(super) fn is_present(&self) -> bool {
         matches!(self.status, AdmissionStatus::Waiting | AdmissionStatus::Active)
     }
@@ -57,11 +77,24 @@ impl MemberRecords {
         if let Some(previous_id) = self.modified_id.replace(member_id) {
             let record = self.records.get(&previous_id);
             self.key_index.extend(record.into_iter().flat_map(|record| record.list_index_entries(previous_id)));
+            if let Some(summary) = record.map(MemberRecord::get_summary) {
+                let index = previous_id.0 as usize;
+                match index.cmp(&self.summaries.len()) {
+                    Ordering::Less => self.summaries[index] = summary,
+                    Ordering::Equal => self.summaries.push(summary),
+                    Ordering::Greater => {}
+                }
+            }
             if !record.is_some_and(MemberRecord::is_present) {
                 self.present_ids.remove(&previous_id);
             }
         }
         self.present_ids.insert(member_id);
+    }
+
+    pub(crate) fn get_summary(&self, member_id: MemberId) -> Option<RecordSummary> {
+        let summary = self.summaries.get(member_id.0 as usize).filter(|_| Some(member_id) != self.modified_id);
+        summary.copied().or_else(|| self.records.get(&member_id).map(MemberRecord::get_summary))
     }
 
     /// Returns the waiting and active members in ascending order.
@@ -83,7 +116,9 @@ impl From<RecordMap> for MemberRecords {
     fn from(records: RecordMap) -> Self {
         let present_ids = records.iter().filter(|(_, record)| record.is_present()).map(|(id, _)| *id).collect();
         let key_index = records.iter().flat_map(|(member_id, record)| record.list_index_entries(*member_id)).collect();
-        Self { records: records.into(), present_ids, key_index, modified_id: None }
+        let consecutive = records.iter().zip(0..).take_while(|((member_id, _), index)| member_id.0 == *index);
+        let summaries = consecutive.map(|((_, record), _)| record.get_summary()).collect();
+        Self { records: records.into(), present_ids, summaries, key_index, modified_id: None }
     }
 }
 

@@ -161,7 +161,7 @@ impl AdmissionState {
 
     /// Returns the status of `member_id`, or `None` if it is not a member.
     pub fn get_status(&self, member_id: MemberId) -> Option<AdmissionStatus> {
-        self.records.get(&member_id).map(|record| record.status)
+        self.records.get_summary(member_id).map(|summary| summary.status)
     }
 
     /// Whether `member_id` may receive its stage and become a replica.
@@ -171,7 +171,12 @@ impl AdmissionState {
 
     /// Whether `member_id` is a genesis voter or has a vetted invitation.
     pub fn is_vetted(&self, member_id: MemberId) -> bool {
-        self.get_invitation(member_id).is_none_or(|terms| terms.is_vetted)
+        self.records.get_summary(member_id).is_none_or(|summary| summary.is_vetted)
+    }
+
+    /// Whether the operator of `member_id` may differ from its identity.
+    pub(crate) fn is_delegated(&self, member_id: MemberId) -> bool {
+        self.records.get_summary(member_id).is_some_and(|summary| summary.is_delegated)
     }
 
     /// Whether the founders have removed `member_id`.
@@ -317,11 +322,16 @@ impl Ledger {
             return;
         }
         // A further machine exposes nothing to an operator that already receives its stage.
+        // Two machines have one operator only if one of them is delegated.
+        let has_delegated_member = self.admission.queue.iter().any(|member_id| self.admission.is_delegated(*member_id));
         let active_members = self.admission.records.list_present_ids().filter(|id| self.admission.is_active(*id));
+        let active_members = active_members.filter(|id| has_delegated_member || self.admission.is_delegated(*id));
         let active_operators: BTreeSet<_> = active_members.map(|member_id| self.get_operator(member_id)).collect();
+        let mut exemptions = BTreeMap::new();
         for member_id in std::mem::take(&mut self.admission.queue) {
             let Some(stage_index) = self.get_member_stage(member_id) else { continue };
-            if !self.is_exempt_from_pacing(stage_index) && !active_operators.contains(&self.get_operator(member_id)) {
+            let is_exempt = *exemptions.entry(stage_index).or_insert_with(|| self.is_exempt_from_pacing(stage_index));
+            if !is_exempt && !active_operators.contains(&self.get_operator(member_id)) {
                 let stages = &mut self.admission.newcomer_stages;
                 if stages.len() >= stage_limit && !stages.contains(&stage_index) {
                     self.admission.queue.push(member_id);

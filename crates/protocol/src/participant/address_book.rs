@@ -1,7 +1,7 @@
 //! Chooses the addresses at which the transport dials each peer.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::admission::AddressRecord;
 use crate::context::Context;
@@ -17,16 +17,17 @@ const MAX_FORWARDED_RECORD_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 struct MemberState {
+    member_id: MemberId,
     registration_count: u64,
     is_present: bool,
 }
 
 #[derive(Default)]
 pub(super) struct AddressBook {
-    /// The state of the present, announced and newest members at the last ledger change.
-    member_states: BTreeMap<MemberId, MemberState>,
-    /// The members whose addresses the transport has.
-    announced_members: BTreeSet<MemberId>,
+    /// The state of the present, announced and newest members at the last ledger change, in ascending order.
+    member_states: Vec<MemberState>,
+    /// The members whose addresses the transport has, in ascending order.
+    announced_members: Vec<MemberId>,
     /// The newest record of each member that has not registered since.
     records: BTreeMap<PublicKey, AddressRecord>,
     /// Addresses from outside the ledger, which may be older or newer than the ledger's.
@@ -37,7 +38,7 @@ fn get_member_state(ledger: &Ledger, member_id: MemberId, member: &Member) -> Me
     let status = ledger.admission.get_status(member_id);
     let is_admitted = matches!(status, Some(AdmissionStatus::Active | AdmissionStatus::Waiting));
     let is_present = is_admitted || ledger.replicas[member.stage_index].contains(&member_id);
-    MemberState { registration_count: member.registration_count, is_present }
+    MemberState { member_id, registration_count: member.registration_count, is_present }
 }
 
 impl AddressBook {
@@ -52,20 +53,28 @@ impl AddressBook {
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
         let ledger = context.ledger;
         let newest_count = if self.member_states.is_empty() { usize::MAX } else { MAX_ABSENT_MEMBER_COUNT };
-        let mut members = Vec::from_iter(ledger.members.iter().rev().take(newest_count));
-        if members.len() < ledger.members.len() {
-            members.extend(self.announced_members.iter().filter_map(|id| ledger.members.get_key_value(id)));
-            members.extend(ledger.list_present_members());
+        let newest_members = ledger.members.iter().rev().take(newest_count);
+        let mut states = Vec::from_iter(newest_members.map(|(id, member)| get_member_state(ledger, *id, member)));
+        if let Some(oldest_id) =
+            states.last().map(|state| state.member_id).filter(|_| states.len() < ledger.members.len())
+        {
+            let present_ids =
+                ledger.admission.records.list_present_ids().chain(ledger.replicas.iter().flatten().copied());
+            let mut older_ids = Vec::from_iter(present_ids.chain(self.announced_members.iter().copied()));
+            older_ids.retain(|member_id| *member_id < oldest_id);
+            older_ids.sort();
+            older_ids.dedup();
+            let older_members = older_ids.iter().rev().filter_map(|id| ledger.members.get_key_value(id));
+            states.extend(older_members.map(|(id, member)| get_member_state(ledger, *id, member)));
         }
-        members.sort_by_key(|(member_id, _)| **member_id);
-        members.dedup_by_key(|(member_id, _)| **member_id);
-        let states = members.iter().copied().map(|(id, member)| (*id, get_member_state(ledger, *id, member)));
-        if states.clone().eq(self.member_states.iter().map(|(member_id, state)| (*member_id, *state))) {
+        states.reverse();
+        if states == self.member_states {
             return;
         }
-        let previous_states = std::mem::replace(&mut self.member_states, states.collect());
-        let (mut member_ids, mut absent_ids): (Vec<MemberId>, Vec<_>) =
-            self.member_states.keys().partition(|member_id| self.member_states[member_id].is_present);
+        let previous_states = std::mem::replace(&mut self.member_states, states);
+        let [mut member_ids, mut absent_ids] = [true, false].map(|is_present| {
+            Vec::from_iter(self.member_states.iter().filter(|it| it.is_present == is_present).map(|it| it.member_id))
+        });
         // The coordinator keeps contacting the first voters.
         let first_voters = ledger.genesis.get_voter_keys();
         absent_ids.sort_by_cached_key(|id| {
@@ -73,22 +82,26 @@ impl AddressBook {
             Reverse((first_voters.contains(&member.public_key), member.incarnation_index, *id))
         });
         member_ids.extend(absent_ids.into_iter().take(MAX_ABSENT_MEMBER_COUNT));
-        let previous_ids = std::mem::replace(&mut self.announced_members, member_ids.into_iter().collect());
-        for member in previous_ids.difference(&self.announced_members).filter_map(|id| ledger.members.get(id)) {
+        member_ids.sort();
+        let previous_ids = std::mem::replace(&mut self.announced_members, member_ids);
+        let withdrawn_ids = previous_ids.iter().filter(|id| self.announced_members.binary_search(id).is_err());
+        for member in withdrawn_ids.filter_map(|id| ledger.members.get(id)) {
             self.records.remove(&member.public_key);
             context.environment.outbox.set_addresses(member.public_key, Vec::new());
         }
-        for member_id in &self.announced_members {
-            let Member { public_key, registration_count, .. } = ledger.members[member_id];
-            let previous_count = previous_states.get(member_id).map(|state| state.registration_count);
-            if previous_ids.contains(member_id) && previous_count == Some(registration_count) {
+        for &MemberState { member_id, registration_count, .. } in &self.member_states {
+            let previous_index = previous_states.binary_search_by_key(&member_id, |state| state.member_id);
+            let is_known = previous_index.is_ok_and(|it| previous_states[it].registration_count == registration_count)
+                && previous_ids.binary_search(&member_id).is_ok();
+            if is_known || self.announced_members.binary_search(&member_id).is_err() {
                 continue;
             }
+            let public_key = ledger.members[&member_id].public_key;
             self.records.remove(&public_key);
             self.announce_peer(context, public_key);
             // A connection to the member's previous process loses its next message, which should not be a tensor.
-            if registration_count > 1 && context.get_link(*member_id).is_some() {
-                context.send(*member_id, AdmissionMessage::CertificateRequest.into());
+            if registration_count > 1 && context.get_link(member_id).is_some() {
+                context.send(member_id, AdmissionMessage::CertificateRequest.into());
             }
         }
     }
@@ -120,7 +133,7 @@ impl AddressBook {
         for record in records.into_iter().take(MAX_FORWARDED_RECORD_COUNT + 1) {
             let peer = record.contact.public_key;
             if self.records.get(&peer).is_none_or(|known| known.sequence_number < record.sequence_number)
-                && ledger.find_member_id(&peer).is_some_and(|id| self.announced_members.contains(&id))
+                && ledger.find_member_id(&peer).is_some_and(|id| self.announced_members.binary_search(&id).is_ok())
                 && record.contact.has_bounded_addresses()
                 && record.verify_signature(ledger)
             {

@@ -116,17 +116,27 @@ impl Metering {
         hosting.revenue += amount - amount.compute_fraction(training_percent, TOTAL_PERCENT);
     }
 
-    /// Divides each stage's weight equally among the operators of its `holder_ids`.
+    /// Divides each stage's weight equally among the operators of its `holder_ids`, which are in the order of the stages.
+    /// An operator has one stage, so a stage whose holders and weight are unchanged is skipped.
     fn set_holders(&mut self, run: RunView, holder_ids: Vec<MemberId>) {
-        let mut stage_operators = BTreeMap::<_, BTreeSet<_>>::new();
-        for &member_id in &holder_ids {
-            stage_operators.entry(run.members[&member_id].stage_index).or_default().extend(run.get_operator(member_id));
-        }
-        let previous_operators = self.credits.0.iter().filter(|(_, credit)| credit.host.weight > 0);
-        let mut weights = BTreeMap::from_iter(previous_operators.map(|(operator, _)| (*operator, 0)));
-        for (stage_index, operators) in stage_operators {
-            let weight = self.stage_costs.convert_tokens(stage_index, STAGE_WEIGHT) / operators.len() as u64;
-            operators.into_iter().for_each(|operator| *weights.entry(operator).or_default() += weight);
+        let mut weights = BTreeMap::new();
+        let mut remainders = [&self.hosting.holder_ids[..], &holder_ids[..]];
+        for stage_index in 0..run.genesis.config.model.stage_count {
+            let is_in_stage = |id: &MemberId| run.members.get(id).is_some_and(|it| it.stage_index <= stage_index);
+            let stage_ids = remainders.each_mut().map(|ids| ids.split_off(..ids.partition_point(is_in_stage)));
+            let stage_weight = self.stage_costs.convert_tokens(stage_index, STAGE_WEIGHT);
+            let has_equal_weight = |ids: &[MemberId]| {
+                let credit = ids.first().and_then(|id| self.credits.0.get(&run.get_operator(*id)?));
+                credit.is_some_and(|credit| credit.host.weight == stage_weight / ids.len() as u64)
+            };
+            if stage_ids[0] == stage_ids[1] && stage_ids[1].is_some_and(has_equal_weight) {
+                continue;
+            }
+            let [previous_operators, operators] = stage_ids
+                .map(|ids| BTreeSet::from_iter(ids.into_iter().flatten().filter_map(|id| run.get_operator(*id))));
+            weights.extend(previous_operators.into_iter().map(|operator| (operator, 0)));
+            let weight = stage_weight / operators.len().max(1) as u64;
+            weights.extend(operators.into_iter().map(|operator| (operator, weight)));
         }
         // A mutable borrow of a credit discards the cached encoding of its segment.
         weights.retain(|operator, weight| self.credits.0.get(operator).is_none_or(|it| it.host.weight != *weight));
@@ -145,10 +155,12 @@ impl Ledger {
     /// nothing, and earlier releases have paid it.
     pub(crate) fn update_paid_holders(&mut self) {
         let stage_count = if self.metering.hosting.split == RevenueSplit::default() { 0 } else { self.replicas.len() };
-        let replicas = (0..stage_count).flat_map(|stage_index| self.get_available_replicas(stage_index));
-        let replicas = replicas.filter(|id| self.is_quorum_member(*id) || self.awaits_upgrade());
-        let holder_ids =
-            Vec::from_iter(replicas.filter(|id| !self.is_contradicted(*id) && !self.verdicts.contains_key(id)));
+        let is_paid = |id: &MemberId| {
+            self.members.get(id).is_some_and(|member| member.is_available && !member.is_contradicted)
+                && (self.is_quorum_member(*id) || self.awaits_upgrade())
+                && !self.verdicts.contains_key(id)
+        };
+        let holder_ids = Vec::from_iter(self.replicas[..stage_count].iter().flatten().copied().filter(is_paid));
         if holder_ids != self.metering.hosting.holder_ids {
             self.metering.set_holders(borrow_run_view!(self), holder_ids);
         }
