@@ -208,3 +208,6 @@ Three tests relied on a plain recovery from two of three first voters, which was
 | `vote_logs::forming_run_recovers_from_two_of_three_first_voters_only_with_an_accepted_loss` | Requires the refusal, and then the same result with `--accept-loss` |
 | `departure_rule::volunteer_leaves_a_forming_run_that_was_recovered` | Recovers with `--accept-loss` |
 | `rival_histories::recovery_from_the_genesis_replaces_no_history` | Requires a refusal and a continuing run, where it accepted a halt |
+
+`rival_histories::rival_restarts_reveal_different_draw_secrets` read the secrets from the validators' direct messages, which a prompt draw no longer sends.
+It reads them from the proposed entries, with the same assertions. That has had no independent check.

@@ -12,6 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Ledger, MemberId};
 use crate::admission::get_majority_size;
 
+/// See [`Ledger::is_nearly_formed`].
+const REPLICAS_PER_TOLERATED_ABSENCE: usize = 8;
+
 /// The number of durable copies that a save needs: a majority of `replica_count`, and at least two.
 pub fn get_quorum_size(replica_count: usize) -> usize {
     get_majority_size(replica_count).max(2)
@@ -59,7 +62,7 @@ impl Ledger {
     /// Returns one of `replicas` for each operator: its present voting machine, or else its oldest available one. A
     /// vetted machine precedes an open one, which has no vote.
     pub fn select_voting_machines(&self, replicas: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
-        if replicas.iter().all(|id| self.admission.get_invitation(*id).is_none_or(|terms| terms.delegation.is_none())) {
+        if !replicas.iter().any(|member_id| self.admission.is_delegated(*member_id)) {
             return replicas.clone();
         }
         let mut replicas = Vec::from_iter(replicas.iter().copied());
@@ -119,6 +122,18 @@ impl Ledger {
     pub fn is_formed(&self) -> bool {
         (0..self.get_stage_count())
             .all(|index| self.count_available_quorum_replicas(index) >= self.get_start_size(index))
+    }
+
+    /// Whether every stage has been assigned the members that the run needs to start, and nearly all are available.
+    /// Among thousands of volunteers, some have always just left.
+    pub fn is_nearly_formed(&self) -> bool {
+        let has_replicas = |index| {
+            let size = self.get_start_size(index);
+            self.count_available_quorum_replicas(index) >= size - size / REPLICAS_PER_TOLERATED_ABSENCE
+                && self.has_available_quorum(index)
+        };
+        (0..self.get_stage_count()).all(has_replicas)
+            && self.get_assigned_sizes().into_iter().enumerate().all(|(index, size)| size >= self.get_start_size(index))
     }
 
     /// Stops counting the provisional members of each stage whose vetted replicas suffice. It runs after every entry.

@@ -99,11 +99,16 @@ impl Ledger {
         self.get_vetted_sizes().into_iter().enumerate().filter_map(get_warning).collect()
     }
 
+    /// Counts the vetted members of a forming run, including the departed ones.
+    pub(crate) fn get_assigned_sizes(&self) -> Vec<usize> {
+        self.count_stage_members(|member_id| self.fills_vetted_slot(member_id))
+    }
+
     /// While a run forms, an absent member keeps its slot until every slot has been assigned once. Otherwise its
     /// return would leave one stage too large and another waiting for a volunteer that was never invited.
     /// A start with fewer replicas never assigns every slot, so it ends that rule.
     pub(super) fn get_vetted_draw_sizes(&self) -> Vec<usize> {
-        let assigned_sizes = self.count_stage_members(|member_id| self.fills_vetted_slot(member_id));
+        let assigned_sizes = self.get_assigned_sizes();
         let placement = &self.get_config().placement;
         let has_free_slot =
             assigned_sizes.iter().enumerate().any(|(index, size)| *size < placement.get_formation_size(index));

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::backoff::Backoff;
@@ -29,6 +30,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(12);
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// After this many unanswered ledger requests the applicant asks the voter.
 const MAX_SOURCE_REQUEST_COUNT: usize = 12;
+/// A connected source is probably still joining, so only one in this many requests to it counts. A voter could not
+/// supply all members of a forming run.
+const CONNECTED_SOURCE_DIVISOR: u32 = 4;
 const MAX_CONTACT_COUNT: usize = 64;
 /// One contact's refusal is final if no other contact contradicts it for this long.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -128,7 +132,9 @@ impl Applicant {
             Progress::Fetching { sources, request_count } => {
                 if *request_count < MAX_SOURCE_REQUEST_COUNT && !sources.is_empty() {
                     peer = sources[*request_count / 3 % sources.len()];
-                    *request_count += 1;
+                    let is_connected = environment.links.get(&peer).is_some_and(|it| it.unreachable_duration.is_zero());
+                    *request_count +=
+                        usize::from(!is_connected || environment.rng.random_ratio(1, CONNECTED_SOURCE_DIVISOR));
                     self.request_deadline = environment.now + LEDGER_POLL_INTERVAL;
                 } else {
                     self.progress = Progress::Unanswered;

@@ -1,20 +1,27 @@
 //! A validator's part in the placement draw. It keeps nothing that a restart would lose: secrets derive from its key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::role::{RETRY_INTERVAL, send_to_validators, take_timeout};
+use rand::Rng;
+
+use super::ratifier::get_vote_retry_interval;
+use super::role::{send_to_validators, take_timeout};
 use crate::context::Context;
 use crate::identity::{PublicKey, Signer};
 use crate::ledger::Ledger;
 use crate::ledger::admission::{AdmissionCommand, DrawVote, compute_commitment};
 use crate::message::VoterMessage;
 
-/// How long a voter waits for the others before it reports them as absent.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this long, a contributor whose secret the ledger lacks sends it to every validator.
+const REVEAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a voter waits for the others, after two retries, before it reports them as absent.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// While a run forms, the first draw waits until no candidate has arrived for this long. It can balance only the stages
 /// that it fills by itself.
 const FORMATION_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// About this many validators propose a secret that its contributor has failed to get into the ledger.
+const SECRET_PROPOSER_COUNT: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct DrawVoter {
@@ -25,7 +32,8 @@ pub(super) struct DrawVoter {
     unix_time: u64,
     /// What other voters have sent directly for the current round.
     committed_voters: BTreeSet<PublicKey>,
-    secrets: BTreeSet<[u8; 32]>,
+    /// By commitment.
+    secrets: BTreeMap<[u8; 32], [u8; 32]>,
     /// The number of candidates, and when it last changed.
     last_arrival: Option<(usize, Instant)>,
 }
@@ -40,7 +48,7 @@ impl DrawVoter {
     pub fn handle_secret(&mut self, context: &Context, round: u64, secret: [u8; 32]) {
         let (draw, commitment) = (&context.ledger.admission.draw, compute_commitment(&secret));
         if round == draw.round && draw.contributions.values().any(|entry| entry.commitment == commitment) {
-            self.secrets.insert(secret);
+            self.secrets.insert(commitment, secret);
         }
     }
 
@@ -59,14 +67,15 @@ impl DrawVoter {
             let unix_time = context.environment.get_unix_time().as_secs();
             *self = Self { phase: Some((phase, now)), unix_time, ..Self::default() };
         }
-        let margin = context.environment.timeout_margin;
-        if !take_timeout(&mut self.proposal_time, now, RETRY_INTERVAL + margin) {
+        let retry_interval = get_vote_retry_interval(context.environment);
+        if !take_timeout(&mut self.proposal_time, now, retry_interval) {
             return;
         }
-        let is_overdue = self.phase.is_some_and(|(_, start_time)| now - start_time >= ABSENCE_TIMEOUT + 2 * margin);
+        let age = self.phase.map_or(Duration::ZERO, |(_, start_time)| now - start_time);
+        let is_overdue = age >= ABSENCE_TIMEOUT + 2 * retry_interval;
         let secret = derive_draw_secret(context.ledger, &context.environment.signer);
         if admission.draw.is_sealed() {
-            self.reveal_secret(context, secret, is_overdue);
+            self.reveal_secret(context, secret, age >= REVEAL_TIMEOUT, is_overdue);
         } else {
             self.commit_secret(context, secret, is_overdue);
         }
@@ -101,20 +110,24 @@ impl DrawVoter {
         }
     }
 
-    fn reveal_secret(&mut self, context: &mut Context, secret: [u8; 32], is_overdue: bool) {
+    fn reveal_secret(&mut self, context: &mut Context, secret: [u8; 32], is_delayed: bool, is_overdue: bool) {
         let draw = &context.ledger.admission.draw;
         let round = draw.round;
-        if draw.contributions.contains_key(&context.environment.public_key) {
-            self.secrets.insert(secret);
-            send_to_validators(context, VoterMessage::Secret { round, secret });
+        if draw.contributions.get(&context.environment.public_key).is_some_and(|it| it.secret.is_none()) {
+            self.secrets.insert(compute_commitment(&secret), secret);
+            if is_delayed {
+                send_to_validators(context, VoterMessage::Secret { round, secret });
+            }
         }
-        // Otherwise every validator would propose every secret.
-        let is_delayed = self.phase.is_some_and(|(_, start_time)| context.now - start_time >= 2 * RETRY_INTERVAL);
+        let validator_count = (context.ledger.list_validators().count() as u32).max(SECRET_PROPOSER_COUNT);
         // One exclusion ends the round, so only the first absent contributor is reported.
         let mut first_absent = None;
         for (voter, contribution) in draw.contributions.iter().filter(|(_, entry)| entry.secret.is_none()) {
-            match self.secrets.iter().find(|secret| compute_commitment(secret) == contribution.commitment) {
-                Some(&secret) if is_delayed || *voter == context.environment.public_key => {
+            match self.secrets.get(&contribution.commitment) {
+                Some(&secret)
+                    if *voter == context.environment.public_key
+                        || context.environment.rng.random_ratio(SECRET_PROPOSER_COUNT, validator_count) =>
+                {
                     context.propose(AdmissionCommand::Reveal { round, secret }.into())
                 }
                 Some(_) => {}

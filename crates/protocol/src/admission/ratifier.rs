@@ -1,10 +1,17 @@
 //! A validator's part in ratifications: it signs the statement of its own ledger, once that ledger is durable.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::role::{RETRY_INTERVAL, take_timeout};
-use crate::context::Context;
+use crate::context::{Context, Environment};
 use crate::ledger::Ledger;
+
+const MAX_LISTED_KEY_COUNT: usize = 6;
+
+/// All validators repeat their votes to the coordinator, so they do that less often while its commits are slow.
+pub(super) fn get_vote_retry_interval(environment: &Environment) -> Duration {
+    RETRY_INTERVAL + environment.timeout_margin.max(environment.commit_pace.block_duration)
+}
 
 #[derive(Default)]
 pub(super) struct Ratifier {
@@ -23,7 +30,7 @@ impl Ratifier {
         }
         environment.ledger_log.required_index = environment.ledger_log.required_index.max(index);
         if environment.ledger_log.durable_index >= index
-            && take_timeout(&mut self.proposal_time, context.now, RETRY_INTERVAL + environment.timeout_margin)
+            && take_timeout(&mut self.proposal_time, context.now, get_vote_retry_interval(environment))
             && let Some(command) = context.ledger.sign_ratification(&environment.signer)
         {
             context.propose(command.into());
@@ -38,10 +45,13 @@ pub(super) fn describe_ratification_wait(ledger: &Ledger) -> Option<String> {
     let absent_keys = Vec::from_iter(ledger.ratifications.list_missing_signers().filter(is_absent));
     let (validator_count, required_count) = (committee.get_validators().len(), committee.get_supermajority());
     (validator_count - absent_keys.len() < required_count).then(|| {
+        let mut names = Vec::from_iter(absent_keys.iter().take(MAX_LISTED_KEY_COUNT).map(ToString::to_string));
+        let omitted_count = absent_keys.len() - names.len();
+        names.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
         format!(
             "newcomers wait, because their admission needs {required_count} of the last {validator_count} ratified \
              validators, and these are absent: {}; start some of them, or use `shapeshift propose recover`",
-            Vec::from_iter(absent_keys.iter().map(ToString::to_string)).join(", ")
+            names.join(", ")
         )
     })
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 
-use super::StageGroup;
+use super::{StageGroup, draw_fallback_delay};
 use crate::context::Context;
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::checkpoints::CheckpointCommand;
@@ -73,7 +73,7 @@ pub(crate) fn is_bulk_command(command: &Command) -> bool {
 /// Sends bulk commands through the stage's lead, so that they do not connect every member to the coordinator.
 #[derive(Default)]
 pub(crate) struct ProposalRouter {
-    /// The first and the last time in the present series of repeated bulk commands.
+    /// When the present series of repeated bulk commands bypasses the lead, and the time of its last command.
     series_times: Option<(Instant, Instant)>,
 }
 
@@ -85,10 +85,11 @@ impl ProposalRouter {
         let (now, margin) = (context.now, context.environment.timeout_margin);
         if submissions.iter().all(|submission| is_bulk_command(&submission.command)) {
             let series = self.series_times.filter(|(_, last_time)| now - *last_time < MAX_REPETITION_INTERVAL + margin);
-            let start_time = series.map_or(now, |(start_time, _)| start_time);
-            self.series_times = Some((start_time, now));
+            let bypass_time =
+                series.map_or_else(|| now + LEAD_RELAY_TIMEOUT + draw_fallback_delay(context), |(time, _)| time);
+            self.series_times = Some((bypass_time, now));
             if let Some(lead_id) = group.get_relaying_lead(context)
-                && now - start_time < LEAD_RELAY_TIMEOUT + margin
+                && now < bypass_time + margin
             {
                 return context.send(lead_id, Message::Control(ControlMessage::Proposals(submissions)));
             }

@@ -29,6 +29,7 @@ mod schedule;
 mod stage_group;
 mod stage_metrics;
 mod stage_summary;
+mod stagger;
 mod standby_links;
 mod succession;
 mod validator_notices;
@@ -52,6 +53,7 @@ pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
 pub(crate) use self::removals::{describe_recorded_shortage, describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
+pub(crate) use self::stagger::draw_fallback_delay;
 pub(crate) use self::standby_links::StandbyLinks;
 pub(crate) use self::validator_notices::notify_validators;
 

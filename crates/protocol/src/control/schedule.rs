@@ -21,6 +21,9 @@ const COMMAND_DELAY: Duration = Duration::from_millis(400);
 /// The time from the proposal of a rotation until every node knows the agreed seeds.
 const SEED_AGREEMENT_DELAY: Duration = Duration::from_millis(1500);
 
+/// How long a forming run waits for the last few of its replicas.
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Returns the newest step that stage 0 can have started once it holds the version of `held_step`.
 pub(super) fn find_running_step(ledger: &Ledger, held_step: u64) -> u64 {
     let held_step = held_step.max(ledger.get_saved_step());
@@ -56,11 +59,14 @@ pub(super) struct Schedule {
     /// Whether the epoch has started under this coordinator, so that `rotation_origin` accounts for it.
     has_seen_epoch_start: bool,
     rotation_interval: Duration,
+    /// When the run starts although it is only nearly formed, or `None` if it is not.
+    formation_deadline: Option<Instant>,
+    is_formed: bool,
 }
 
 impl Schedule {
     pub fn new(ledger: &Ledger, now: Instant, last_rotation_time: Instant) -> Self {
-        Self {
+        let mut schedule = Self {
             saved_position: ledger.get_saved_position(),
             attempt: ledger.attempt,
             step_save_time: None,
@@ -75,10 +81,23 @@ impl Schedule {
             rotation_origin: last_rotation_time,
             has_seen_epoch_start: false,
             rotation_interval: ledger.rotation_interval,
+            formation_deadline: None,
+            is_formed: false,
+        };
+        schedule.observe_formation(ledger, now);
+        schedule
+    }
+
+    fn observe_formation(&mut self, ledger: &Ledger, now: Instant) {
+        if ledger.saved.is_none() {
+            self.is_formed = ledger.is_formed();
+            self.formation_deadline =
+                ledger.is_nearly_formed().then(|| self.formation_deadline.unwrap_or(now + FORMATION_TIMEOUT));
         }
     }
 
     pub fn observe_ledger(&mut self, ledger: &Ledger, now: Instant) {
+        self.observe_formation(ledger, now);
         // The error carried over from a long interval must not postpone the first rotation of a short one.
         if std::mem::replace(&mut self.rotation_interval, ledger.rotation_interval) != ledger.rotation_interval {
             self.rotation_origin = self.rotation_origin.min(now);
@@ -188,7 +207,8 @@ impl Schedule {
             return None;
         }
         if ledger.saved.is_none() {
-            return ledger.is_formed().then(|| begin(0));
+            return (self.is_formed || self.formation_deadline.is_some_and(|deadline| now >= deadline))
+                .then(|| begin(0));
         }
         let step_duration = self.step_duration.filter(|_| waits_for_step).unwrap_or_default();
         let get_after_step =

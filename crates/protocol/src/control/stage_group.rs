@@ -310,6 +310,14 @@ impl StageGroup {
                 let replicas = context.ledger.replicas[context.stage_index].iter().copied();
                 replicas.chain(find_lead_candidates(context)).chain(self.get_followers(context)).collect()
             }
+            // The lead is usually among the first replicas, and a surge of joiners would otherwise dial all of them.
+            None if context.now - self.start_time
+                < (TAKEOVER_GRACE_PERIOD + context.environment.timeout_margin) / 2 =>
+            {
+                let mut candidates = Vec::from_iter(find_lead_candidates(context));
+                candidates.sort_by_key(|id| (!context.ledger.is_live(*id), context.ledger.get_lead_penalty(*id)));
+                candidates.into_iter().take(2 * FIRST_LEAD_CANDIDATE_COUNT).collect()
+            }
             None => find_lead_candidates(context),
         };
         // The other members may still follow a suspected lead, which then needs this node's acknowledgements.

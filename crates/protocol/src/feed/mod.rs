@@ -5,6 +5,7 @@
 
 mod claims;
 mod endorsement;
+mod relays;
 mod stored;
 mod transfer;
 mod writer;
@@ -17,6 +18,7 @@ use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
 pub(crate) use self::endorsement::{are_signers_trusted, create_chain_tip};
 pub use self::endorsement::{compute_chain_id, hash_endorsed_state};
+pub(crate) use self::relays::{distribute_batch, forward_batch, send_batch};
 pub use self::stored::{
     LEDGER_LOG_NAME, StoredLedger, StoredRecord, VOTE_LOG_NAME, read_saved_versions, read_stored_index,
     read_stored_ledger,
@@ -65,6 +67,8 @@ pub(crate) struct LedgerFeed {
     claims: IndexClaims,
     /// When each recipient of an extended tail may get another.
     resend_times: BTreeMap<PublicKey, Instant>,
+    /// Whether the last entries came through a relay, which the lead's heartbeats can overtake.
+    pub is_relayed: bool,
 }
 
 fn count_tail_bytes((entry, endorsement): &(Entry, Option<Box<Endorsement>>)) -> usize {
@@ -82,6 +86,7 @@ impl LedgerFeed {
             writer: LedgerWriter::default(),
             claims: IndexClaims::default(),
             resend_times: BTreeMap::new(),
+            is_relayed: false,
         };
         feed.flush_log(environment);
         feed
@@ -213,7 +218,7 @@ impl LedgerFeed {
     /// Pulls from `peer` if it claims a newer ledger.
     pub fn observe_peer_index(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: u64) {
         // A validator may hear of a commit before its relay has forwarded the precommits.
-        let is_awaited = Some(peer_index) <= environment.commit_pace.proposed_index;
+        let is_awaited = self.is_relayed || Some(peer_index) <= environment.commit_pace.proposed_index;
         if peer_index > self.ledger.index && !(is_awaited && self.claims.defer_claim(environment.now, peer_index)) {
             self.request_from_peer(environment, peer, peer_index, false);
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shapeshift_bft::{Block, Committee, Header, VoteSet};
 use std::sync::Arc;
 
-use crate::ledger::{Entry, Ledger, Lineage};
+use crate::ledger::{Entry, Ledger, Lineage, MemberId};
 use crate::version::Digest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,11 @@ pub enum FeedMessage {
     /// The sender has stopped because of a fork. It answers a `SnapshotRequest` with both ledgers.
     ForkNotice {
         generation_number: u64,
+    },
+    /// Like `Entries`, from a lead. The receiver passes them on to `recipients`.
+    Relay {
+        batch: Box<EntryBatch>,
+        recipients: Vec<MemberId>,
     },
 }
 

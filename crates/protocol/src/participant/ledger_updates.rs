@@ -4,15 +4,21 @@ use super::{Participant, Process};
 use crate::context::{Context, Environment};
 use crate::control::Coordinator;
 use crate::event::{Event, omit_zero_loss};
-use crate::feed::EndorsedLedger;
+use crate::feed::{EndorsedLedger, distribute_batch, forward_batch, send_batch};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ExitReason};
 use crate::ledger::recovery::Ancestry;
 use crate::ledger::{Command, Ledger};
-use crate::message::{EntryBatch, FeedMessage, Message, Snapshot};
+use crate::message::{EntryBatch, FeedMessage, Snapshot};
 
 impl Participant {
     pub(super) fn handle_feed_message(&mut self, environment: &mut Environment, peer: PublicKey, message: FeedMessage) {
+        let context = &mut self.process.get_context(environment);
+        let is_from_lead =
+            self.group.get_relaying_lead(context).map(|id| context.ledger.members[&id].public_key == peer);
+        if let (FeedMessage::Relay { batch, recipients }, Some(true)) = (&message, is_from_lead) {
+            forward_batch(context, batch, recipients.clone());
+        }
         let feed = &mut self.process.feed;
         match message {
             FeedMessage::Request { index } => feed.answer_request(environment, peer, Some(index)),
@@ -20,8 +26,9 @@ impl Participant {
             FeedMessage::ForkNotice { generation_number } => {
                 self.handle_fork_notice(environment, peer, generation_number)
             }
-            FeedMessage::Entries(batch) => {
+            FeedMessage::Entries(batch) | FeedMessage::Relay { batch, .. } => {
                 if let Some(batch) = feed.verify_batch(environment, peer, *batch) {
+                    feed.is_relayed = is_from_lead == Some(false);
                     self.append_entries(environment, batch);
                 }
             }
@@ -139,19 +146,17 @@ impl Participant {
                 events.extend(Event::from_command(ledger, stage_index, command));
             }
         };
-        let mut recipients = self.group.get_followers(&self.process.get_context(environment));
-        recipients.extend(self.subscribers.list_members(environment.now));
+        let followers = self.group.get_followers(&self.process.get_context(environment));
         // A validator decides the entry itself. If it misses that, it pulls the entry after its lead's next heartbeat.
-        recipients.retain(|recipient| !self.process.feed.get_ledger().is_validator(*recipient));
+        let [followers, subscribers] = [followers, self.subscribers.list_members(environment.now).collect()]
+            .map(|ids| Vec::from_iter(ids.into_iter().filter(|id| !self.get_ledger().is_validator(*id))));
         if let Err(reason) = self.process.feed.append_entries(environment, &batch, observe_command) {
             return self.request_exit(environment, reason);
         }
         self.coordinator.iter_mut().for_each(Coordinator::handle_commit);
-        if !recipients.is_empty() {
-            let message = Message::Feed(FeedMessage::Entries(Box::new(batch)));
-            let context = &mut self.process.get_context(environment);
-            recipients.into_iter().for_each(|recipient| context.send(recipient, message.clone()));
-        }
+        let context = &mut self.process.get_context(environment);
+        distribute_batch(context, &batch, followers);
+        send_batch(context, &batch, subscribers);
         events.into_iter().for_each(|event| environment.emit_event(event));
         self.handle_ledger_change(environment);
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use super::Participant;
 use crate::admission::{RecentPeers, send_introduction};
 use crate::context::Environment;
+use crate::control::draw_fallback_delay;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::message::{AdmissionMessage, Message};
@@ -28,6 +29,8 @@ pub(super) struct VoterSearch {
     /// Present while the search runs.
     round_time: Option<Instant>,
     round_count: usize,
+    /// A follower's lead searches too, so its next round waits until this time.
+    follower_round_time: Option<Instant>,
     ledger_request_time: Option<Instant>,
     /// The peers that this search has asked for their ledger.
     ledger_sources: RecentPeers,
@@ -84,16 +87,22 @@ impl Participant {
         let (ledger, now, margin) = (context.ledger, context.now, context.environment.timeout_margin);
         let is_halted = self.fork.is_some() || self.recovery.exceeds_accepted_loss();
         if now - self.contact_time < SEARCH_DELAY + 2 * margin || is_halted {
+            search.follower_round_time = None;
             if search.round_time.take().is_some() {
                 search.ledger_sources = RecentPeers::default();
                 self.address_book.set_fallback_contacts(context, &[]);
             }
             return;
         }
-        match search.round_time {
-            Some(time) if now - time < ROUND_INTERVAL + margin => return,
-            Some(_) => {}
-            None => self.address_book.set_fallback_contacts(context, &search.fallback_contacts),
+        if search.round_time.is_some_and(|time| now - time < ROUND_INTERVAL + margin)
+            || (self.group.get_relaying_lead(context).is_some()
+                && now < *search.follower_round_time.get_or_insert_with(|| now + draw_fallback_delay(context)))
+        {
+            return;
+        }
+        search.follower_round_time = None;
+        if search.round_time.is_none() {
+            self.address_book.set_fallback_contacts(context, &search.fallback_contacts);
         }
         (search.round_time, search.round_count) = (Some(now), search.round_count + 1);
         let get_key = |member_id| ledger.members.get(&member_id).map(|member| member.public_key);

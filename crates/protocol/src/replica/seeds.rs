@@ -139,10 +139,18 @@ impl SeedExchange {
         if !is_due || (!must_propose && !must_forward && missing_boundaries.is_empty()) {
             return;
         }
-        fold.resend_time = Some(now);
-        for boundary_index in missing_boundaries {
+        let is_first_request = fold.resend_time.replace(now).is_none();
+        // No peer answers a member that waits for access.
+        let has_access = ledger.has_stage_access(context.member_id);
+        for boundary_index in missing_boundaries.into_iter().filter(|_| has_access) {
             let holders = get_seed_recipients(ledger, boundary_index).filter(|holder| *holder != context.member_id);
-            let holders: Vec<_> = holders.collect();
+            let mut holders: Vec<_> = holders.collect();
+            // Every learner asks in every rotation, and a random holder would cost it a handshake.
+            let is_connected =
+                |id: &MemberId| context.get_link(*id).is_some_and(|it| it.unreachable_duration.is_zero());
+            if is_first_request && holders.iter().any(is_connected) {
+                holders.retain(is_connected);
+            }
             for holder in holders.into_iter().choose_multiple(&mut context.environment.rng, REQUESTED_PEER_COUNT) {
                 context.send(holder, Message::Seed(SeedMessage::Request { epoch, boundary_index }));
             }

@@ -68,3 +68,14 @@ fn validators_report_one_absent_contributor_of_a_round() {
     let report_count = commands.borrow().iter().filter(is_report).count();
     assert!(report_count <= VALIDATOR_COUNT, "report_count={report_count}");
 }
+
+#[test]
+fn prompt_draw_sends_no_secret_between_validators() {
+    let (mut cluster, _) = form_cluster();
+    cluster.interceptor = Box::new(|_, _, message| {
+        assert!(!matches!(message, Message::Admission(AdmissionMessage::Voter(VoterMessage::Secret { .. }))));
+        true
+    });
+    let joiner = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.get_member_id(joiner).is_some());
+}

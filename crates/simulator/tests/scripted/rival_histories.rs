@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use shapeshift_bft::{self as bft, VoteKind};
 use shapeshift_protocol::io::ExitReason;
-use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError};
+use shapeshift_protocol::ledger::Command;
+use shapeshift_protocol::ledger::admission::{AdmissionCommand, FounderAction, InvitationError};
 use shapeshift_protocol::ledger::recovery::LedgerSummary;
-use shapeshift_protocol::message::{AdmissionMessage, FeedMessage, VoterMessage};
+use shapeshift_protocol::message::{AdmissionMessage, FeedMessage};
 use shapeshift_protocol::validator::Formation;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::rival_histories::{HistoryRun, ProposalId, list_reported_losses, simulate_rival_histories};
@@ -452,12 +453,13 @@ fn rival_restarts_reveal_different_draw_secrets() {
     let (mut run, _, majority) = form_run(3, NO_EVICTION);
     let secrets = Rc::new(RefCell::new(BTreeSet::new()));
     let recorded_secrets = secrets.clone();
-    run.cluster.interceptor = Box::new(move |_, _, message| {
-        if let Message::Admission(AdmissionMessage::Voter(VoterMessage::Secret { round, secret })) = message {
-            recorded_secrets.borrow_mut().insert((*round, *secret));
+    run.cluster.proposal_filter = Some(Box::new(move |_, submissions| {
+        for submission in submissions {
+            if let Command::Admission(AdmissionCommand::Reveal { round, secret }) = submission.command {
+                recorded_secrets.borrow_mut().insert((round, secret));
+            }
         }
-        true
-    });
+    }));
     let [first, second] = [(); 2].map(|()| run.create_backup(&majority)).map(|backup| {
         run.restore_backup(backup);
         run.run_only(&majority);

@@ -166,3 +166,74 @@ fn replica_requests_the_certificates_of_a_large_stage_gradually() {
     }
     assert!(total_count >= 2 * 24, "{total_count} requests");
 }
+
+#[test]
+fn run_forms_although_a_few_of_its_members_have_left() {
+    let mut cluster = TestCluster::start(create_config(2, 8));
+    let applicant_count = invite_all_nodes(&mut cluster);
+    cluster.wait_until(|cluster| cluster.ledger.members.len() == VOTER_COUNT + applicant_count);
+    let is_in_last_stage =
+        |index: &usize| cluster.ledger.get_member_stage(cluster.get_member_id(*index).unwrap()) == Some(1);
+    let leavers = Vec::from_iter((0..cluster.nodes.len()).filter(is_in_last_stage).take(2));
+    leavers.iter().for_each(|index| cluster.stop_node(*index));
+    cluster.run_for(Duration::from_secs(40));
+    assert_eq!(cluster.ledger.get_saved_position(), None, "the run has started with six of eight replicas");
+    cluster.restart_node(leavers[0]);
+    cluster.wait_for_steps(1);
+}
+
+#[test]
+fn lead_of_a_large_stage_sends_few_copies_of_an_entry_and_outlives_a_relay() {
+    let mut config = create_config(5, 3);
+    config.placement.formation_sizes = vec![3, 3, 3, 3, 40];
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_for_steps(2);
+    let recording = record_messages(&mut cluster, |_, _, _| true);
+    cluster.wait_for_steps(5);
+    let (mut copy_counts, mut relays) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+    for (sender, recipient, message) in recording.take() {
+        relays.extend(matches!(message, Message::Feed(FeedMessage::Relay { .. })).then_some(recipient));
+        if let Message::Feed(FeedMessage::Entries(batch) | FeedMessage::Relay { batch, .. }) = message {
+            *copy_counts.entry((sender, batch.endorsement.state.index)).or_default() += 1;
+        }
+    }
+    assert!(copy_counts.values().all(|count| *count <= 7), "{copy_counts:?}");
+
+    let faulty_relay = relays.into_iter().find(|index| cluster.nodes[*index].stage_index == Some(4)).unwrap();
+    cluster.interceptor =
+        Box::new(move |sender, _, message| sender != faulty_relay || !matches!(message, Message::Feed(_)));
+    cluster.wait_for_steps(5);
+    let index = cluster.ledger.index;
+    cluster.wait_until(|it| {
+        (0..it.nodes.len()).all(|node| it.get_process(node).unwrap().get_ledger().unwrap().index >= index)
+    });
+}
+
+#[test]
+fn few_members_dial_stage_0_while_a_large_run_has_no_coordinator() {
+    let mut config = create_config(12, 3);
+    config.placement.formation_sizes = [vec![3; 4], vec![24; 8]].concat();
+    let mut cluster = TestCluster::form(config);
+    cluster.list_replicas(0).into_iter().for_each(|index| cluster.stop_node(index));
+    let recording = record_messages(&mut cluster, |_, _, _| true);
+    cluster.run_for(Duration::from_secs(9));
+    let senders = recording.take().into_iter().filter_map(|(sender, recipient, message)| {
+        (recipient < VOTER_COUNT && matches!(message, Message::Admission(_))).then_some(sender)
+    });
+    let sender_count = BTreeSet::from_iter(senders).len();
+    assert!((1..cluster.nodes.len() / 2).contains(&sender_count), "sender_count={sender_count}");
+}
+
+#[test]
+fn joiner_sends_heartbeats_to_few_replicas_of_its_stage() {
+    let mut cluster = TestCluster::form(create_config(2, 16));
+    cluster.wait_for_steps(2);
+    let recording = record_messages(&mut cluster, |_, _, _| true);
+    let joiner = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    let recipients = recording.take().into_iter().filter_map(|(sender, recipient, message)| {
+        (sender == joiner && matches!(message, Message::Control(ControlMessage::Heartbeat(_)))).then_some(recipient)
+    });
+    let recipients = BTreeSet::from_iter(recipients);
+    assert!(recipients.len() <= 6, "{recipients:?}");
+}
