@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use shapeshift_node::{NodeDirectory, NodeSettings};
 
-use crate::harness::{Workspace, wait_for};
+use crate::harness::{Workspace, send_signal, wait_for, wait_until};
 
 /// Wherever the two faulty nodes are placed, every stage keeps an honest majority.
 const SCENARIO: &str = r#"
@@ -51,4 +52,23 @@ fn remove_exactly_the_faulty_nodes_and_cancel_their_credit() {
         assert!(volunteers.get(identity.trim()).is_none_or(|volunteer| volunteer["share"] == 0.0), "{usage}");
         workspace.wait_for_status(directory.0.to_str().unwrap(), |status| status["is_running"] == false);
     }
+}
+
+#[test]
+fn local_continues_after_a_removal_before_its_first_status() {
+    let workspace = Workspace::new();
+    workspace.write_file("scenario.toml", SCENARIO);
+    workspace.append_config(r#"routing = "random""#);
+    let mut local = workspace.spawn_local("--scenario scenario.toml --steps 100000");
+    let directories = Vec::from_iter((0..15).map(|index| format!("cluster/node-{index:03}")));
+    wait_until("the start of the last node", || workspace.get_path(&directories[14]).join("log.jsonl").exists());
+    send_signal(local.get_id(), Signal::STOP);
+    workspace.wait_for_status(&directories[0], |status| status["saved_step"].as_u64() > Some(0));
+    let has_exited = |directory: &String| {
+        workspace.query_json("status", directory).is_some_and(|status| status["is_running"] == false)
+    };
+    wait_until("the exit of a removed node", || directories.iter().any(has_exited));
+    send_signal(local.get_id(), Signal::CONT);
+    local.wait_for_output("the identity was removed from the run");
+    local.wait_for_step(local.get_reported_step() + 5);
 }

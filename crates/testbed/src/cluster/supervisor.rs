@@ -207,14 +207,15 @@ impl Supervisor {
         let is_starting = self.run_status.as_ref().is_none_or(|status| !status.is_registered);
         for node_index in 0..self.nodes.len() {
             let is_starting_gateway = is_starting && node_index == self.cluster.get_gateway_index();
-            match self.nodes[node_index].reap_child() {
-                Some(_) if is_initialized && is_starting_gateway && self.nodes[node_index].is_removed => {
-                    self.replace_gateway()?
-                }
+            let Some(failure) = self.nodes[node_index].reap_child() else { continue };
+            // The run can form and remove a node before a status poll has shown it as initialized.
+            if self.nodes[node_index].is_removed && is_starting_gateway {
+                self.replace_gateway()?;
+            } else if !self.nodes[node_index].is_removed && (!is_initialized || is_starting_gateway) {
                 // The gateway alone binds --http, and formation needs every node.
-                Some(failure) if !is_initialized || is_starting_gateway => bail!(failure),
-                Some(failure) => self.display.show_message(&format!("warning: {failure}")),
-                None => {}
+                bail!(failure);
+            } else {
+                self.display.show_message(&format!("warning: {failure}"));
             }
         }
         self.show_new_steps();
