@@ -17,7 +17,9 @@ fn pinned_draw_gives_each_node_its_stage() {
 fn formation_spreads_fast_uplinks_over_the_stages() {
     let workspace = Workspace::new();
     // Rates this low are below the speed of any processor.
-    workspace.write_file("scenario.toml", "links = [{ uplink = '8mbit' }, { uplink = '2mbit', weight = 2 }]");
+    let links =
+        "{ uplink = '8mbit', declares_uplink = true }, { uplink = '2mbit', declares_uplink = true, weight = 2 }";
+    workspace.write_file("scenario.toml", &format!("links = [{links}]"));
     let _local = workspace.spawn_local("--scenario scenario.toml --stages 8 --steps 1000000");
     let is_fast = |directory: &str| {
         workspace.read_json(&format!("{directory}/node.json"))["settings"]["uplink_bits_per_second"] == 8_000_000

@@ -8,7 +8,8 @@ use crate::harness::Workspace;
 fn link_bound_cluster_divides_work_by_uplink_and_lowers_its_depth() {
     let workspace = Workspace::new();
     workspace.append_config("overlap_steps = true\nmax_steps_in_flight = 8");
-    workspace.write_file("scenario.toml", "pinned_draw = true\nlinks = [{ uplink = '4mbit' }, { uplink = '1mbit' }]");
+    let links = "{ uplink = '4mbit', declares_uplink = true }, { uplink = '1mbit', declares_uplink = true }";
+    workspace.write_file("scenario.toml", &format!("pinned_draw = true\nlinks = [{links}]"));
     let mut local = workspace.spawn_local("--scenario scenario.toml --steps 1000000 --batch-tokens 8192");
     local.wait_for_step(1);
 

@@ -98,6 +98,8 @@ impl Regions {
 pub(super) struct LinkClass {
     weight: Option<NonZeroU32>,
     uplink: Option<BitRate>,
+    /// Whether the node gets `uplink` as its `--uplink`. Otherwise it measures the rate, as a volunteer's does by default.
+    declares_uplink: bool,
     downlink: Option<BitRate>,
     loss: f64,
     #[serde(with = "humantime_serde")]
@@ -143,6 +145,7 @@ pub(super) struct DiskClass {
 pub struct NodeProfile {
     pub region: Option<String>,
     pub link: Option<LinkConditions>,
+    pub declares_uplink: bool,
     pub compute_slowdown: f64,
     pub thread_count: Option<NonZeroUsize>,
     /// What `estimate` assumes for one thread.
@@ -156,9 +159,10 @@ pub struct NodeProfile {
 impl NodeProfile {
     /// Returns the settings that emulate this machine, for a node that requests `requested_stage`.
     pub fn build_settings(&self, requested_stage: Option<usize>) -> NodeSettings {
+        let declared_link = self.link.as_ref().filter(|_| self.declares_uplink);
         NodeSettings {
             region: self.region.clone(),
-            uplink_bits_per_second: self.link.as_ref().and_then(|link| link.uplink_bits_per_second),
+            uplink_bits_per_second: declared_link.and_then(|link| link.uplink_bits_per_second),
             limits: Limits { thread_count: self.thread_count, ..Limits::default() },
             supervision: Some(Supervision {
                 requested_stage,
@@ -245,6 +249,7 @@ impl Scenario {
         let build_profile = |index: usize| NodeProfile {
             region: self.regions.names.get(regions[index]).cloned(),
             link: self.has_emulated_links().then(|| self.build_link(&links[index], regions[index])),
+            declares_uplink: links[index].declares_uplink,
             compute_slowdown: compute[index].slowdown.unwrap_or(1.0),
             thread_count: compute[index].threads,
             arithmetic_fault: compute[index].fault,
@@ -292,6 +297,14 @@ mod tests {
         assert_eq!(profiles.iter().filter(|profile| profile.region.as_deref() == Some("a")).count(), 15);
         assert_eq!(profiles, scenario.assign_profiles(30));
         assert!(Scenario::default().assign_profiles(3).iter().all(|profile| profile.link.is_none()));
+    }
+
+    #[test]
+    fn nodes_declare_their_uplink_only_on_request() {
+        let text = "links = [{ uplink = '1mbit' }, { uplink = '2mbit', declares_uplink = true }]";
+        let profiles = toml::from_str::<Scenario>(text).unwrap().assign_profiles(2);
+        let rates = profiles.iter().filter_map(|profile| profile.build_settings(None).uplink_bits_per_second);
+        assert_eq!(Vec::from_iter(rates), [2_000_000]);
     }
 
     #[test]
