@@ -50,6 +50,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A large run is reviewed less often, so that planning takes a constant fraction of the coordinator's time.
 const REVIEW_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
+/// The same for a change of the available replicas, whose rate grows with the run. The ledger has already moved a failed
+/// replica's work, so the delay only postpones a better division.
+const REPAIR_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(2500);
 /// A plan replaces a simpler or an existing one only if its predicted step time is below this fraction of theirs.
 /// Measurements are noisy, and every change of routes costs handshakes.
 const REQUIRED_IMPROVEMENT: f64 = 0.95;
@@ -126,9 +129,9 @@ impl Planner {
         });
         let replica_count = ledger.replicas.iter().map(BTreeSet::len).sum::<usize>() as u32;
         let review_interval = MIN_REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_REPLICA * replica_count);
-        let is_review_due =
-            routing == Routing::Measured && self.review_time.is_none_or(|time| now - time >= review_interval);
-        if !is_outdated && !is_review_due {
+        let interval = if is_outdated { REPAIR_INTERVAL_PER_REPLICA * replica_count } else { review_interval };
+        let is_due = self.review_time.is_none_or(|time| now - time >= interval);
+        if !is_due || (!is_outdated && routing != Routing::Measured) {
             return None;
         }
         let has_reports =

@@ -88,8 +88,9 @@ fn charge_both_directions_to_one_uplink() {
 #[test]
 fn keep_straight_equal_lanes_on_uniform_links() {
     let candidate = choose_routes(&create_model([8, 4, 512], |_| (None, 100.0, 1.0)), Routing::Measured);
-    let expected: Vec<_> = (0..512).map(|index| index / 128).collect();
-    assert!(candidate.assignment.iter().all(|owners| *owners == expected));
+    for (stage_index, owners) in candidate.assignment.iter().enumerate() {
+        assert_eq!(*owners, Vec::from_iter((0..512).map(|index| (index / 128 + stage_index) % 4)));
+    }
 }
 
 #[test]
