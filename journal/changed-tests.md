@@ -189,10 +189,9 @@ Independent testers read each of these changes. The table has those that they fo
 | The planted bug `LostLock` | The harness prevotes in the engine's place | That the engine itself can lose a lock |
 | `test_a_name_moves_and_is_withdrawn` | Names the checkpoint's epoch | Moving a name without `--epoch` |
 
-Three changes have had no independent check:
+These changes have had no independent check:
 
 - The proposals of `HistoryRun` expire in the order of their signing.
-- `keep_every_promise_with_a_lying_coordinator` expects five seeds to miss their deadline ([an open bug](bugs/forgeries-slow-the-ledger.md)).
 - `test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults` required answers from two epochs, but its load lasted 3 to 5 s, and a hit
   keeps its prefix cache's epoch. In one observed run, the cluster went from epoch 4 to 7 while 56 of 64 answers had epoch 4. The load now continues through a
   rotation after the faults, and a fifth account without caches joins it. The assertions are the same.

@@ -1,9 +1,11 @@
 # Repeated forgeries slow the ledger
 
-- **Found by:** the simulation with a lying coordinator. Seeds 3, 20, 32, 33 and 59 of 60 miss the deadline for progress. None violates another promise before that.
-  An earlier commit with adaptive timeouts failed seed 13 alone. Release 0.5.0 passed all 60, although it did not yet require an admission.
-- **Symptom:** In seed 3, one of three voters is dead, and no coordinator answers for the last 22 s.
-- **Cause:** Not traced. Probably the refused rounds raise the adaptive timeouts, so that each turn of the dead voter lasts much longer.
-- **Open.** No fix was tried. If that is the cause, a round that ends in a refusal should not raise the timeouts.
-- **Test:** `known_issue_run_progresses_in_time_while_every_coordinator_forges`. `keep_every_promise_with_a_lying_coordinator` expects exactly these five failures.
-  Any change of the protocol's timing changes the list, so fix this first.
+- **Found by:** the simulation with a lying coordinator. Seeds 3, 20, 32, 33 and 59 of 60 missed the deadline for progress.
+- **Symptom:** In seed 20, successive failovers took 8, 10, 34, 55 and 37 s, although no link or disk was slow.
+- **Cause:** When only a bare quorum runs, the proposer's prevote for its own forgery leaves the nil prevotes one short of a quorum. Every
+  validator then waited for the prevote timer, and its expiry doubled the [extension of all timeouts](../adaptive-timeouts.md). With aggregation, the
+  proposer also kept its prevote to itself until another timeout.
+- **Fix:** More than `n - q` nil prevotes end the wait at once, and extend nothing, because no later prevote can give the block a quorum. The proposer
+  then broadcasts its vote. A validator whose nil prevote was due to a late proposal still extends its own timeouts. Seeds 0 to 119 pass.
+- **Remaining:** Fewer objections can fail a round together with absent validators. That still looks like slow votes, and extends the timeouts.
+- **Test:** `refused_proposals_extend_no_timeout_of_a_bare_quorum`, `keep_every_promise_with_a_lying_coordinator`.

@@ -147,6 +147,12 @@ impl HeightState {
         self.votes.count_votes(subject) >= self.parent.committee.get_quorum()
     }
 
+    /// Whether so many validators have prevoted nil in `round` that no delayed prevote can complete a block's quorum.
+    pub fn is_round_refused(&self, round: u32) -> bool {
+        let (committee, nil_subject) = (&self.parent.committee, self.create_subject(round, VoteKind::Prevote, None));
+        self.votes.count_votes(nil_subject) > committee.get_validators().len() - committee.get_quorum()
+    }
+
     pub fn create_subject(&self, round: u32, kind: VoteKind, block_digest: Option<Digest>) -> VoteSubject {
         VoteSubject { height: self.parent.height + 1, round, kind, block_digest }
     }

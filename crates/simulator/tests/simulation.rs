@@ -59,26 +59,10 @@ fn keep_every_promise_with_a_byzantine_member() {
     assert!(totals.invalid_message_count > 10_000, "too few forgeries were sent: {totals:?}");
 }
 
-/// The seeds that miss the deadline for progress while every coordinator forges (`journal/bugs/forgeries-slow-the-ledger.md`).
-const SLOW_FORGERY_SEEDS: [u64; 5] = [3, 20, 32, 33, 59];
-
-#[test]
-#[should_panic(expected = "known issue: repeated forgeries slow the ledger")]
-fn known_issue_run_progresses_in_time_while_every_coordinator_forges() {
-    let seed = SLOW_FORGERY_SEEDS[0];
-    let (_, failures) = simulate_seeds(seed..seed + 1, Options { forges_commands: true, ..Options::default() });
-    assert!(failures.iter().all(|(_, violation)| violation.promise == Promise::Progress), "{failures:?}");
-    assert!(failures.is_empty(), "known issue: repeated forgeries slow the ledger");
-}
-
 #[test]
 fn keep_every_promise_with_a_lying_coordinator() {
     let (totals, failures) = simulate_seeds(0..60, Options { forges_commands: true, ..Options::default() });
-    assert_eq!(
-        Vec::from_iter(failures.iter().map(|(seed, violation)| (*seed, violation.promise))),
-        SLOW_FORGERY_SEEDS.map(|seed| (seed, Promise::Progress)),
-        "replay with the example `simulate --lying-coordinator --trace --first-seed N`: {failures:?}"
-    );
+    assert_eq!(failures, [], "replay with the example `simulate --lying-coordinator --trace --first-seed N`");
     assert!(totals.false_evidence_count > 300, "too few forgeries were refused: {totals:?}");
     let (_, failures) =
         simulate_seeds(0..20, Options { planted_bug: Some(PlantedBug::SkipEvidence), ..Options::default() });

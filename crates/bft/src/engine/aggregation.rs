@@ -71,8 +71,10 @@ impl<A: Application> Engine<A> {
 
     /// Returns when this validator stops waiting for the proposer to relay a quorum.
     pub(super) fn get_aggregation_deadline(&self) -> Option<Duration> {
-        (self.is_voting() && !self.aggregation.votes.is_empty())
-            .then(|| self.aggregation.sent_at + self.get_aggregation_timeout())
+        let state = self.state.as_ref().filter(|_| self.is_voting() && !self.aggregation.votes.is_empty())?;
+        // The validators that have refused the block may need this vote to end the round.
+        let timeout = if state.is_round_refused(0) { Duration::ZERO } else { self.get_aggregation_timeout() };
+        Some(self.aggregation.sent_at + timeout)
     }
 
     /// Broadcasts this validator's earlier and later votes of the height.

@@ -63,6 +63,7 @@ impl<A: Application> Engine<A> {
         let extend_timeout = |timeout| scale_timeout(timeout, state.round) + self.get_timeout_extension();
         let compute_deadline = |step, started_at: Duration| match step {
             Step::Propose => started_at.max(self.get_block_due_time()) + extend_timeout(self.config.propose_timeout),
+            Step::Prevote if state.is_round_refused(state.round) => started_at,
             Step::Precommit if state.has_quorum(state.create_subject(state.round, VoteKind::Precommit, None)) => {
                 started_at
             }
@@ -73,8 +74,10 @@ impl<A: Application> Engine<A> {
 
     pub(super) fn expire_timer(&mut self, step: Step) {
         let round = self.get_round();
-        // The precommit timer also ends a round in which the validators have objected in time.
-        if step != Step::Precommit {
+        // The vote timers also end a round in which the validators have objected in time. Those whose nil prevote was
+        // due to a late proposal have extended their own timeouts.
+        let is_refused = self.state.as_ref().is_some_and(|state| state.is_round_refused(round));
+        if step == Step::Propose || (step == Step::Prevote && !is_refused) {
             self.timeouts.expiry.get_or_insert((round, self.now.monotonic));
         }
         self.record_input(Input::Timeout { round, step });
@@ -105,7 +108,8 @@ impl<A: Application> Engine<A> {
         self.record_failed_rounds(round);
         let timeouts = &mut self.timeouts;
         timeouts.expiry = None;
-        if self.aggregation.has_timed_out {
+        // In a failed round, the proposer had no quorum to relay.
+        if self.aggregation.has_timed_out && round == 0 {
             timeouts.aggregation_backoff.record_expiry(MAX_AGGREGATION_EXTENSION);
         }
         let Some((arrived_at, lateness)) = timeouts.proposal_arrival.take().filter(|_| round == 0) else { return };

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::harness::application::TestCommand;
+use crate::harness::cluster::Cluster;
 use crate::harness::entries::EntryLoad;
 
 const TIMEOUT: Duration = Duration::from_secs(7200);
@@ -74,4 +76,24 @@ fn timeouts_return_to_their_base_after_an_overload() {
     load.cluster.sync_latency = sync_latency;
     load.run_entries(usize::MAX, Duration::from_secs(200));
     assert_eq!(list_extensions(&load), [Duration::ZERO; 12]);
+}
+
+#[test]
+fn refused_proposals_extend_no_timeout_of_a_bare_quorum() {
+    for validator_count in [12, 28] {
+        let cluster = &mut EntryLoad::start(validator_count, 0).cluster;
+        let quorum = cluster.genesis.committee.get_quorum();
+        cluster.crash_nodes(quorum..validator_count);
+        for id in 0..6 {
+            let tip = cluster.get_engine(0).get_tip().clone();
+            let forgery = TestCommand { id, is_forged: true, ..TestCommand::default() }.to_submission();
+            let proposer_index = cluster.find_node(tip.proposers.first);
+            cluster.call_engine(proposer_index, |engine, now| engine.propose_commands(vec![forgery], now));
+            let has_committed = |cluster: &Cluster, index| cluster.get_engine(index).get_tip().height > tip.height;
+            cluster.wait_until("a later round", |it| (0..quorum).all(|index| has_committed(it, index))).unwrap();
+            assert_ne!(cluster.get_engine(0).get_tip().proposers.since_height, tip.proposers.since_height);
+        }
+        let extensions = Vec::from_iter((0..quorum).map(|index| cluster.get_engine(index).get_timeout_extension()));
+        assert_eq!(extensions, vec![Duration::ZERO; quorum], "validator_count={validator_count}");
+    }
 }

@@ -4,6 +4,7 @@
 //! forge ledgers and messages.
 
 mod run;
+mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
@@ -28,6 +29,7 @@ use shapeshift_protocol::{
 use shapeshift_storage::{MemoryFileSystem, Store, read_contents};
 
 pub use self::run::{DEFAULT_EXPIRY, TestRun, create_config};
+pub use self::traffic::{ClientLoad, MessageCounts, TrafficStatistics, TrafficTable};
 use crate::Options;
 use crate::faulty_device::FaultyDevice;
 use crate::machine::{Machine, MachineIndex, get_payloads};
