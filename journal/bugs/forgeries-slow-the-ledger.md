@@ -5,7 +5,8 @@
 - **Cause:** When only a bare quorum runs, the proposer's prevote for its own forgery leaves the nil prevotes one short of a quorum. Every
   validator then waited for the prevote timer, and its expiry doubled the [extension of all timeouts](../adaptive-timeouts.md). With aggregation, the
   proposer also kept its prevote to itself until another timeout.
-- **Fix:** More than `n - q` nil prevotes end the wait at once, and extend nothing, because no later prevote can give the block a quorum. The proposer
-  then broadcasts its vote. A validator whose nil prevote was due to a late proposal still extends its own timeouts. Seeds 0 to 119 pass.
+- **Fix:** More than `n - q` nil prevotes end the wait at once, because no later prevote can give the block a quorum, and the proposer broadcasts
+  its vote. They extend nothing if they arrive before a proposal could have timed out. Without that condition, the validators that a slow proposal had
+  reached kept their short timeouts, and `proposer_stops_changing_on_any_uplink` failed.
 - **Remaining:** Fewer objections can fail a round together with absent validators. That still looks like slow votes, and extends the timeouts.
 - **Test:** `refused_proposals_extend_no_timeout_of_a_bare_quorum`, `keep_every_promise_with_a_lying_coordinator`.

@@ -74,9 +74,10 @@ impl<A: Application> Engine<A> {
 
     pub(super) fn expire_timer(&mut self, step: Step) {
         let round = self.get_round();
-        // The vote timers also end a round in which the validators have objected in time. Those whose nil prevote was
-        // due to a late proposal have extended their own timeouts.
-        let is_refused = self.state.as_ref().is_some_and(|state| state.is_round_refused(round));
+        // The vote timers also end a round in which the validators have objected in time. Later nil prevotes may be
+        // those of validators that have not received the proposal.
+        let is_refused = self.state.as_ref().is_some_and(|state| state.is_round_refused(round))
+            && self.now.monotonic < self.get_block_due_time() + self.config.propose_timeout;
         if step == Step::Propose || (step == Step::Prevote && !is_refused) {
             self.timeouts.expiry.get_or_insert((round, self.now.monotonic));
         }
