@@ -1,7 +1,7 @@
 //! An extension of a timeout that lasts across heights (`journal/adaptive-timeouts.md`).
 //!
-//! Only an expired timeout raises it, so a proposer cannot gain time by being just late enough. Measurements only delay
-//! its decay, which would otherwise end in another expiry.
+//! Only an expired timeout raises its limit, so a proposer cannot gain much time by being just late enough. Within that
+//! limit it follows the measurements, because a value just above the usual delay would end in another expiry.
 
 use std::time::Duration;
 
@@ -14,9 +14,16 @@ const MIN_PERIOD: Duration = Duration::from_secs(60);
 const MIN_PERIOD_COMMAND_BLOCK_COUNT: u32 = 32;
 const MAX_PERIOD: Duration = Duration::from_secs(600);
 
+fn double_extension(extension: Duration) -> Duration {
+    extension.saturating_mul(2).saturating_add(FIRST_EXTENSION)
+}
+
 #[derive(Default)]
 pub struct Backoff {
     extension: Duration,
+    /// Two doublings above the extension after the last expiry or decay.
+    limit: Duration,
+    last_required_extension: Duration,
     timely_height_count: u32,
     /// The largest extension that a height has required, in the previous period and in the present one.
     peaks: [Duration; 2],
@@ -30,7 +37,8 @@ impl Backoff {
     }
 
     pub fn record_expiry(&mut self, max_extension: Duration) {
-        self.extension = (self.extension.saturating_mul(2).saturating_add(FIRST_EXTENSION)).min(max_extension);
+        self.extension = double_extension(self.extension).min(max_extension);
+        self.limit = double_extension(double_extension(self.extension)).min(max_extension);
         self.timely_height_count = 0;
     }
 
@@ -41,11 +49,16 @@ impl Backoff {
         if now >= self.period_started_at + period {
             (self.peaks, self.period_started_at, self.command_block_count) = ([self.peaks[1], Duration::ZERO], now, 0);
         }
+        // A single slow height may have spanned an outage.
+        let previous = std::mem::replace(&mut self.last_required_extension, required_extension);
+        self.extension = self.extension.max(required_extension.min(previous).min(self.limit));
         self.peaks[1] = self.peaks[1].max(required_extension.min(self.extension));
         self.timely_height_count += 1;
         if self.timely_height_count.is_multiple_of(HEIGHTS_PER_DECAY) {
             let halved = self.extension.saturating_sub(FIRST_EXTENSION) / 2;
             self.extension = halved.max(self.peaks[0]).max(self.peaks[1]).min(self.extension);
+            let limit = Some(self.extension).filter(|it| !it.is_zero()).map(double_extension).map(double_extension);
+            self.limit = self.limit.min(limit.unwrap_or_default());
         }
     }
 }
@@ -53,6 +66,19 @@ impl Backoff {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn consecutive_slow_heights_raise_the_extension_by_two_doublings_after_an_expiry() {
+        let mut backoff = Backoff::default();
+        let record_height = |backoff: &mut Backoff, required_seconds| {
+            backoff.record_timely_height(Duration::ZERO, Duration::from_secs(required_seconds), true);
+            backoff.get_extension().as_millis()
+        };
+        assert_eq!([60, 60, 0].map(|seconds| record_height(&mut backoff, seconds)), [0; 3]);
+        backoff.record_expiry(Duration::MAX);
+        let extensions = [60, 0, 2, 2, 60, 60, 60, 60, 60].map(|seconds| record_height(&mut backoff, seconds));
+        assert_eq!(extensions, [500, 500, 500, 2000, 2000, 3500, 3500, 3500, 3500]);
+    }
 
     #[test]
     fn extension_decays_only_to_the_recently_required_one() {
