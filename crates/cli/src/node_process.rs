@@ -198,6 +198,7 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter, is_restar
     let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
     let (preparation, exclusion_reason) = (node.prepare_departure(), node.get_exclusion_reason());
     let (monitor, pause, mut restart_reason) = (node.create_control_monitor(), node.prepare_pause(), None);
+    let exit_warnings = node.get_exit_warnings();
     let mut node_task = tokio::spawn(node.run_to_exit());
     let (outcome, is_driver_running) = tokio::select! {
         result = &mut node_task => (result?.map(|()| "Left the run.".to_owned()), false),
@@ -208,6 +209,9 @@ pub async fn run_node(mut options: StartOptions, restarter: Restarter, is_restar
         StatusDisplay::stop_thread(display),
         tokio::time::timeout(FILE_WRITE_TIMEOUT, monitor.store_traffic())
     );
+    for warning in exit_warnings.lock().iter() {
+        crate::progress::print_error_line(&format!("warning: tell the founders that {warning}"));
+    }
     let outcome = outcome?;
     http_shutdown.await;
     let mut failure = if is_driver_running { find_handover_failure(&handle).await } else { None };

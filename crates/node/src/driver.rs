@@ -74,6 +74,8 @@ pub(crate) struct DriverState {
     pub failure: Option<NodeError>,
     /// See `StartedNode::get_exclusion_reason`.
     pub exclusion_reason: Arc<OnceLock<ExitReason>>,
+    /// See `StartedNode::get_exit_warnings`.
+    pub exit_warnings: Arc<parking_lot::Mutex<Vec<String>>>,
     pub import_wait_reason: Option<String>,
     pub overview: OverviewState,
     /// The amended genesis that the transport and the memory budget follow.
@@ -244,7 +246,7 @@ impl Driver {
                 self.handle_input(Input::RefreshStageMetrics);
             }
             if let Some(ledger) = self.node.get_ledger() {
-                self.contact_files.follow_ledger(ledger);
+                self.contact_files.follow_ledger(ledger, self.node.get_durable_index());
                 let is_upgraded = !ledger.awaits_upgrade() && ledger.index > ledger.get_generation().first_index;
                 if is_upgraded && !std::mem::replace(&mut self.state.has_deleted_raft_logs, true) {
                     let directory = self.directory.clone();
@@ -313,6 +315,9 @@ impl Driver {
 
     pub fn record_event(&mut self, event: shapeshift_protocol::Event) {
         log_event(&event);
+        if let Event::ProposalsLost { warning } = &event {
+            self.state.exit_warnings.lock().push(warning.clone());
+        }
         if let Some((log, ledger)) = self.tensorboard.as_mut().zip(self.node.get_ledger()) {
             log.record_event(&event, ledger);
         }

@@ -130,6 +130,9 @@ impl StartedNode {
             (false, Some(_)) => Formation::NotBefore(Instant::now()),
             (false, None) => Formation::NotBefore(Instant::now() + FORMATION_DELAY),
         });
+        if node.get_ledger().is_some_and(|ledger| contact_files.exposes_old_committee(ledger)) {
+            node.record_old_disk();
+        }
         let has_lost_ledger = contact_files.has_run_begun() && node.get_ledger().is_none_or(|ledger| ledger.index == 0);
         let mut dataset_paths = [directory.get_dataset_path()].into_iter().chain(settings.dataset_directory.clone());
         if has_lost_ledger && dataset_paths.any(|path| crate::dataset::contains_shard(&path, 2)) {
@@ -187,6 +190,11 @@ impl StartedNode {
     /// Returns a cell that is set once the node is replaced or removed, before a gateway sends its last charges.
     pub fn get_exclusion_reason(&self) -> Arc<OnceLock<ExitReason>> {
         self.0.state.exclusion_reason.clone()
+    }
+
+    /// Returns the lines that describe the lost proposals, once the node has exited as removed or without its admission.
+    pub fn get_exit_warnings(&self) -> Arc<parking_lot::Mutex<Vec<String>>> {
+        self.0.state.exit_warnings.clone()
     }
 
     /// Returns a future that stops the HTTP server, for a caller that exits before [`Self::run_to_exit`] has ended.

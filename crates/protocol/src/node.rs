@@ -29,7 +29,7 @@ use crate::replica::{check_download_records, check_update_records, has_stored_ve
 use crate::serving::{read_peer_charges, read_stored_charges};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
-use crate::validator::Formation;
+use crate::validator::{Formation, set_lost_votes};
 use crate::version::{Digest, Version};
 
 /// Why a node cannot start.
@@ -163,6 +163,11 @@ impl Node {
     /// Restricts when a first voter without a ledger helps to form the run. The driver calls it before the first input.
     pub fn set_formation(&mut self, formation: Formation) {
         self.participant.iter_mut().for_each(|participant| participant.set_formation(formation));
+    }
+
+    /// Records that the stored votes are older than this node's last ones. The driver calls it before the first input.
+    pub fn record_old_disk(&mut self) {
+        set_lost_votes(&mut self.environment, true);
     }
 
     /// Keeps a former member that has shards of a dataset, but has lost its ledger, from leaving before it has rejoined.

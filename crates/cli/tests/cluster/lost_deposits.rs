@@ -1,12 +1,14 @@
 //! A recovery from minorities loses a confirmed deposit, and the founders replay it by its ID.
 
-use crate::harness::{Workspace, wait_for};
+use crate::harness::{NodeEntry, Process, Workspace, wait_for};
 use crate::outages::ENDLESS_RUN;
 use crate::restarts::kill_nodes;
 
-#[test]
-fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
-    let workspace = Workspace::new();
+const FOUNDER_KEYS: &str = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
+const DEPOSIT: &str = "account alice --deposit 5000";
+
+/// Returns the run, the account's ID, and two sides: one node of each stage, and the others, which alone have `DEPOSIT`.
+fn deposit_behind_partition(workspace: &Workspace) -> (Process, serde_json::Value, [Vec<NodeEntry>; 2]) {
     workspace.append_config("[membership]\neviction_timeout = \"1h\"");
     let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
     local.wait_for_step(1);
@@ -16,7 +18,7 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     }
     let billing_key = workspace.run_successfully("keygen --output billing.key");
     propose_action(&format!("billing-key {billing_key} --allowance 1000"));
-    let account_id = &workspace.query_json("usage", "cluster").unwrap()["members"][0]["account_id"];
+    let account_id = workspace.query_json("usage", "cluster").unwrap()["members"][0]["account_id"].take();
     let stages = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
     let [minority, majority] = [0..1, 1..3].map(|range| [&stages[0][range.clone()], &stages[1][range]].concat());
     for node in &minority {
@@ -26,9 +28,15 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
         });
     }
     minority.iter().for_each(|node| crate::outages::set_partition(node, 1));
-    let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
-    let deposit = "account alice --deposit 5000";
-    workspace.run_successfully(&format!("propose {deposit} --data-dir {} {keys}", majority[0].data_dir));
+    workspace.run_successfully(&format!("propose {DEPOSIT} --data-dir {} {FOUNDER_KEYS}", majority[0].data_dir));
+    (local, account_id, [minority, majority])
+}
+
+#[test]
+fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
+    let workspace = Workspace::new();
+    let (_local, account_id, [minority, majority]) = deposit_behind_partition(&workspace);
+    let propose_action = |action: &str| workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
     let create_top_up = |directory: &str, id: &str| {
         let account = account_id.as_str().unwrap();
         format!("top-up --data-dir {directory} --billing-key billing.key --account {account} --deposit 30 --id {id}")
@@ -69,8 +77,8 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     assert!(String::from_utf8_lossy(&top_up_output.stderr).contains(top_up_id), "{top_up_output:?}");
     workspace.run_successfully(&create_top_up("cluster", top_up_id));
     workspace.assert_failure(&create_top_up("cluster", "transfer-1"), "already executed");
-    propose_action(&format!("{deposit} --id {id}"));
-    workspace.assert_failure(&format!("propose {deposit} --id {id} --data-dir cluster"), "already executed");
+    propose_action(&format!("{DEPOSIT} --id {id}"));
+    workspace.assert_failure(&format!("propose {DEPOSIT} --id {id} --data-dir cluster"), "already executed");
     assert_eq!(get_balance(), 5130);
     workspace.wait_for_status(directory, |status| find_lost_ids(status).is_none());
 
@@ -82,4 +90,21 @@ fn deposit_that_a_recovery_has_lost_is_listed_and_replayed_once() {
     );
     let _joiner = crate::quorums::spawn_joiner(&workspace, "joiner", true);
     workspace.wait_for_available_replica("joiner");
+}
+
+#[test]
+fn removed_node_prints_its_lost_deposit() {
+    let workspace = Workspace::new();
+    let (_local, _, [minority, majority]) = deposit_behind_partition(&workspace);
+    kill_nodes(&majority);
+    for action in
+        [format!("recover --voter {} --accept-loss", minority[0].identity), format!("remove {}", majority[0].identity)]
+    {
+        workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
+    }
+    minority.iter().for_each(|node| crate::outages::set_partition(node, 0));
+    let mut removed = workspace.restart_node(&majority[0]);
+    assert_eq!(removed.wait_for_exit().code(), Some(11));
+    let output = removed.read_output();
+    assert!(output.contains("has lost 1 deposits") && output.contains("deposited 5000"), "{output}");
 }

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
-use crate::harness::{Process, Workspace, send_signal, wait_until};
+use crate::harness::{Process, Workspace, copy_directory, send_signal, wait_until};
 
 /// Writes the genesis of a run with two stages, and returns the first voters' command lines.
 fn create_run(workspace: &Workspace, init_options: &str) -> [String; 3] {
@@ -133,6 +133,42 @@ fn first_voters_without_any_files_form_no_second_history() {
         workspace.wait_for_available_replica(name);
     }
     workspace.check_history();
+}
+
+/// The run tolerates three old disks, but those are a quorum of the committee with which it has formed.
+#[test]
+fn first_voters_with_directories_from_the_formation_commit_nothing_alone() {
+    let workspace = Workspace::new();
+    workspace.append_config("[placement]\nformation_sizes = [4, 4]");
+    let (commands, names) = (create_run(&workspace, ""), ["voter-0", "voter-1", "voter-2"]);
+    let spawn_voters = || commands.each_ref().map(|command| workspace.spawn_process(command));
+    let voters = spawn_voters();
+    names.iter().for_each(|name| _ = workspace.wait_for_available_replica(name));
+    drop(voters);
+    names
+        .iter()
+        .for_each(|name| copy_directory(&workspace.get_path(name), &workspace.get_path(&format!("{name}.old"))));
+
+    let voters = spawn_voters();
+    let volunteers = Vec::from_iter((0..5).map(|index| spawn_vetted_node(&workspace, &format!("vetted-{index}"), "")));
+    for name in names {
+        workspace.wait_for_progress(name);
+        let read_tolerance = || workspace.read_json(&format!("{name}/contacts.json"))["fault_tolerance"].clone();
+        wait_until("the larger committee", || read_tolerance()["validator_count"] == 3);
+    }
+    names.iter().for_each(|name| workspace.wait_for_progress(name));
+    drop((voters, volunteers));
+    for name in names {
+        std::fs::remove_dir_all(workspace.get_path(name)).unwrap();
+        std::fs::rename(workspace.get_path(&format!("{name}.old")), workspace.get_path(name)).unwrap();
+    }
+    let _voters = spawn_voters();
+    let is_waiting = |status: &serde_json::Value| status["wait_reasons"].to_string().contains("empty or old disk");
+    let status = workspace.wait_for_status(names[0], |status| status["is_registered"] == true || is_waiting(status));
+    assert_eq!(status["is_registered"], false, "{status}");
+
+    let _volunteers = Vec::from_iter((0..5).map(|it| workspace.spawn_process(&format!("node --data-dir vetted-{it}"))));
+    names.iter().for_each(|name| workspace.wait_for_progress(name));
 }
 
 /// Such voters cannot tell whether they have lost the files of a run that they do not reach.

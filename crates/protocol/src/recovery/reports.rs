@@ -134,12 +134,17 @@ impl LedgerReports {
             return Some(format!("the restart as generation {generation} may have continued among the silent nodes"));
         }
         // A quorum shares a validator with every commit only while at most `f` of it have lost their votes. The genesis
-        // shows nothing about the committees that have followed it.
-        let tolerated_count = if base.index == 0 { 0 } else { base.get_committee().get_fault_tolerance() };
+        // shows nothing about the committees that have followed it, and the majorities of releases up to 0.4.0 tolerate none.
+        let tolerated_count =
+            if base.index == 0 || base.has_raft_rules() { 0 } else { base.get_committee().get_fault_tolerance() };
         let has_lost_votes = |id: &MemberId| {
-            has_member_report(*id) && self.get_report(&base.members[id].public_key).is_some_and(|it| it.has_lost_votes)
+            let is_empty = |report: &LedgerReport| report.ledger.id.index == 0 && base.index > 0;
+            has_member_report(*id)
+                && self.get_report(&base.members[id].public_key).is_some_and(|it| it.has_lost_votes || is_empty(it))
         };
-        let uncounted_ids = BTreeSet::from_iter(base.list_validators().filter(has_lost_votes).skip(tolerated_count));
+        let witnesses =
+            base.list_validators().chain(base.replicas.iter().flatten().copied().filter(|_| base.has_raft_rules()));
+        let uncounted_ids = BTreeSet::from_iter(witnesses.filter(has_lost_votes).skip(tolerated_count));
         let is_counted = |id| has_member_report(id) && !uncounted_ids.contains(&id);
         let (answer_count, quorum) = base.count_validator_votes(is_counted);
         let has_quorum = base.rules_out_later_entries(is_counted) && (base.has_raft_rules() || answer_count >= quorum);

@@ -16,7 +16,7 @@ const MAX_ENTRY_INDEX_STEP: u64 = 2;
 /// The ledger shows a crashed validator as live for a few seconds, which take fewer entries than this.
 const MAX_LIVE_ENTRY_COUNT: u64 = 100;
 
-fn set_lost_votes(environment: &mut Environment, has_lost_votes: bool) {
+pub(crate) fn set_lost_votes(environment: &mut Environment, has_lost_votes: bool) {
     match (std::mem::replace(&mut environment.has_lost_votes, has_lost_votes), has_lost_votes) {
         (false, true) => environment.store_record(MARKER_LOG_NAME, &true),
         (true, false) => _ = environment.store(StorageRequest::Delete { name: MARKER_LOG_NAME.to_owned() }),

@@ -200,6 +200,24 @@ fn forming_run_accepts_a_loss_with_or_without_an_empty_stage() {
     }
 }
 
+/// The simulator has no file beside the keys, as after the restore of whole machines.
+#[test]
+#[should_panic(expected = "have committed their registrations")]
+fn known_issue_first_voters_with_images_from_the_formation_commit_nothing_alone() {
+    let mut cluster = TestCluster::start(create_config(2, 4));
+    cluster.wait_until(|cluster| (0..3).all(|index| cluster.is_serving(index)));
+    let backups = [0, 1, 2].map(|index| cluster.read_disk(index));
+    cluster.complete_formation();
+    cluster.wait_for_steps(3);
+    assert_eq!(cluster.ledger.get_committee().get_fault_tolerance(), 3);
+    stop_all_nodes(&mut cluster);
+    for (index, backup) in backups.into_iter().enumerate() {
+        cluster.edit_disk(index, |contents| *contents = backup);
+        cluster.restart_node(index);
+    }
+    assert_nothing_commits(&mut cluster, &[0, 1, 2], Duration::from_secs(10));
+}
+
 #[test]
 fn first_voters_with_backups_from_the_formation_give_up_no_trained_step() {
     let mut cluster = TestCluster::start(create_config(3, 3));
