@@ -57,3 +57,10 @@ whitened rows, on which replicas need not agree.
 
 With their dependencies cached, the three builds took 17 minutes at low priority on a loaded machine, and the five tests 160 s. That would take
 CI past 30 minutes, so `scripts/check-platforms.sh` is separate. Only `--profile dev` has been built; the default, `release`, has not.
+
+With the grammar workers, the Windows archive compiled without warnings, and ran under Wine beside Linux. ARM was not built again. Each of
+the six tests passed at least once, but two complete runs each had one failure:
+
+- Five nodes with a relay took 10.0 s to start in both runs, and in the first `status` timed out meanwhile. When the tests that kill nodes had not run
+  before, they took 0.2 s. The cause is unknown. The first guess, a lookup of the host name, was wrong.
+- A second `local` could not bind its ports, because `wineserver` alone still held the sockets of the first one's killed nodes.

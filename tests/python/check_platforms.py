@@ -10,9 +10,11 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+import openai
 import pytest
 import running_cluster
 from running_cluster import Record, RunningCluster, allocate_http_address, read_events, run_command
+from test_schemas import COSTLY_SCHEMAS, complete_chat
 
 COMMAND_TIMEOUT_SECONDS = 300
 MATCHING_STEP_COUNT = 12
@@ -231,3 +233,22 @@ def test_local_cluster_runs_on_windows_and_resumes(platforms: dict[str, Platform
     for _ in range(2):
         platforms["windows"].run_command("local", *options, "--report", tmp_path / "report.json")
         assert json.loads((tmp_path / "report.json").read_text())["saved_step"] == 5
+
+
+def test_grammar_workers_run_on_windows_within_their_limits(platforms: dict[str, Platform], tmp_path: Path) -> None:
+    (tmp_path / "config.toml").write_text(f"{MODEL}{TRAINING}")
+    address, output_path = allocate_http_address(), tmp_path / "local.txt"
+    options = ["--config", tmp_path / "config.toml", "--data-dir", tmp_path / "cluster", "--steps", 1, "--keep-running"]
+    with ExitStack() as stack:
+        process = platforms["windows"].spawn_process(stack, output_path, "local", *options, "--http", address)
+        deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+        while "Sample:" not in output_path.read_text(errors="replace"):
+            assert process.poll() is None and time.monotonic() < deadline, output_path.read_text(errors="replace")
+            time.sleep(0.5)
+        api_key = (tmp_path / "cluster" / "api-key").read_text().strip()
+        client = openai.OpenAI(base_url=f"http://{address}/v1", api_key=api_key, max_retries=0)
+        with pytest.raises(openai.BadRequestError, match="CPU time"):
+            complete_chat(client, COSTLY_SCHEMAS["slow"], max_tokens=3)
+        with pytest.raises(openai.BadRequestError, match="MiB of memory"):
+            complete_chat(client, COSTLY_SCHEMAS["exponential"], max_tokens=3)
+        assert complete_chat(client, {"enum": ["yes", "no"]})[0].message.content in ('"yes"', '"no"')
