@@ -12,7 +12,7 @@ use super::handover::{select_checkpoint_sources, select_dataset_sources};
 use super::missing_inputs::{can_be_live, waive_missing_input};
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, MAX_TIMEOUT_MARGIN, decode_margin};
-use crate::context::{Context, SurveyStart};
+use crate::context::{Context, NOTICE_INTERVAL, SurveyStart};
 use crate::event::{Event, QuarantineCause};
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::committee::{VALIDATOR_STAGE_COUNT, list_keys};
@@ -30,6 +30,10 @@ const FORMATION_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
 const SHRINK_TIMEOUT_DIVISOR: u32 = 4;
 /// Outlasts the restart of a process, and the change of a lead.
 const MIN_SHRINK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A longer time without a block shows that messages are delayed.
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(2);
+/// Bounds [`Membership::overload_delay`] by this many timeout margins, so that it is zero without an overload.
+const MAX_MARGINS_PER_OVERLOAD_DELAY: u32 = 6;
 
 pub(super) struct ReceivedReport {
     pub lead_id: MemberId,
@@ -48,6 +52,8 @@ pub(super) struct Membership {
     pub withholding: WithholdingIncidents,
     grace_periods: GracePeriods,
     pub timeout_margin: Duration,
+    /// Extends the grace periods.
+    overload_delay: Duration,
     /// Since when each silent learner has been silent.
     learner_silence_times: BTreeMap<MemberId, Instant>,
     learner_check_time: Instant,
@@ -65,6 +71,7 @@ impl Membership {
             withholding: WithholdingIncidents::default(),
             grace_periods: GracePeriods::default(),
             timeout_margin: Duration::ZERO,
+            overload_delay: Duration::ZERO,
             learner_silence_times,
             learner_check_time: now,
         }
@@ -137,6 +144,7 @@ impl Membership {
 
     pub fn decide_changes(&mut self, context: &mut Context, timing: StepTiming, commands: &mut Vec<Submission>) {
         let Context { ledger, now, .. } = *context;
+        self.overload_delay = self.measure_overload_delay(context);
         let undecided_stages = std::mem::take(&mut self.undecided_stages);
         for stage_index in &undecided_stages {
             let ReceivedReport { time, report, .. } = &self.reports[stage_index];
@@ -162,7 +170,7 @@ impl Membership {
             let start_time = self.absences.start_time;
             let age = now - received.map_or(start_time, |received| received.time.max(start_time));
             let timeout = REPORT_TIMEOUT + self.timeout_margin;
-            if age > timeout && age > timeout + self.get_stage_grace_period(ledger, stage_index, timing) {
+            if age > timeout && age - timeout > self.get_stage_grace_period(ledger, stage_index, timing) {
                 let live_replicas = ledger.replicas[stage_index].iter().filter(|member_id| ledger.is_live(**member_id));
                 commands.extend(live_replicas.map(|member_id| set_availability(ledger, *member_id, false, None)));
             } else if let Some(received) = received.filter(|received| self.is_recent(received, now))
@@ -173,6 +181,20 @@ impl Membership {
                 self.decide_stage(context, stage_index, &awaited_members, timing, commands);
             }
         }
+    }
+
+    /// Returns how much longer than its lead's timeout a member may be silent, because blocks are late too. The margin
+    /// is bounded, since peers announce it, whereas this node measures the blocks itself.
+    fn measure_overload_delay(&self, context: &Context) -> Duration {
+        let Context { now, ref environment, .. } = *context;
+        // After an election or an overdue entry, the members need one more timeout to agree on their leads.
+        if now - self.absences.start_time < 2 * self.timeout_margin {
+            return Duration::MAX;
+        }
+        let block_age = environment.block_time.map_or(Duration::ZERO, |(_, time)| now - time);
+        (2 * block_age.saturating_sub(MAX_BLOCK_INTERVAL))
+            .max(environment.commit_pace.get_commit_delay())
+            .min(MAX_MARGINS_PER_OVERLOAD_DELAY * self.timeout_margin)
     }
 
     /// While a validator is leaving, asks the present and the future validators whether they run.
@@ -230,6 +252,7 @@ impl Membership {
     fn get_stage_grace_period(&self, ledger: &Ledger, stage_index: usize, timing: StepTiming) -> Duration {
         let estimate_duration = |received: &ReceivedReport| timing.estimate_step_duration(ledger, &received.report);
         get_grace_period(ledger, self.reports.get(&stage_index).map(estimate_duration).unwrap_or_default())
+            .saturating_add(self.overload_delay)
     }
 
     /// Returns the replicas of `stage_index` that are silent or lagging, but keep their work for a grace period.
@@ -360,10 +383,13 @@ impl Membership {
                     && ledger.is_validator(id)
                     && validator_timeout.is_some_and(|timeout| duration > timeout))
         };
+        // No grace period outlasts the time of an eviction.
+        let is_due = |id: &MemberId| lost_replicas.as_ref().is_some_and(|lost| lost.contains(id)) || is_expired(*id);
+        let awaited_members = Vec::from_iter(awaited_members.iter().copied().filter(|id| !is_due(id)));
         let choose_change = |certificates: &[VersionCertificate]| {
             let holders = list_holders(ledger, stage_index, &members, certificates);
             let choose_replicas = |lost_replicas: &BTreeSet<MemberId>| {
-                let is_absent = |id| lost_replicas.contains(&id) || is_expired(id);
+                let is_absent = |id| (lost_replicas.contains(&id) || is_expired(id)) && !awaits_witnesses(context, id);
                 self.choose_replicas(context, stage_index, &members, &holders, is_absent, commands)
             };
             let (position, ledger_index) = (ledger.get_saved_position(), ledger.index);
@@ -497,6 +523,14 @@ impl Membership {
             ledger.count_votes(current, current).0 != ledger.get_quorum_replicas(stage_index).count();
         (replicas != *current || has_waiting_leaver || has_outdated_votes).then_some(replicas)
     }
+}
+
+/// Whether `member_id` is a validator whose witnesses could not yet say that they would refuse its eviction. They begin
+/// once it is not live. A refused eviction replaces the coordinator, and so restarts the member's grace period.
+fn awaits_witnesses(context: &Context, member_id: MemberId) -> bool {
+    let start_time = context.environment.unavailability_log.start_times.get(&member_id);
+    start_time.is_none_or(|time| context.now - *time < 3 * NOTICE_INTERVAL / 2)
+        && context.ledger.is_validator(member_id)
 }
 
 /// Returns the holders of the saved version that the ledger records, and those of `members` that have signed one of

@@ -73,8 +73,7 @@ fn overload_lowers_the_control_traffic_without_a_false_failure() {
 
 /// Nothing commits during the overload, so a false failure can reach the ledger only in the last phase.
 #[test]
-#[should_panic(expected = "known issue: a delay above the largest timeout margin makes live replicas unavailable")]
-fn known_issue_delay_above_the_largest_margin_causes_no_false_failure() {
+fn delay_above_the_largest_margin_causes_no_false_failure() {
     let (last_phase, mut saved_steps, mut has_false_failure) = ([50, 10_000, 90_000], Vec::new(), false);
     let phases = [[50, 0, 20_000], [3000, 10_000, 20_000], [20_000, 10_000, 90_000], last_phase];
     observe_phases(&phases, |cluster, phase| {
@@ -83,10 +82,7 @@ fn known_issue_delay_above_the_largest_margin_causes_no_false_failure() {
         saved_steps.extend((*phase == last_phase).then(|| cluster.ledger.get_saved_step()));
     });
     assert!(saved_steps.last() > Some(&(saved_steps[0] + 6)), "training has not resumed after the overload");
-    assert!(
-        !has_false_failure,
-        "known issue: a delay above the largest timeout margin makes live replicas unavailable"
-    );
+    assert!(!has_false_failure, "a delay above the largest timeout margin makes live replicas unavailable");
 }
 
 #[test]

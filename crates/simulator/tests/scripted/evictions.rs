@@ -96,3 +96,19 @@ fn known_issue_ledger_commits_while_half_of_the_validators_have_full_disks() {
     cluster.run_for(Duration::from_secs(3));
     assert!(cluster.pass_read_barrier(0), "known issue: a validator with a full disk cannot vote");
 }
+
+/// Each outage is tolerable alone, and lasts long enough for early evictions.
+#[test]
+fn ledger_commits_throughout_rolling_outages_of_a_quarter_of_the_validators() {
+    let mut cluster = form_cluster(&[4, 4, 4, 4], DEFAULT_TIMEOUT);
+    let stages = Vec::from_iter((0..4).map(|stage_index| cluster.list_replicas(stage_index)));
+    for replica_index in (0..4).cycle().take(8) {
+        cluster.partition = stages.iter().map(|replicas| replicas[replica_index]).collect();
+        cluster.run_for(Duration::from_secs(10));
+        let index = cluster.ledger.index;
+        cluster.run_for(Duration::from_secs(10));
+        assert!(cluster.ledger.index > index, "replica_index={replica_index}, at {:?}", cluster.elapsed);
+    }
+    cluster.partition.clear();
+    assert_admission(&mut cluster);
+}

@@ -21,6 +21,9 @@ use crate::responsiveness::CONFIRMATION_DURATION;
 
 /// How long after the last evidence a member with late heartbeats stays a suspect. Each recurrence doubles it.
 const MIN_DURATION: Duration = Duration::from_secs(5);
+/// A larger stage hardly needs a suspect's work, and each return and quarantine costs a new plan, so `MIN_DURATION` grows
+/// in proportion.
+const MAX_UNSCALED_STAGE_SIZE: usize = 8;
 /// The same for late jobs and broken links, whose recurrence stalls a step for seconds.
 const MIN_DURATION_AFTER_STALL: Duration = Duration::from_secs(30);
 const MAX_DURATION: Duration = Duration::from_secs(160);
@@ -104,7 +107,14 @@ impl Quarantines {
         suspicion
     }
 
-    fn record_late_heartbeats(&mut self, now: Instant, member_id: MemberId, is_late: bool, step_duration: Duration) {
+    fn record_late_heartbeats(
+        &mut self,
+        now: Instant,
+        member_id: MemberId,
+        is_late: bool,
+        step_duration: Duration,
+        stage_size: usize,
+    ) {
         if !is_late {
             self.slowness_start_times.remove(&member_id);
             return;
@@ -112,7 +122,8 @@ impl Quarantines {
         let late_duration = now - *self.slowness_start_times.entry(member_id).or_insert(now);
         let is_confirmed = late_duration >= get_confirmation_duration(step_duration);
         if is_confirmed || self.find_suspicion(member_id, now).is_some() {
-            self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION);
+            let min_duration = (MIN_DURATION * (stage_size / MAX_UNSCALED_STAGE_SIZE).max(1) as u32).min(MAX_DURATION);
+            self.record_suspicion(now, member_id, QuarantineCause::Straggler, min_duration);
         }
     }
 
@@ -125,7 +136,8 @@ impl Quarantines {
             step_duration = step_duration.max(timing.estimate_step_duration(ledger, report));
         }
         for member_id in member_ids {
-            self.record_late_heartbeats(now, *member_id, report.slow_members.contains(member_id), step_duration);
+            let is_late = report.slow_members.contains(member_id);
+            self.record_late_heartbeats(now, *member_id, is_late, step_duration, report.members.len());
         }
         self.peak_delays.record_report(ledger, now, report);
         if let Some((member_id, is_hung)) = self.peak_delays.find_late_member(ledger, report, timing) {
@@ -188,15 +200,25 @@ impl Quarantines {
 mod tests {
     use super::*;
 
-    #[test]
-    fn stop_readmitting_a_member_that_is_slow_every_20_seconds() {
+    /// Returns when the suspicions of a member begin that is slow every 20 s.
+    fn list_start_seconds(stage_size: usize) -> Vec<u64> {
         let (mut quarantines, start_time) = (Quarantines::default(), Instant::now());
         let start_seconds = (0..600).filter(|second| {
             let now = start_time + Duration::from_secs(*second);
             let was_suspected = quarantines.find_suspicion(MemberId(0), now).is_some();
-            quarantines.record_late_heartbeats(now, MemberId(0), second % 20 < 3, Duration::from_secs(1));
+            quarantines.record_late_heartbeats(now, MemberId(0), second % 20 < 3, Duration::from_secs(1), stage_size);
             !was_suspected && quarantines.find_suspicion(MemberId(0), now).is_some()
         });
-        assert_eq!(start_seconds.collect::<Vec<_>>(), [1, 21, 41]);
+        start_seconds.collect()
+    }
+
+    #[test]
+    fn stop_readmitting_a_member_that_is_slow_every_20_seconds() {
+        assert_eq!(list_start_seconds(3), [1, 21, 41]);
+    }
+
+    #[test]
+    fn large_stage_does_not_readmit_a_member_that_is_slow_every_20_seconds() {
+        assert_eq!(list_start_seconds(64), [1]);
     }
 }
