@@ -4,13 +4,13 @@
 
 use serde_json::{Value, json};
 use shapeshift_formats::released_genesis::insert_later_settings;
-use shapeshift_migration::{ReleasedEntry, ReleasedLedger, migrate_contents, migrate_ledger};
+use shapeshift_migration::{ReleasedEntry, ReleasedLedger, migrate_contents, migrate_endorsed_ledger, migrate_ledger};
 use shapeshift_protocol::encoding::{TAGGED_FORMAT, decode_versioned, encode_versioned};
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal, ProposalTerms};
 use shapeshift_protocol::ledger::{Command, Entry, Ledger, MemberId, Registration};
-use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement};
-use shapeshift_protocol::metering::{KeyHash, MeteringCommand};
+use shapeshift_protocol::message::{AnnouncementVersion, CoordinatorAnnouncement, Snapshot};
+use shapeshift_protocol::metering::{AccountUpdate, KeyHash, MeteringCommand};
 use shapeshift_protocol::version::{Digest, VersionRecord};
 use shapeshift_protocol::{Genesis, GenesisContents, SecretKey, StoredContents};
 use shapeshift_storage::{FileSystem, MemoryFileSystem, read_contents};
@@ -273,14 +273,59 @@ fn replay_that_would_drop_a_charge_is_refused() {
 }
 
 #[test]
+fn replay_of_version_38_fails_only_for_a_charge_whose_reservation_it_has_refused() {
+    let mut case_counts = [0, 0];
+    for (name, node_index) in
+        ["v38/finished", "v38/crashed"].into_iter().flat_map(|name| (0..6).map(move |it| (name, it)))
+    {
+        let stored = StoredLedger::from_contents(&read_fixture_contents(name, node_index)).unwrap().unwrap();
+        let final_ledger = migrate_endorsed_ledger(&stored.snapshot, &stored.batches).unwrap();
+        for batch_count in 0..stored.batches.len() {
+            let (earlier, later) = stored.batches.split_at(batch_count);
+            let mut ledger = migrate_endorsed_ledger(&stored.snapshot, earlier).unwrap();
+            let count_requests = |ledger: &Ledger| {
+                ledger
+                    .metering
+                    .get_keys()
+                    .keys()
+                    .map(|it| ledger.metering.find_account(it).unwrap().request_count)
+                    .sum::<u64>()
+            };
+            let has_reservation = ledger.serving.leases.values().any(|lease| !lease.reservations.is_empty());
+            if count_requests(&ledger) == count_requests(&final_ledger) {
+                break;
+            } else if has_reservation {
+                // A peer's copy of the charge has settled it.
+                ledger.serving.leases.values_mut().for_each(|lease| lease.reservations.clear());
+            } else {
+                for member in ledger.metering.get_keys().values().cloned() {
+                    ledger
+                        .metering
+                        .update_account(&AccountUpdate { member, revoke_keys: true, ..Default::default() })
+                        .unwrap();
+                }
+            }
+            if has_reservation || !ledger.metering.get_sealed_names().is_empty() {
+                let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
+                let error = migrate_endorsed_ledger(&snapshot, later).err().map(|error| error.to_string());
+                assert!(!has_reservation || error.is_none(), "{name}: {error:?}");
+                let is_refused = error.is_some_and(|error| error.contains("a charge has no reservation"));
+                case_counts[usize::from(has_reservation)] += usize::from(has_reservation || is_refused);
+            }
+        }
+    }
+    assert!(!case_counts.contains(&0), "{case_counts:?}");
+}
+
+#[test]
 fn deposit_in_a_released_snapshot_does_not_count_again_as_a_top_up() {
     let mut ledger = read_fixture_ledger("v38/finished", 0);
     let deposit: Proposal =
         String::from_utf8(read_fixture_file("v38/finished", "proposal.txt")).unwrap().parse().unwrap();
     // Release 0.5.0 has recorded only the execution.
     ledger.record_execution(&deposit);
-    let snapshot = shapeshift_protocol::message::Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
-    let mut ledger = shapeshift_migration::migrate_endorsed_ledger(&snapshot, &[]).unwrap();
+    let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
+    let mut ledger = migrate_endorsed_ledger(&snapshot, &[]).unwrap();
     let founders = [0, 1].map(|index| {
         let text = read_fixture_file("v38/finished", &format!("cluster/founders/founder-{index}.key"));
         SecretKey::from_bytes(hex::FromHex::from_hex(text.trim_ascii().strip_prefix(b"secret1_").unwrap()).unwrap())

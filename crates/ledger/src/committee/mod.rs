@@ -118,9 +118,6 @@ impl Ledger {
             return orderings.iter().all(|it| it.is_ge()) && orderings.iter().any(|it| it.is_gt());
         }
         let (answer_count, quorum) = self.count_validator_votes(has_answered);
-        // A single stage's quorum exceeds its majority only to tolerate one faulty validator, for which a majority suffices.
-        let save_quorums =
-            (0..self.count_validator_stages()).map(|it| self.create_stage(it, &BTreeSet::new()).save_quorum);
-        answer_count >= quorum.min(save_quorums.sum::<usize>().max(self.list_validators().count() / 2 + 1))
+        answer_count >= quorum
     }
 }

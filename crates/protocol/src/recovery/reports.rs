@@ -145,9 +145,7 @@ impl LedgerReports {
         let witnesses =
             base.list_validators().chain(base.replicas.iter().flatten().copied().filter(|_| base.has_raft_rules()));
         let uncounted_ids = BTreeSet::from_iter(witnesses.filter(has_lost_votes).skip(tolerated_count));
-        let is_counted = |id| has_member_report(id) && !uncounted_ids.contains(&id);
-        let (answer_count, quorum) = base.count_validator_votes(is_counted);
-        let has_quorum = base.rules_out_later_entries(is_counted) && (base.has_raft_rules() || answer_count >= quorum);
+        let has_quorum = base.rules_out_later_entries(|id| has_member_report(id) && !uncounted_ids.contains(&id));
         (!has_quorum).then(|| {
             "no quorum of the validators has answered with intact disks, so silent nodes may have committed later saves, deposits or charges"
                 .to_owned()
