@@ -16,6 +16,9 @@ Whatever a later neighbor holds for that purpose also serves a coalition with th
 | Neighbors keep the transforms from old epochs | Those are equivalent to the old bases |
 | The checkpoint has the activations of a known prompt, and a revival aligns them by least squares | So can the coalition |
 | The bases are sealed for the founders, and every rollback opens them | A pinned checkpoint is lost with the keys of replaced founders, and cannot answer after a divergence |
+| A newcomer's bases are encrypted with a key that only the neighbor stage's first holders have | The backups of all later members revive nothing |
+| Neighbors keep a stage's present bases, encrypted with a secret of that stage | Any former member and any later neighbor then fit together, which undoes rotation |
+| The file keeps its digest, its bases are encrypted with their own hash, and the signed rollback carries that key | It spares the second digest, but still needs agreed ciphertexts, new seals for new founders, and answers after a divergence between the present bases |
 | Sealed bases only for a lost stage, and otherwise the present ones | Sound, and the recommended design |
 
 The last needs a rollback whose digests differ from the checkpoint's, reported by each stage; answers from a checkpoint between the present bases for the default model; a sealed
