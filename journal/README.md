@@ -88,6 +88,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [The cost of 80 validators](vote-aggregation.md)
 - [Timeouts that adapt across heights](adaptive-timeouts.md)
 - [Relays for blocks](block-relays.md)
+- [The coordinator's control traffic](control-traffic.md)
 - [Empty and old disks](lost-votes.md)
 - [A node replaces its history only with proof](history-proofs.md)
 - [One rule for departures](departure-rule.md)

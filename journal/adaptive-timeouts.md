@@ -15,7 +15,7 @@ committed](bugs/slow-entry-never-commits.md). The [exact rules](details/consensu
 | Halve after fast entries, never after empty blocks | Not built: a paused run has no entries, so every crash would double its failover for good |
 | Double on an expiry, and halve after 8 heights, down to the recent need | Chosen |
 | That need as the block's duration | 80 validators at 1 Mbit/s changed their proposer again after the decay. It is now twice the duration, or four times the proposal's lateness |
-| Nothing but an expiry raises it | With random writes of up to 6 s, it stopped at 3.5 s while blocks took 14 s, and a rare delay changed the coordinator after 25 minutes. Consecutive slow blocks now raise it by up to two further doublings |
+| Nothing but an expiry raises it | With random writes of up to 6 s, it stopped at 3.5 s while blocks took 14 s, and a rare delay changed the coordinator after 25 minutes. Consecutive slow blocks now raise it by up to three further doublings; with two, writes of 2 s still caused a late change |
 | Fixed polls and answers | **Collapsed:** 8 validators at 1 Mbit/s committed 2 entries in two hours, because every poll queued another copy of the block. A peer now gets one copy for each timeout, and polls slow down with the blocks |
 
 The wait for a relayed quorum has its own extension. Its expiry fails no round, but makes every validator broadcast its votes, which kept an

@@ -13,9 +13,14 @@ quorum returns within 500 ms, plus the overload margin, a round trip and the [ex
 every 4 s, or more often under an eviction timeout below 14 s. In a committee of any size, a validator that reaches a new
 height without a broadcast for 5 s broadcasts an empty vote.
 
-The proposer sends a block or a quorum to `⌊√n⌋` validators whose votes it has just received, each with a list of recipients. It does
+The proposer sends a block or a quorum to `⌊√q⌋` validators whose votes it has just received, each with a list of recipients. It does
 so above 24 validators, and from 6 on if direct copies would take over 50 ms of its uplink, or 256 KiB of an unknown one. A validator
 that lacks a block asks one of its voters. Heartbeats, reports and ledger entries precede all consensus messages on the uplink.
+A relay forwards a proposal once it has verified the signature and the digests, and checks the commands afterward. The relays of a quorum of precommits also get the next
+proposal, without that certificate.
+
+The coordinator pushes each entry to the leads that do not validate. An entry with only lease commands waits for up to 1 s or 32 KiB, and shares the next one's
+endorsement. Such batches, and those whose copies would take over 50 ms, go to 9 or more leads through about the square root of their number.
 
 Each validator checks the evidence and applies the entry to a copy of the ledger before it votes. The header names the resulting
 state: the hash chain of all entries, the digest of the ledger, and the next committee. A header with `q` precommits is an
@@ -32,7 +37,7 @@ state: the hash chain of all entries, the digest of the ledger, and the next com
 
 | Quantity | Rule |
 | --- | --- |
-| Extension of all timeouts | From `e` to `2e + 0.5 s` after a timer has expired in a failed round 0, or in a later round whose votes were slow too. More than `n - q` prompt nil prevotes end a round without that. Two consecutive blocks that have required more raise it by up to two further such steps. The inverse after every 8 heights, but not below what the last 60 to 120 s and 32 to 64 entries have required, or the last 10 to 20 minutes of an idle run |
+| Extension of all timeouts | From `e` to `2e + 0.5 s` after a timer has expired in a failed round 0, or in a later round whose votes were slow too. More than `n - q` prompt nil prevotes end a round without that. Two consecutive blocks that have required more raise it by up to three further such steps. The inverse after every 8 heights, but not below what the last 60 to 120 s and 32 to 64 entries have required, or the last 10 to 20 minutes of an idle run |
 | Extension of the wait for a relayed quorum | The same after each broadcast of votes for lack of one, up to 4 s |
 | The coordinator's wait for its entry | 3 s, plus three times the larger of the extension and a block's duration beyond 0.5 s |
 | An entry's saves, registrations and other commands | Each part has its first item, and then what the uplink sends to the relays in 250 ms, divided by `1 + 2e / s`, from 8 KiB to 512 KiB |

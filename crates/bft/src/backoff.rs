@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 const FIRST_EXTENSION: Duration = Duration::from_millis(500);
+const MEASURED_DOUBLING_COUNT: u32 = 3;
 /// The extension halves after this many heights without an expiry.
 const HEIGHTS_PER_DECAY: u32 = 8;
 /// A measurement counts for one to two periods. A period has at least this duration and `MIN_PERIOD_COMMAND_BLOCK_COUNT`
@@ -18,10 +19,19 @@ fn double_extension(extension: Duration) -> Duration {
     extension.saturating_mul(2).saturating_add(FIRST_EXTENSION)
 }
 
+/// Returns how far measurements may raise `extension`.
+fn compute_limit(extension: Duration) -> Duration {
+    if extension.is_zero() {
+        extension
+    } else {
+        (0..MEASURED_DOUBLING_COUNT).fold(extension, |it, _| double_extension(it))
+    }
+}
+
 #[derive(Default)]
 pub struct Backoff {
     extension: Duration,
-    /// Two doublings above the extension after the last expiry or decay.
+    /// The result of [`compute_limit`] at the last expiry or decay.
     limit: Duration,
     last_required_extension: Duration,
     timely_height_count: u32,
@@ -38,7 +48,7 @@ impl Backoff {
 
     pub fn record_expiry(&mut self, max_extension: Duration) {
         self.extension = double_extension(self.extension).min(max_extension);
-        self.limit = double_extension(double_extension(self.extension)).min(max_extension);
+        self.limit = compute_limit(self.extension).min(max_extension);
         self.timely_height_count = 0;
     }
 
@@ -57,8 +67,7 @@ impl Backoff {
         if self.timely_height_count.is_multiple_of(HEIGHTS_PER_DECAY) {
             let halved = self.extension.saturating_sub(FIRST_EXTENSION) / 2;
             self.extension = halved.max(self.peaks[0]).max(self.peaks[1]).min(self.extension);
-            let limit = Some(self.extension).filter(|it| !it.is_zero()).map(double_extension).map(double_extension);
-            self.limit = self.limit.min(limit.unwrap_or_default());
+            self.limit = self.limit.min(compute_limit(self.extension));
         }
     }
 }
@@ -68,7 +77,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn consecutive_slow_heights_raise_the_extension_by_two_doublings_after_an_expiry() {
+    fn consecutive_slow_heights_raise_the_extension_by_three_doublings_after_an_expiry() {
         let mut backoff = Backoff::default();
         let record_height = |backoff: &mut Backoff, required_seconds| {
             backoff.record_timely_height(Duration::ZERO, Duration::from_secs(required_seconds), true);
@@ -77,7 +86,7 @@ mod tests {
         assert_eq!([60, 60, 0].map(|seconds| record_height(&mut backoff, seconds)), [0; 3]);
         backoff.record_expiry(Duration::MAX);
         let extensions = [60, 0, 2, 2, 60, 60, 60, 60, 60].map(|seconds| record_height(&mut backoff, seconds));
-        assert_eq!(extensions, [500, 500, 500, 2000, 2000, 3500, 3500, 3500, 3500]);
+        assert_eq!(extensions, [500, 500, 500, 2000, 2000, 7500, 7500, 7500, 7500]);
     }
 
     #[test]

@@ -13,7 +13,8 @@ pub enum Message {
     Submission(Submission),
     Proposal(Arc<Proposal>),
     Votes(VoteSet),
-    /// From a proposer. The receiver verifies `content`, and forwards it to `recipients`.
+    /// From a proposer. The receiver verifies `content`, and forwards it to `recipients`. A proposal omits its parent
+    /// certificate if the previous `Relay` to this receiver had it.
     Relay {
         content: RelayContent,
         recipients: Vec<NodeId>,

@@ -240,6 +240,7 @@ impl Participant {
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_weights(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
+                self.subscribers.send_due_batch(context);
                 self.broadcast_bottleneck(environment);
                 self.advance_voter_search(environment);
                 self.advance_recovery(environment);

@@ -10,7 +10,7 @@ mod synchronization;
 mod timeouts;
 mod votes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::command_pool::CommandPool;
@@ -25,7 +25,7 @@ pub use catch_up::CatchUpWait;
 use catch_up::{CatchUp, HeightReports, ReadBarriers};
 use commit::{CommittedBlock, create_history};
 use ratifications::Collection;
-use relays::RelayKey;
+use relays::Relays;
 use synchronization::AnswerKey;
 use timeouts::Timeouts;
 
@@ -42,7 +42,7 @@ pub struct Engine<A> {
     state: Option<HeightState>,
     aggregation: Aggregation,
     last_vote_broadcast: Option<VoteBroadcast>,
-    relayed_keys: BTreeSet<RelayKey>,
+    relays: Relays,
     /// Until when each answer may be in transit.
     answer_deadlines: BTreeMap<AnswerKey, Duration>,
     timeouts: Timeouts,
@@ -96,7 +96,7 @@ impl<A: Application> Engine<A> {
             state: None,
             aggregation: Aggregation::default(),
             last_vote_broadcast: None,
-            relayed_keys: BTreeSet::new(),
+            relays: Relays::default(),
             answer_deadlines: BTreeMap::new(),
             timeouts: Timeouts::default(),
             decision_deadline: None,
@@ -152,7 +152,7 @@ impl<A: Application> Engine<A> {
         if limiter.is_limited(sender, now.monotonic) {
             return Err(Error::RateLimited(sender));
         }
-        let result = self.dispatch_message(sender, message);
+        let result = self.restore_certificate(sender, message).map_or(Ok(()), |it| self.dispatch_message(sender, it));
         match (request_cost, &result) {
             (Some(cost), _) => self.request_limiter.add_cost(sender, cost, now.monotonic),
             (None, Err(_)) => self.invalid_message_limiter.add_cost(sender, INVALID_MESSAGE_COST, now.monotonic),
@@ -182,6 +182,7 @@ impl<A: Application> Engine<A> {
             self.get_proposal_time(),
             self.get_aggregation_deadline(),
             self.decision_deadline,
+            self.relays.deferred_proposal.as_ref().map(|(deadline, _)| *deadline),
         ];
         deadlines.into_iter().flatten().fold(self.retry_at, Duration::min)
     }
@@ -269,6 +270,11 @@ impl<A: Application> Engine<A> {
     /// Commits, votes, proposes and expires timers until nothing is due.
     fn advance_state(&mut self) {
         loop {
+            if let Some((_, proposal)) = self.relays.deferred_proposal.take_if(|(time, _)| *time <= self.now.monotonic)
+            {
+                // It has passed the checks that can fail.
+                let _ = self.handle_proposal(proposal);
+            }
             self.update_catch_up();
             self.record_failed_rounds(self.get_round());
             self.decision_deadline.take_if(|deadline| *deadline <= self.now.monotonic);

@@ -92,20 +92,21 @@ impl<A: Application> Engine<A> {
         }
     }
 
-    pub(super) fn handle_proposal(&mut self, proposal: Arc<Proposal>) -> Result<(), Error> {
-        let Some(state) = &self.state else { return Ok(()) };
+    /// Returns whether this validator needs `proposal`. If so, its proposer has signed it, but its block may be invalid.
+    pub(super) fn verify_new_proposal(&self, proposal: &Proposal) -> Result<bool, Error> {
+        let Some(state) = &self.state else { return Ok(false) };
         let (height, round) = (proposal.block.header.height, proposal.round);
         let digest = proposal.block.header.compute_digest();
         if height != self.tip.height + 1
             || round > state.round + ROUND_WINDOW
             || state.proposals.contains_key(&(round, digest))
         {
-            return Ok(());
+            return Ok(false);
         }
         // An equivocating proposer's further blocks are stored only once a quorum has voted for them.
         let has_quorum = |kind| state.has_quorum(state.create_subject(round, kind, Some(digest)));
         if state.count_proposals(round) > 0 && !has_quorum(VoteKind::Prevote) && !has_quorum(VoteKind::Precommit) {
-            return Ok(());
+            return Ok(false);
         }
         if let Some(valid_round) = proposal.valid_round.filter(|valid_round| *valid_round >= round) {
             return Err(Error::InvalidValidRound { round, valid_round });
@@ -118,8 +119,15 @@ impl<A: Application> Engine<A> {
         if !self.signer.verify_batch(&[item]) {
             return Err(Error::InvalidSignature { height, round });
         }
-        check_contents(&proposal)?;
-        if round == 0 && state.round == 0 && self.omits_overdue_command(&proposal.block) {
+        check_contents(proposal).map(|()| true)
+    }
+
+    pub(super) fn handle_proposal(&mut self, proposal: Arc<Proposal>) -> Result<(), Error> {
+        if !self.verify_new_proposal(&proposal)? {
+            return Ok(());
+        }
+        let round = proposal.round;
+        if round == 0 && self.get_round() == 0 && self.omits_overdue_command(&proposal.block) {
             // The timeout causes a nil prevote. The block remains valid, in case a quorum prevotes it.
             self.record_input(Input::Timeout { round, step: Step::Propose });
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::harness::cluster::{Cluster, create_committee};
+use crate::harness::entries::EntryLoad;
 use crate::harness::signers::Scheme;
 
 const VALIDATOR_COUNT: usize = 32;
@@ -64,4 +65,26 @@ fn validator_with_links_to_a_minority_catches_up_through_relays() {
     cluster.network.cut_links_where(VALIDATOR_COUNT, is_cut);
     cluster.start_nodes([last_index]);
     cluster.wait_until("catch-up", |cluster| cluster.get_engine(last_index).is_voting()).unwrap();
+}
+
+#[test]
+fn proposer_uploads_each_certificate_once_to_each_relay() {
+    let mut load = EntryLoad::start(256, 0);
+    load.run_entries(2, Duration::from_secs(60));
+    let statistics = load.run_entries(8, Duration::from_secs(60));
+    let (committee, certificate) = load.cluster.get_engine(0).get_tip().last_commit.as_ref().unwrap();
+    let certificate_byte_count = postcard::experimental::serialized_size(certificate).unwrap();
+    let relay_byte_count = statistics.max_sent_byte_count / statistics.entry_count / committee.get_relay_count();
+    // The two quorums, the headers and the lists of recipients.
+    assert!(relay_byte_count < 3 * certificate_byte_count, "{relay_byte_count} bytes, {statistics:?}");
+}
+
+#[test]
+fn relay_forwards_a_proposal_before_it_votes() {
+    let mut cluster = start_validators();
+    cluster.sync_latency = Duration::from_millis(200);
+    cluster.nodes.iter_mut().for_each(|node| node.disk.records.clear());
+    cluster.submit_command(0, None);
+    cluster.advance_time(cluster.sync_latency + 3 * cluster.network.one_way_delay);
+    assert!(cluster.nodes.iter().all(|node| !node.disk.records.is_empty()));
 }

@@ -150,15 +150,22 @@ impl Ledger {
         invalid_item.map_or(Ok(()), |(member_id, _)| Err(EvidenceError::InvalidSignature(*member_id)))
     }
 
+    pub(super) fn check_pending_save(&self, save: &Save) -> Result<(), EvidenceError> {
+        let is_pending = save.attempt == self.attempt && Some(save.position) > self.get_saved_position();
+        is_pending.then_some(()).ok_or(EvidenceError::Outdated)
+    }
+
     pub(super) fn check_save(&self, save: &Save, certificates: &[VersionCertificate]) -> Result<(), EvidenceError> {
-        if save.attempt != self.attempt || Some(save.position) <= self.get_saved_position() {
-            return Err(EvidenceError::Outdated);
-        }
+        self.check_pending_save(save)?;
         let list_signatures = |()| certificates.iter().flat_map(VersionCertificate::list_signatures).collect();
         self.verify_holders(save.ledger_index, self.check_save_contents(save, certificates).map(list_signatures))
     }
 
-    fn check_save_contents(&self, save: &Save, certificates: &[VersionCertificate]) -> Result<(), EvidenceError> {
+    pub(super) fn check_save_contents(
+        &self,
+        save: &Save,
+        certificates: &[VersionCertificate],
+    ) -> Result<(), EvidenceError> {
         let position @ Position { step, epoch } = save.position;
         let expected = self.create_save(certificates).map(|it| Save { ledger_index: save.ledger_index, ..it });
         // The encodings are compared because a loss may be NaN.

@@ -121,6 +121,16 @@ impl Ledger {
         }
     }
 
+    /// Like [`Self::check_evidence`], for the coordinator, which has verified the signatures of a save on their arrival.
+    pub fn check_own_evidence(&self, command: &Command, evidence: &Evidence) -> Result<(), EvidenceError> {
+        match (command, evidence) {
+            (Command::Save(save), Evidence::Holders(certificates)) if save.ledger_index == self.index => {
+                self.check_pending_save(save).and_then(|()| self.check_save_contents(save, certificates))
+            }
+            _ => self.check_evidence(command, evidence),
+        }
+    }
+
     /// Checks the signatures with which `identity` presents its invitation.
     pub fn verify_redemption(&self, identity: PublicKey, redemption: &Redemption) -> Result<(), InvitationError> {
         // A replaced founder's signature admits nobody new, but an admitted operator stays vetted.

@@ -9,6 +9,9 @@ const TARGET_UPLOAD_DURATION: Duration = Duration::from_millis(250);
 /// Smaller entries would spend most of their time on votes, whatever the uplink.
 const MIN_BYTE_BUDGET: usize = 8 << 10;
 
+/// A message goes directly to all recipients if that takes at most this long, which is about one more hop.
+const MAX_BROADCAST_DURATION: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CommitPace {
     /// What failed rounds have added to the validators' timeouts.
@@ -24,6 +27,12 @@ pub(crate) struct CommitPace {
 }
 
 impl CommitPace {
+    /// Returns the largest sum of the copies of a message for which relays gain no time.
+    pub fn compute_max_broadcast_byte_count(uplink_bytes_per_second: Option<u64>) -> usize {
+        let count_bytes = |rate| (rate as f64 * MAX_BROADCAST_DURATION.as_secs_f64()) as usize;
+        uplink_bytes_per_second.map_or(shapeshift_bft::Config::default().max_broadcast_byte_count, count_bytes)
+    }
+
     /// Returns the longest time that an entry should take beyond a prompt one. It waits for the block in progress, for its
     /// own votes, and for the sync of the last one.
     pub fn get_commit_delay(&self) -> Duration {

@@ -31,6 +31,7 @@ mod stage_metrics;
 mod stage_summary;
 mod stagger;
 mod standby_links;
+mod subscribers;
 mod succession;
 mod validator_notices;
 mod work_limits;
@@ -49,12 +50,13 @@ pub(crate) use self::outage::{
     describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
     describe_silent_stages,
 };
-pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
+pub(crate) use self::relay::{StandbyReports, relay_message};
 pub(crate) use self::removals::{describe_recorded_shortage, describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
 pub(crate) use self::stagger::draw_fallback_delay;
 pub(crate) use self::standby_links::StandbyLinks;
+pub(crate) use self::subscribers::Subscribers;
 pub(crate) use self::validator_notices::notify_validators;
 
 /// The period of heartbeats and stage reports. A change that a commit waits for is sent at once.

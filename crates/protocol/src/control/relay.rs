@@ -1,4 +1,4 @@
-//! A voter's service to the leads that do not reach the coordinator: it passes their reports on, and the ledger back.
+//! A voter's service to the leads that do not reach the coordinator: it passes their reports on.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -8,8 +8,6 @@ use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::message::{ControlMessage, CoordinatorAnnouncement, Message, StageReport};
 
-/// A lead without an accepted report for this long gets no more entries pushed.
-const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new coordinator does not start from an older report.
 const REPORT_RETENTION: Duration = Duration::from_millis(600);
 
@@ -23,23 +21,6 @@ pub(crate) fn relay_message(
         && context.ledger.is_voter(context.member_id)
     {
         context.send(announcement.member_id, Message::Control(message));
-    }
-}
-
-/// The leads to which a coordinator or a relay pushes ledger entries, each with its deadline.
-#[derive(Default)]
-pub(crate) struct Subscribers(BTreeMap<MemberId, Instant>);
-
-impl Subscribers {
-    /// Returns whether the subscription is new.
-    pub fn renew_subscription(&mut self, context: &Context, lead_id: MemberId) -> bool {
-        self.0.retain(|_, deadline| context.now < *deadline);
-        let deadline = context.now + SUBSCRIPTION_TIMEOUT + context.environment.timeout_margin;
-        context.ledger.is_quorum_member(lead_id) && self.0.insert(lead_id, deadline).is_none()
-    }
-
-    pub fn list_members(&self, now: Instant) -> impl Iterator<Item = MemberId> + '_ {
-        self.0.iter().filter(move |(_, deadline)| now < **deadline).map(|(member_id, _)| *member_id)
     }
 }
 

@@ -17,23 +17,27 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A successor was punctual when it was chosen. If its heartbeats are late this soon after a transfer, or after the last
 /// such lateness, the role's own work causes that, and would delay any other voter too.
 const ROLE_LOAD_WINDOW: Duration = Duration::from_secs(60);
+/// Late heartbeats cost the coordinator its training work first. On a slow uplink, that alone makes them punctual again.
+const LATENESS_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
 
 pub(super) struct Succession {
     /// The start of the term, or when the role's work has last delayed this node's heartbeats.
     role_load_time: Instant,
+    lateness_start_time: Option<Instant>,
     weak_uplink_start_time: Option<Instant>,
     transfer_time: Option<Instant>,
 }
 
 impl Succession {
     pub fn new(now: Instant) -> Self {
-        Self { role_load_time: now, weak_uplink_start_time: None, transfer_time: None }
+        Self { role_load_time: now, lateness_start_time: None, weak_uplink_start_time: None, transfer_time: None }
     }
 
     /// Returns the voter to which consensus should now transfer the leadership.
     pub fn choose_successor(&mut self, context: &Context, membership: &Membership) -> Option<MemberId> {
         let Context { ledger, now, member_id: own_id, .. } = *context;
         let is_late = membership.quarantines.has_late_heartbeats(own_id, now);
+        self.lateness_start_time = is_late.then(|| self.lateness_start_time.unwrap_or(now));
         let is_transferred = context.environment.commit_pace.is_role_transferred;
         let is_role_load = is_transferred && now - self.role_load_time < ROLE_LOAD_WINDOW;
         if is_late && is_role_load {
@@ -58,7 +62,8 @@ impl Succession {
         let is_weak = uplinks.any(|(id, uplink)| id == own_id && uplink.is_some_and(|uplink| uplink < weak_limit));
         self.weak_uplink_start_time = is_weak.then(|| self.weak_uplink_start_time.unwrap_or(now));
         let is_due = context.environment.stall_monitor.is_stalling()
-            || (is_late && !is_role_load)
+            || (!is_role_load
+                && self.lateness_start_time.is_some_and(|time| now - time >= LATENESS_CONFIRMATION_DURATION))
             || self.weak_uplink_start_time.is_some_and(|time| now - time >= UPLINK_CONFIRMATION_DURATION);
         if !is_due || self.transfer_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
             return None;

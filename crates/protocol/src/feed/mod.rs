@@ -18,7 +18,9 @@ use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
 pub(crate) use self::endorsement::{are_signers_trusted, create_chain_tip};
 pub use self::endorsement::{compute_chain_id, hash_endorsed_state};
-pub(crate) use self::relays::{distribute_batch, forward_batch, send_batch};
+pub(crate) use self::relays::{
+    distribute_batch, forward_batch, forward_batch_to_leads, send_batch, send_through_relays,
+};
 pub use self::stored::{
     LEDGER_LOG_NAME, StoredLedger, StoredRecord, VOTE_LOG_NAME, read_saved_versions, read_stored_index,
     read_stored_ledger,

@@ -24,7 +24,7 @@ pub enum FeedMessage {
     ForkNotice {
         generation_number: u64,
     },
-    /// Like `Entries`, from a lead. The receiver passes them on to `recipients`.
+    /// Like `Entries`, from a lead or a voter. The receiver passes them on to `recipients`.
     Relay {
         batch: Box<EntryBatch>,
         recipients: Vec<MemberId>,

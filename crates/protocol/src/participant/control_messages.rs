@@ -166,7 +166,8 @@ impl Participant {
 
     fn send_report_reply(&self, environment: &mut Environment, lead_id: MemberId, is_accepted: bool) {
         let context = &mut self.process.get_context(environment);
-        let (ledger_index, announcement_version) = (context.ledger.index, self.group.announcements.get_version());
+        let ledger_index = self.subscribers.get_pushed_index(context, lead_id);
+        let announcement_version = self.group.announcements.get_version();
         let reply = ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted };
         context.send(lead_id, Message::Control(reply));
     }

@@ -4,7 +4,7 @@ use super::{Participant, Process};
 use crate::context::{Context, Environment};
 use crate::control::Coordinator;
 use crate::event::{Event, omit_zero_loss};
-use crate::feed::{EndorsedLedger, distribute_batch, forward_batch, send_batch};
+use crate::feed::{EndorsedLedger, distribute_batch, forward_batch, forward_batch_to_leads};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ExitReason};
 use crate::ledger::recovery::Ancestry;
@@ -19,6 +19,12 @@ impl Participant {
         if let (FeedMessage::Relay { batch, recipients }, Some(true)) = (&message, is_from_lead) {
             forward_batch(context, batch, recipients.clone());
         }
+        let sender = context.ledger.find_member_id(&peer);
+        let is_from_voter = sender.is_some_and(|member_id| context.ledger.is_voter(member_id));
+        let leads = match &message {
+            FeedMessage::Relay { recipients, .. } if is_from_voter && context.stage_index != 0 => recipients.clone(),
+            _ => Vec::new(),
+        };
         let feed = &mut self.process.feed;
         match message {
             FeedMessage::Request { index } => feed.answer_request(environment, peer, Some(index)),
@@ -28,7 +34,8 @@ impl Participant {
             }
             FeedMessage::Entries(batch) | FeedMessage::Relay { batch, .. } => {
                 if let Some(batch) = feed.verify_batch(environment, peer, *batch) {
-                    feed.is_relayed = is_from_lead == Some(false);
+                    feed.is_relayed = !is_from_lead.unwrap_or(is_from_voter);
+                    forward_batch_to_leads(&mut self.process.get_context(environment), &batch, leads);
                     self.append_entries(environment, batch);
                 }
             }
@@ -138,25 +145,26 @@ impl Participant {
     /// Applies and relays an authentic `batch` that follows the ledger.
     fn append_entries(&mut self, environment: &mut Environment, batch: EntryBatch) {
         let Process { member_id, stage_index, incarnation, .. } = self.process;
-        let mut events = Vec::new();
+        let (mut events, mut has_only_leases) = (Vec::new(), None);
         let observe_command = |ledger: &Ledger, command: &Command| {
+            *has_only_leases.get_or_insert(true) &= matches!(command, Command::Lease(_));
             // The saves after a successor's registration count the successor's votes, not this process's.
             let is_replaced = ledger.members.get(&member_id).is_none_or(|member| member.incarnation != incarnation);
             if !(self.is_registered && is_replaced) {
                 events.extend(Event::from_command(ledger, stage_index, command));
             }
         };
-        let followers = self.group.get_followers(&self.process.get_context(environment));
+        let context = &self.process.get_context(environment);
+        let (mut followers, leads) = (self.group.get_followers(context), self.subscribers.list_recipients(context));
         // A validator decides the entry itself. If it misses that, it pulls the entry after its lead's next heartbeat.
-        let [followers, subscribers] = [followers, self.subscribers.list_members(environment.now).collect()]
-            .map(|ids| Vec::from_iter(ids.into_iter().filter(|id| !self.get_ledger().is_validator(*id))));
+        followers.retain(|member_id| !context.ledger.is_validator(*member_id));
         if let Err(reason) = self.process.feed.append_entries(environment, &batch, observe_command) {
             return self.request_exit(environment, reason);
         }
         self.coordinator.iter_mut().for_each(Coordinator::handle_commit);
         let context = &mut self.process.get_context(environment);
         distribute_batch(context, &batch, followers);
-        send_batch(context, &batch, subscribers);
+        self.subscribers.push_batch(context, batch, leads, has_only_leases == Some(true));
         events.into_iter().for_each(|event| environment.emit_event(event));
         self.handle_ledger_change(environment);
     }

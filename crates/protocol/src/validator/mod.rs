@@ -37,9 +37,6 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer time between two calls of the engine is a pause of this process.
 const MAX_POLL_GAP: Duration = Duration::from_millis(500);
 
-/// A proposer sends a block directly to all validators if that takes at most this long, which is about one more hop.
-const MAX_BROADCAST_DURATION: Duration = Duration::from_millis(50);
-
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(2);
 /// A stalled validator polls eight others a second, so this covers five expected polls by each peer.
 const SILENCE_PER_VALIDATOR: Duration = Duration::from_millis(625);
@@ -80,7 +77,6 @@ fn create_config(
 ) -> bft::Config {
     // No disk is older than a generation's first ledger.
     let is_current = is_registered || ledger.index == ledger.get_generation().first_index;
-    let broadcast_byte_count = |rate| (rate as f64 * MAX_BROADCAST_DURATION.as_secs_f64()) as usize;
     let (config, margin) = (bft::Config::default(), environment.timeout_margin + round_trip_time);
     bft::Config {
         propose_timeout: config.propose_timeout + margin,
@@ -92,8 +88,7 @@ fn create_config(
         },
         // The next vote follows within an idle interval, which leaves half of its predecessor's protection for delays.
         vote_broadcast_interval: (get_protection_duration(ledger) / 2).saturating_sub(IDLE_INTERVAL),
-        max_broadcast_byte_count: (environment.uplink_bytes_per_second)
-            .map_or(config.max_broadcast_byte_count, broadcast_byte_count),
+        max_broadcast_byte_count: CommitPace::compute_max_broadcast_byte_count(environment.uplink_bytes_per_second),
         restart_delay: if is_current { Duration::ZERO } else { config.restart_delay },
         ..config
     }
@@ -301,7 +296,8 @@ impl Validator {
             match request {
                 ConsensusRequest::Propose { ledger_index, mut submissions } => {
                     submissions.retain(|it| {
-                        ledger.check_evidence(&it.command, &it.evidence).is_ok() && is_timely(&it.command, unix_time_ms)
+                        ledger.check_own_evidence(&it.command, &it.evidence).is_ok()
+                            && is_timely(&it.command, unix_time_ms)
                     });
                     match environment.diverts_proposals {
                         true => environment.outbox.divert_proposal(ledger_index, submissions),

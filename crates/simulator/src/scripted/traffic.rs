@@ -116,6 +116,13 @@ impl ClientLoad {
         })
     }
 
+    /// Runs one round of messages, and returns the durations of the requests that have been settled.
+    pub fn run_round(&mut self) -> Vec<Duration> {
+        let durations = self.advance_clients();
+        self.cluster.run_round(ONE_WAY_DELAY);
+        durations
+    }
+
     /// Starts and finishes the clients' requests, and returns the durations of those that are settled.
     fn advance_clients(&mut self) -> Vec<Duration> {
         let (now, mut durations) = (self.cluster.elapsed, Vec::new());
@@ -172,9 +179,8 @@ impl ClientLoad {
         let mut certificate_times = BTreeMap::<u64, BTreeMap<usize, Duration>>::new();
         let mut saved_steps = vec![first_step; self.cluster.nodes.len()];
         for _ in 0..duration.as_millis() / ONE_WAY_DELAY.as_millis() {
-            answer_durations.extend(self.advance_clients());
             let send_time = self.cluster.elapsed;
-            self.cluster.run_round(ONE_WAY_DELAY);
+            answer_durations.extend(self.run_round());
             for (step, lead) in recording.borrow_mut().1.drain(..) {
                 certificate_times.entry(step).or_default().entry(lead).or_insert(send_time);
             }

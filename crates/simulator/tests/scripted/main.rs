@@ -10,6 +10,7 @@ mod coalition;
 mod containment;
 mod control_bytes;
 mod control_timing;
+mod control_traffic;
 mod coordinator_peers;
 mod credit;
 mod delegation;

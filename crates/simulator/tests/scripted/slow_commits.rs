@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use shapeshift_protocol::io::TICK_INTERVAL;
-use shapeshift_protocol::message::Priority;
+use shapeshift_protocol::message::{ControlMessage, Priority};
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -100,4 +100,35 @@ fn coordinator_stops_changing_on_slow_uplinks() {
             "replica_count={replica_count}: step_count={step_count} change_count={change_count}"
         );
     }
+}
+
+#[test]
+fn coordinator_keeps_its_role_if_its_heartbeats_are_late_only_while_it_trains() {
+    let mut cluster = form_cluster(2, 5);
+    // A lead does not judge its own heartbeats, so another voter must coordinate.
+    let first_voter = cluster.leader.unwrap();
+    cluster.stop_node(first_voter);
+    cluster.wait_until(|cluster| cluster.leader.is_some());
+    cluster.restart_node(first_voter);
+    cluster.run_for(Duration::from_secs(70));
+    let (coordinator, term) = (cluster.leader.unwrap(), cluster.term);
+    assert!(!cluster.get_status(coordinator).is_lead);
+
+    let (message_sender, messages) = mpsc::channel();
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        let is_held = sender == coordinator && matches!(message, Message::Control(ControlMessage::Heartbeat(_)));
+        !is_held || message_sender.send((recipient, message.clone())).is_err()
+    });
+    let mut was_quarantined = false;
+    count_progress(&mut cluster, 40, |cluster| {
+        run_tick(cluster);
+        let is_quarantined = cluster.ledger.members[&cluster.get_member_id(coordinator).unwrap()].quarantine.is_some();
+        was_quarantined |= is_quarantined;
+        if is_quarantined || cluster.elapsed.subsec_millis() >= 600 {
+            for (recipient, message) in messages.try_iter() {
+                cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[coordinator].identity, message });
+            }
+        }
+    });
+    assert_eq!((was_quarantined, cluster.term), (true, term));
 }
