@@ -192,6 +192,9 @@ Independent testers read each of these changes. The table has those that they fo
 These changes have had no independent check:
 
 - The proposals of `HistoryRun` expire in the order of their signing.
+- A ledger test of rollbacks required that a new answer waits while two diverged or abandoned versions are pinned. It now requires the served version at once.
+- The expected failure for two published checkpoints of one step required different values of `step` and `epoch`, [which two names cannot have](bugs/republished-step-has-same-label.md).
+  Its successor compares the reported checkpoints. That of the required memory forced a limit of one version; its successor takes the required count, and also checks the long answer.
 - `test_caches_drafts_and_grammars_give_no_wrong_answer_or_charge_under_faults` required answers from two epochs, but its load lasted 3 to 5 s, and a hit
   keeps its prefix cache's epoch. In one observed run, the cluster went from epoch 4 to 7 while 56 of 64 answers had epoch 4. The load now continues through a
   rotation after the faults, and a fifth account without caches joins it. The assertions are the same.

@@ -22,8 +22,7 @@ Every 16th is kept, which adds about 3% for `key_shift`, and is not counted in `
 Cache pins have their own limits. Under the two pins of answers, two idle caches would have kept every new answer on an old
 version for ten minutes. Hits do not renew the pin of a superseded version.
 
-A hit at a superseded epoch is less robust than a new answer, because a replica that has restarted since lacks that epoch. The
-test with random faults found it: one restart and one later pause in the same stage ended an answer in an error, free of charge.
+A replica that has restarted lacks the superseded epochs, so a hit at one [needs spare holders](bugs/hit-without-spare-holder.md).
 
 ## Growth
 

@@ -832,7 +832,7 @@ P4 allows the delay, but [the rules of failover](details/serving.md#what-an-answ
 
 A script showed it in 3 of 3 runs on a749f9a2, within three restarts each, and in one run of 0.4.0. It did not in 6 restarts without
 streams, or in 12 after which every replica returned. The probable cause is that a gateway gives up two superseded pins only after a
-refusal, and here its attempts end in timeouts. It is not fixed, and has no test.
+refusal, and here its attempts end in timeouts. It was [fixed later](bugs/lost-pins-block-new-requests.md).
 
 ### Not checked
 

@@ -1,9 +1,16 @@
-# Pins of lost versions blocked new requests
+# Lost pins blocked new requests
 
-- **Found by:** Independent testing of 61933e7 (clients).
-- **Symptom:** After two replicas of a stage restarted, new requests failed for 30 s although training had resumed.
-- **Cause:** Two answers that could not finish kept both pins until their timeout, so new requests got a lost version.
-- **Fix:** While two superseded versions are pinned, an answer ends after three failures if the last shows that a stage
-  lacks holders of its version. With one pin it still waits for a holder that may only be paused. A third pin was
-  rejected, because replicas with little memory would drop it.
-- **Test:** `release_pins_of_lost_versions_for_new_answer` in `crates/simulator/tests/scripted/serving/progress.rs`.
+- **Found by:** independent testers of answers and of limits, in 0.5.0.
+- **Symptom:** New requests waited 20 to 30 s or got a 503: for a published model after restarts in one stage, for the default model if one replica stayed down,
+  and without any fault if a stage's replicas had about the required memory.
+- **Cause:** With both pins of a purpose in use, the ledger gave a new request the newer one, whether or not a stage still held it. A workaround ended the old
+  answers, but only those of the default model, and only after a refusal. The required memory covered one pin, and a replica preferred old pins to the served version.
+- **Fix:** After three failures, any request reports its superseded version in the gateway's lease update. The ledger then *retires* its pins: no new request or
+  cache hit gets them, and they take none of the two slots. The pins of an abandoned or diverged version, for which requests had also waited, are retired too.
+  A replica keeps the served version and its candidate first, then the pins of answers, of cache hits, of scoring, and the retired ones. Its required memory covers the first two groups.
+- **Rejected:** Revoking a reported pin. A restart and a short pause look like a loss, and the old answers can still finish once the holder returns.
+- **Cost:** The required memory grows by two versions: from 8.7 to 9.2 GB for the 8B model with a GPU, and from 21.4 to 23.7 GB without. A lost answer now always waits for
+  `serving.progress_timeout`. The first request that meets an unreported loss still makes three attempts: 2.5 s in the simulator, or 8 s if a replica is silent too. The next takes 0.7 s.
+- **Rerun:** The script for the memory budget changes three replicas' limits, and their restarts now overlapped its long answer. A copy waits 12 s after each change.
+  With it, three of three short requests failed before, and none after.
+- **Tests:** `no_lost_pin_delays_a_new_request`, as a property of the ledger for every purpose and as a scripted test, and the others of `serving/lost_pins.rs`.

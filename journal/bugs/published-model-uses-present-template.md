@@ -1,7 +1,12 @@
-# A published model uses the run's present chat template (open)
+# A published model answered with the run's present chat template
 
 - **Found by:** the project itself, from the design.
-- **Symptom:** After a change of `serving.chat_template`, the same chat gives a published model another prompt.
-- **Cause:** A `Publication` has no template, and `Inference::describe_model` returns the one tokenizer of the run.
-- **Not fixed:** No fix was tried.
-- **Test:** the expected failure `known_issue_published_model_keeps_its_chat_template`.
+- **Symptom:** After `propose dataset` or `propose configure --chat-template`, a published model got prompts in a format on which it had never trained.
+- **Cause:** A gateway had one tokenizer for all models.
+- **Fix:** A checkpoint records the template of its step, and its publication copies that: the text of `serving.chat_template`, or else the digest of the dataset
+  whose tokenizer has it. The ledger cannot know a dataset's own template, so gateways keep and exchange that manifest while it is published. Publishing the
+  saved step takes the present template, so that a wrong one can still be corrected. A publication of 0.5.0 keeps the one that it has at the upgrade.
+- **Cost:** Up to 32 KiB of ledger for each checkpoint and name, only in a run with that setting. A further template takes a copy of the tokenizer, and a grammar
+  worker indexes the vocabulary again whenever it compiles for another template than before.
+- **Tests:** `publication_keeps_the_chat_template_of_its_step`, `published_model_keeps_its_chat_template`, and
+  `chat_template_changes_by_itself_and_with_a_dataset` on real processes, with a restart after the dataset's replacement.

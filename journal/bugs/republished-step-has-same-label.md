@@ -9,4 +9,11 @@
   compares the fingerprint was used.
 - **Cost:** The fingerprints of published models are longer.
 - **Test:** `test_a_name_moves_and_is_withdrawn` in `tests/python/test_published_models.py`.
-- **Open:** `step` and `epoch` are still equal (`known_issue_published_checkpoints_of_one_step_report_different_positions`).
+
+## A retry across the two counted as paid
+
+- **Cause:** A receipt named its answer by step and rollback count. A retry after the name had moved was therefore prepaid, and needed no funds for another model's answer.
+- **Fix:** For a published model, the checkpoint's epoch replaces the rollback count in receipts and holds. Answers report it as `checkpoint_epoch`.
+- **Rejected:** Distinct values of `step` and `epoch` alone. Two names can serve both checkpoints at once between the same bases. Reporting the checkpoint's own
+  epoch instead would give one label to answers that differ by a rotation's rounding.
+- **Tests:** `retry_needs_funds_only_at_another_checkpoint_of_its_step` and `published_checkpoints_of_one_step_report_different_versions`.

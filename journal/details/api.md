@@ -77,7 +77,7 @@ Answers and chunks have OpenAI's fields, and these:
 
 | Field | Meaning |
 | --- | --- |
-| `step`, `epoch` | The saved version that produced every token of the answer. `system_fingerprint` repeats them. For a published model it adds `-checkpoint-EPOCH`, the epoch in which the checkpoint was saved, because a rollback can repeat a step. |
+| `step`, `epoch` | The saved version that produced every token of the answer. `system_fingerprint` repeats them. A published model also has `checkpoint_epoch`, and `-checkpoint-EPOCH` in its fingerprint: the epoch in which the checkpoint was saved, because a rollback can repeat a step. |
 | `usage.prompt_tokens_details.cached_tokens` | The prompt tokens that came from a [prefix cache](serving.md#prefix-caches). |
 | `logprobs.token_ids`; in a chat, `logprobs.content[].token_id` | The chosen tokens. |
 

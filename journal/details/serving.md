@@ -24,27 +24,30 @@ sets aside that of two sequences instead. Answers remain limited by `serving.cac
   Publishing a name again moves it once the new checkpoint is complete and has passed its check, and answers in progress finish. A failed check cancels the publication. The context defaults to the checkpoint's sequence length.
 - The checkpoint's interior computes between the bases of the saved epoch, so it rotates with the run. A checkpoint from before the run's
   first rotation lacks the private basis for that. It is refused, and so is a rollback to it while a model is published.
-- It answers once it has passed its [check](checkpoints.md#checked-versions), and stays through rollbacks. It uses the run's present chat template.
+- It answers once it has passed its [check](checkpoints.md#checked-versions), and stays through rollbacks.
+- It keeps the chat template of its step. If that is a replaced dataset's own, the gateways keep and exchange that dataset's manifest. A gateway without it
+  omits the model from its list, and answers 503.
 - Only vetted members hold it, each in memory as far as its budget allows. Requests get a 503 while a stage has too few holders.
 
 ## What an answer depends on
 
-An answer depends only on its prompt, its parameters and the version that it reports (`step` and `epoch`). Activations
+An answer depends only on its prompt, its parameters and the version that it reports (`step`, `epoch` and, for a published model, `checkpoint_epoch`). Activations
 cross links as f32. Within one version the bits are the same for every route, batch and draft tree. Across epochs of
 one step, log-probabilities differ by rounding only, which can change a token only where two are tied that closely.
 
 - **Versions.** The ledger pins the newest [checked version](checkpoints.md#checked-versions) for an answer, and every stage
   computes with that version or refuses. At most two versions are pinned for answers; when both are in use, a new answer takes the newer. Probes and
   validation have two pins of their own, and get the newest [saved version](../../docs/glossary.md). A pin ends with its last request or [prefix cache](#prefix-caches).
-  Superseded versions are held in memory, so a restarted replica has only the saved one.
+  Superseded versions are held in memory, so a restarted replica has only the saved one. A pin that is lost, abandoned or diverged is *retired*: it
+  finishes its answers, but leaves its slot to new ones, up to six pins in all. Every replica decodes a version as soon as it is pinned.
 - **Routes.** Each node chooses the next hop of a new sequence by round-trip time and reported load, and avoids replicas
   that are silent, have refused, or could not pass the sequence on before. It computes all waiting rows of one version in one batch,
   on threads that have priority over training passes. `status` names a request or a batch that has stalled for a third of `serving.progress_timeout`.
   A gateway that lacks the version or the cache memory has another replica compute stage 0.
 - **Failover.** If a hop breaks, the gateway sends the prompt and the tokens so far over a new route, which rebuilds the
   key-value caches in one traversal. If no replica of a stage holds the version any more, an answer that has returned
-  nothing restarts with a newer version. Any other ends in an error after `serving.progress_timeout`, or after three
-  attempts if two superseded versions are pinned. After a timeout, a sequence avoids the replicas of the last stage that
+  nothing restarts with a newer version. Any other ends in an error after `serving.progress_timeout`. Either reports a
+  superseded version as lost after three attempts. After a timeout, a sequence avoids the replicas of the last stage that
   returned nothing. If the gateway itself fails, the client retries at any gateway.
 - **Progress.** All waits of a request, except for its client, share one `serving.progress_timeout`. Each token, and each result for a part of a prompt, restarts it. So does the
   rebuilding of caches, up to three times between two tokens. The timeout is suspended while a prompt waits for others
@@ -66,6 +69,7 @@ computes only what follows the common prefix, and pays [a tenth](billing.md#acco
   version. A run that does not train uses only caches of its served step, and a rollback or a divergence drops those of the default model.
 - The prefix must have 128 tokens, and half of the cache's last prompt. With `key_shift` or `token_shift_count` it is rounded down to a multiple of 16.
   One request uses a cache at a time, and `echo` with `logprobs` uses none.
+- A cache of a superseded version is no hit if restarts have left a stage with fewer than three holders of it.
 - Caches pin at most 24 epochs of a model, and two steps of the default one, so under fast training only a published model's caches last.
 - Answers in progress evict caches, first those of the account that has the most. After a lost cache the prompt is computed with the served version, at the full price.
 

@@ -213,7 +213,7 @@ def test_a_name_moves_and_is_withdrawn(run: PublishingRun) -> None:
         epoch = min(it["epoch"] for it in run.fetch_status()["checkpoints"] if it["step"] == expected.step)
         run.propose("publish", "latest", "--step", expected.step, "--epoch", epoch)
         answer = run.score_prompt("latest")
-        assert answer.step == expected.step
+        assert (answer.step, answer.checkpoint_epoch) == (expected.step, epoch)
         checkpoint_labels.add(answer.system_fingerprint.removeprefix(f"step-{answer.step}-epoch-{answer.epoch}"))
     assert all(label.startswith("-checkpoint-") for label in checkpoint_labels), checkpoint_labels
     assert "latest" in [model["name"] for model in run.fetch_status()["published_models"]]

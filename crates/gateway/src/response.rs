@@ -221,7 +221,7 @@ impl Responder {
         let (step, epoch) = (delta.token.step, delta.token.epoch);
         // After a rollback, two checkpoints can have one step.
         let checkpoint_label = delta.token.checkpoint_epoch.map(|it| format!("-checkpoint-{it}")).unwrap_or_default();
-        json!({
+        let mut envelope = json!({
             "id": format!("{id_prefix}-{}", hex::encode(&self.request_id[..16])),
             "object": object,
             "created": self.created,
@@ -229,7 +229,11 @@ impl Responder {
             "system_fingerprint": format!("step-{step}-epoch-{epoch}{checkpoint_label}"),
             "step": step,
             "epoch": epoch,
-        })
+        });
+        if let Some(checkpoint_epoch) = delta.token.checkpoint_epoch {
+            envelope["checkpoint_epoch"] = checkpoint_epoch.into();
+        }
+        envelope
     }
 
     /// `deltas` are consecutive ones of one choice, and at least one. The text precedes the log-probabilities, so that no

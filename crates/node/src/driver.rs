@@ -168,9 +168,9 @@ impl Driver {
         }
         if let Some(ledger) = self.node.get_ledger() {
             *self.inference.max_cache_length.lock() = ledger.get_config().get_max_cache_length();
-            let mut publications = self.inference.publications.lock();
-            if *publications != ledger.checkpoints.publications {
-                publications.clone_from(&ledger.checkpoints.publications);
+            if *self.inference.publications.lock() != ledger.checkpoints.publications {
+                self.follow_datasets();
+                self.inference.publications.lock().clone_from(&ledger.checkpoints.publications);
             }
         }
         if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {

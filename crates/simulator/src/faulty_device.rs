@@ -1,6 +1,7 @@
 //! A CPU that fails on demand, as a GPU does when it is lost or runs out of memory, or that computes wrong answers.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
@@ -11,6 +12,7 @@ pub struct FaultyDevice {
     next_error: Mutex<Option<JobError>>,
     pub(crate) last_completed_sum: Mutex<Vec<f32>>,
     inference_scale: Mutex<Option<f32>>,
+    inference_count: AtomicUsize,
 }
 
 impl FaultyDevice {
@@ -22,6 +24,10 @@ impl FaultyDevice {
     /// Multiplies all later inference outputs by `scale`.
     pub fn set_inference_scale(&self, scale: Option<f32>) {
         *self.inference_scale.lock().unwrap() = scale;
+    }
+
+    pub fn count_inference_passes(&self) -> usize {
+        self.inference_count.load(Ordering::Relaxed)
     }
 
     fn take_error(&self) -> Result<(), JobError> {
@@ -64,6 +70,7 @@ impl Device for FaultyDevice {
 
     fn run_inference(&self, state: &Self::State, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, JobError> {
         self.take_error()?;
+        self.inference_count.fetch_add(1, Ordering::Relaxed);
         let mut outputs = CpuDevice.run_inference(state, requests)?;
         if let Some(scale) = *self.inference_scale.lock().unwrap() {
             outputs.iter_mut().flatten().for_each(|value| *value *= scale);

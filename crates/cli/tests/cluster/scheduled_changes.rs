@@ -1,7 +1,6 @@
 //! Mid-run changes that the nodes cannot follow, and their correction.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use shapeshift_data::DatasetManifest;
@@ -164,6 +163,12 @@ fn chat_template_changes_by_itself_and_with_a_dataset() {
         wait_until(&format!("the reply {expected}"), || workspace.run_successfully(command).trim() == expected);
     };
     workspace.assert_failure("propose configure --chat-template invalid.jinja --data-dir cluster", "refused");
+    let has_rotated = |status: &serde_json::Value| status["rotation_count"].as_u64() > Some(0);
+    workspace.wait_for_status("cluster", has_rotated);
+    propose_action(&workspace, "publish base --step 30");
+    let command = "generate --model base --chat a --temperature 0 --max-tokens 1 --data-dir cluster";
+    let base_reply = workspace.run_successfully(command).trim().to_owned();
+    assert!(base_reply != "d" && base_reply != "g", "base_reply={base_reply}");
     propose_action(&workspace, "configure --chat-template first.jinja");
     wait_for_reply("d");
 
@@ -172,8 +177,21 @@ fn chat_template_changes_by_itself_and_with_a_dataset() {
         workspace.run_successfully(&format!("prepare --corpus chat.jsonl {options}"));
     }
     workspace.assert_failure("propose dataset first=1 second=1 --data-dir cluster", "the same --chat-template");
+    propose_action(&workspace, "publish tuned --step 30");
     propose_action(&workspace, "dataset cluster/dataset=1 second=1");
     wait_for_reply("g");
+    propose_action(&workspace, "dataset second");
+
+    // The restarted gateway reads the template of "base" from the manifest of the replaced dataset.
+    let voter = workspace.read_stage_nodes(0).remove(1);
+    kill_nodes(std::slice::from_ref(&voter));
+    let _restarted = workspace.restart_node(&voter);
+    for (name, expected) in [("base", &base_reply[..]), ("tuned", "d")] {
+        let command =
+            format!("generate --model {name} --chat a --temperature 0 --max-tokens 1 --data-dir {}", voter.data_dir);
+        wait_until("an answer", || workspace.run_command(&command).status.success());
+        assert_eq!(workspace.run_successfully(&command).trim(), expected);
+    }
 }
 
 /// Returns the directory in which `node` stores the later dataset `name`.
@@ -253,8 +271,7 @@ fn gateway_without_any_dataset_serves_while_training_data_is_missing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the ledger names no dataset from which a joiner can obtain the tokenizer")]
-fn known_issue_gateway_without_any_dataset_serves_while_the_first_and_the_present_one_are_missing() {
+fn gateway_without_any_dataset_serves_while_the_first_and_the_present_one_are_missing() {
     let workspace = Workspace::new();
     ["second", "third"].into_iter().for_each(|name| prepare_named_dataset(&workspace, name));
     let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
@@ -284,10 +301,5 @@ fn known_issue_gateway_without_any_dataset_serves_while_the_first_and_the_presen
         workspace.run_command(&format!("generate --data-dir {} abc --max-tokens 4", voter.data_dir)).status.success()
     };
     wait_until("an answer of another gateway", || can_generate(&voters[1]));
-    let deadline = Instant::now() + Duration::from_secs(20);
-    wait_until("an answer or the deadline", || can_generate(&voters[0]) || Instant::now() >= deadline);
-    assert!(
-        can_generate(&voters[0]),
-        "known issue: the ledger names no dataset from which a joiner can obtain the tokenizer"
-    );
+    wait_until("an answer of the restarted gateway", || can_generate(&voters[0]));
 }

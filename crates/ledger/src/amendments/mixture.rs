@@ -121,6 +121,11 @@ impl Ledger {
         self.checkpoints.data_position.clone().unwrap_or_else(derive_position)
     }
 
+    /// The datasets on which the saved version has trained, including those that a proposal has since replaced.
+    pub fn list_trained_datasets(&self) -> Vec<Digest> {
+        self.get_data_position().sequence_counts.into_keys().collect()
+    }
+
     /// Runs before a change is scheduled, after which a position no longer follows from its step.
     pub(super) fn record_data_positions(&mut self) {
         if self.checkpoints.data_position.is_some() {

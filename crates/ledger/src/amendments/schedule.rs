@@ -72,7 +72,7 @@ impl Ledger {
         self.get_step_mixture(step).list_digests().chain(later_digests).collect()
     }
 
-    fn get_step_mixture(&self, step: u64) -> Mixture {
+    pub(crate) fn get_step_mixture(&self, step: u64) -> Mixture {
         let scheduled = self.list_changes_until(step).filter_map(|change| change.mixture.as_ref());
         let digest = self.amendments.dataset_digest.unwrap_or(Digest(self.genesis.dataset_digest));
         scheduled.last().cloned().unwrap_or_else(|| Mixture::from_dataset(digest))
@@ -98,7 +98,7 @@ impl Ledger {
         segments.into_iter().map(count_tokens).fold(0, u64::saturating_add)
     }
 
-    fn derive_step_config(&self, step: u64) -> RunConfig {
+    pub(crate) fn derive_step_config(&self, step: u64) -> RunConfig {
         if self.amendments.schedule.is_empty() && self.amendments.settings.is_empty() {
             return self.get_config().clone();
         }

@@ -25,7 +25,9 @@ pub use self::loss_trend::BASELINE_SEQUENCE_COUNT;
 use self::loss_trend::{LossSample, LossTrend};
 use self::pins::PendingPin;
 use self::publications::PublishingTerms;
-pub use self::publications::{DEFAULT_MODEL_NAME, Publication, PublicationRefusal, Publications, UnknownModel};
+pub use self::publications::{
+    ChatTemplate, DEFAULT_MODEL_NAME, Publication, PublicationRefusal, Publications, UnknownModel,
+};
 use self::refusals::{RefusalPairs, StepRefusals};
 pub use self::rollback::{Cancellation, Rollback};
 use self::served_version::VersionChecks;
@@ -352,6 +354,7 @@ impl Ledger {
         self.renew_replaced_checkpoint();
         self.replace_lost_served_checkpoint();
         self.reject_versions_before_rollback();
+        self.record_missing_chat_templates();
         self.expire_checkpoints();
     }
 

@@ -4,12 +4,13 @@
 //! covers it. That requires the checkpoint and the saved version to share their private basis.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Cancellation, Checkpoint, CheckpointKind, CheckpointRefusal, CheckpointState, MAX_PINNED_COUNT};
 use crate::admission::Proposal;
-use crate::version::Position;
+use crate::version::{Digest, Position};
 use crate::{Ledger, MemberId};
 
 /// The name of the version that follows training.
@@ -18,19 +19,34 @@ const MAX_NAME_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 64;
 
 /// What a checkpoint in a private basis records, so that it can be published.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PublishingTerms {
     /// The `CheckpointState::basis_epoch` of the checkpoint's version.
     pub(super) basis_epoch: u64,
     sequence_length: usize,
+    /// That of the checkpoint's step. `None` up to release 0.5.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    chat_template: Option<ChatTemplate>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// The template with which a model's chats are rendered.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChatTemplate {
+    /// The value of `serving.chat_template`.
+    Setting(Arc<str>),
+    /// That of the tokenizer of the dataset with this digest.
+    Dataset(Digest),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Publication {
     /// The position of a pinned checkpoint.
     pub checkpoint: Position,
     /// The limit on prompt tokens plus generated tokens.
     pub context_length: usize,
+    /// `None` until the upgrade of a ledger of release 0.5.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chat_template: Option<ChatTemplate>,
 }
 
 /// A request names a model that the run does not serve.
@@ -53,16 +69,24 @@ pub struct Publications {
 }
 
 impl Publications {
-    pub fn iter(&self) -> impl Iterator<Item = (&str, Publication)> {
-        self.by_name.iter().map(|(name, publication)| (name.as_str(), *publication))
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Publication)> {
+        self.by_name.iter().map(|(name, publication)| (name.as_str(), publication))
     }
 
     /// Returns the publication that a request's `model` selects, or `None` for the default model.
-    pub fn resolve_name(&self, name: Option<&str>) -> Result<Option<Publication>, UnknownModel> {
+    pub fn resolve_name(&self, name: Option<&str>) -> Result<Option<&Publication>, UnknownModel> {
         let Some(name) = name.filter(|name| self.checks_names && *name != DEFAULT_MODEL_NAME) else { return Ok(None) };
-        self.by_name.get(name).copied().map(Some).ok_or_else(|| UnknownModel {
+        self.by_name.get(name).map(Some).ok_or_else(|| UnknownModel {
             name: name.chars().take(2 * MAX_NAME_BYTES).collect(),
             names: [DEFAULT_MODEL_NAME.to_owned()].into_iter().chain(self.by_name.keys().cloned()).collect(),
+        })
+    }
+
+    /// Returns the digests of the datasets whose chat templates the published models use, with repetitions.
+    pub fn list_template_datasets(&self) -> impl Iterator<Item = Digest> {
+        self.by_name.values().filter_map(|publication| match publication.chat_template {
+            Some(ChatTemplate::Dataset(digest)) => Some(digest),
+            _ => None,
         })
     }
 
@@ -106,7 +130,7 @@ pub enum PublicationRefusal {
 
 impl Checkpoint {
     pub(super) fn get_basis_epoch(&self) -> Option<u64> {
-        self.publishing.map(|terms| terms.basis_epoch)
+        self.publishing.as_ref().map(|terms| terms.basis_epoch)
     }
 
     pub(super) fn can_answer(&self) -> bool {
@@ -141,7 +165,7 @@ impl CheckpointState {
             } else if pinned.is_some() && self.is_checkable(step, pinned) {
                 self.publications.pending.insert(name, (publication, proposal_id));
             } else {
-                self.publications.by_name.retain(|other_name, other| (other_name, *other) != (&name, publication));
+                self.publications.by_name.retain(|other_name, other| (other_name, &*other) != (&name, &publication));
                 self.cancelled_proposals.entry(proposal_id).or_insert(Cancellation::from_publication(step));
             }
         }
@@ -189,7 +213,27 @@ impl Ledger {
 
     pub(super) fn create_publishing_terms(&self) -> Option<PublishingTerms> {
         let sequence_length = self.get_config().model.sequence_length;
-        self.checkpoints.basis_epoch.map(|basis_epoch| PublishingTerms { basis_epoch, sequence_length })
+        let chat_template = self.derive_chat_template(self.get_saved_step());
+        self.checkpoints.basis_epoch.map(|basis_epoch| PublishingTerms { basis_epoch, sequence_length, chat_template })
+    }
+
+    /// Returns the template that the present schedule gives `step`.
+    fn derive_chat_template(&self, step: u64) -> Option<ChatTemplate> {
+        let setting =
+            self.derive_step_config(step).serving.chat_template.map(|text| ChatTemplate::Setting(text.into()));
+        let template = setting.or_else(|| self.get_step_mixture(step).list_digests().next().map(ChatTemplate::Dataset));
+        // Each node has converted its ledger at another index, and all must obtain the same state.
+        template.filter(|_| !self.awaits_upgrade())
+    }
+
+    /// Gives the publications of release 0.5.0 the template with which they have answered last.
+    pub(super) fn record_missing_chat_templates(&mut self) {
+        let mut publications = std::mem::take(&mut self.checkpoints.publications);
+        let pending = publications.pending.values_mut().map(|(publication, _)| publication);
+        for publication in publications.by_name.values_mut().chain(pending).filter(|it| it.chat_template.is_none()) {
+            publication.chat_template = self.derive_chat_template(self.get_saved_step() + 1);
+        }
+        self.checkpoints.publications = publications;
     }
 
     /// Whether the checkpoint that was last published as `name` is incomplete or unchecked.
@@ -208,8 +252,9 @@ impl Ledger {
         self.check_new_name(name)?;
         let state = &self.checkpoints;
         let found_index = self.find_complete_checkpoint(step, epoch, false);
-        let find_terms =
-            |index: &usize| state.retained[*index].publishing.filter(|it| Some(it.basis_epoch) == state.basis_epoch);
+        let find_terms = |index: &usize| {
+            state.retained[*index].publishing.clone().filter(|it| Some(it.basis_epoch) == state.basis_epoch)
+        };
         // The saved step needs no checkpoint, or has one from before the first rotation.
         let takes_checkpoint =
             (step, epoch) == (self.get_saved_step(), None) && found_index.as_ref().ok().and_then(find_terms).is_none();
@@ -220,6 +265,9 @@ impl Ledger {
         let context_length = context_length.unwrap_or(terms.sequence_length);
         self.check_context_length(context_length)?;
         let checkpoint = index.map(|index| &state.retained[index]);
+        // The founders can still correct the template of the saved step.
+        let is_saved_step = step == self.get_saved_step() && !checkpoint.is_some_and(|it| it.is_abandoned);
+        let chat_template = terms.chat_template.filter(|_| !is_saved_step).or_else(|| self.derive_chat_template(step));
         let pinned_count = state.retained.iter().filter(|other| other.kind == CheckpointKind::Pinned).count();
         let is_unchecked =
             checkpoint.map_or(self.get_served_position() != self.get_saved_position(), |it| it.is_unchecked);
@@ -244,10 +292,11 @@ impl Ledger {
         if !is_complete {
             self.record_pin(position, proposal, was_periodic);
         }
-        let (state, publication) = (&mut self.checkpoints, Publication { checkpoint: position, context_length });
+        let (state, publication) =
+            (&mut self.checkpoints, Publication { checkpoint: position, context_length, chat_template });
         // Requests for a name that does not answer yet wait for its checkpoint.
         if !state.publications.by_name.get(name).is_some_and(|it| state.is_served_publication(it.checkpoint)) {
-            state.publications.by_name.insert(name.to_owned(), publication);
+            state.publications.by_name.insert(name.to_owned(), publication.clone());
         }
         state.cancel_pending_publication(name);
         state.publications.pending.insert(name.to_owned(), (publication, proposal.terms.id));

@@ -178,7 +178,7 @@ pub struct Receipt {
     /// The step that produced the last answer. `None` in a migrated receipt that lacks it.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub step: Option<u64>,
-    /// The account's `rollback_count` when that answer began.
+    /// The account's `rollback_count` when that answer began, or the timeline ID of its published checkpoint.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub rollback_count: u64,
     /// How often another step has answered since the first charge.

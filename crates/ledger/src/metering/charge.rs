@@ -1,8 +1,8 @@
 //! Reservations and charges for answers.
 //!
 //! The attempts under one idempotency key pay once, and concurrent attempts share one step and one hold. Another step, or
-//! the same one after a rollback, gives another answer. Such an attempt needs the funds of a new request, and their
-//! number is bounded.
+//! the same one after a rollback or from another published checkpoint, gives another answer. Such an attempt needs the
+//! funds of a new request, and their number is bounded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,8 @@ pub(super) const MAX_RECEIPT_COUNT: usize = 16_384;
 const MAX_PINNING_ATTEMPT_COUNT: u64 = 8;
 /// Bounds the different answers that one charge buys.
 pub(super) const MAX_STEP_CHANGE_COUNT: u8 = 7;
+/// No account reaches this many rollbacks. See [`ReservationRequest::get_timeline_id`].
+const FIRST_PUBLISHED_TIMELINE_ID: u64 = 1 << 63;
 
 /// A gateway's request to hold quota and balance for one answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +41,14 @@ pub struct ReservationRequest {
     pub cached_position: Option<Position>,
 }
 
+impl ReservationRequest {
+    /// Returns the value of each stored `rollback_count`, which identifies the weights together with a step. A published
+    /// checkpoint has one of its own, because two of them can have one step and a rollback changes neither.
+    fn get_timeline_id(&self, account: &Account) -> u64 {
+        self.checkpoint.map_or(account.rollback_count, |checkpoint| FIRST_PUBLISHED_TIMELINE_ID | checkpoint.epoch)
+    }
+}
+
 /// Quota and balance held for one answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reservation {
@@ -53,7 +63,7 @@ pub struct Reservation {
     pub position: Option<Position>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub(crate) later_choice: Option<LaterChoice>,
-    /// The account's `rollback_count` when `position` was selected.
+    /// The request's timeline ID when `position` was selected.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     rollback_count: u64,
     /// What earlier attempts had paid at any step. `None` without an idempotency key.
@@ -148,10 +158,15 @@ impl Reservation {
 
 impl SharedHold {
     /// Returns the version for one more attempt.
-    fn select_position(&self, versions: &AvailableVersions, rollback_count: u64) -> Result<Position, MeteringError> {
-        if (versions.newest.step, rollback_count) == (self.position.step, self.rollback_count) {
+    fn select_position(&self, versions: &AvailableVersions, timeline_id: u64) -> Result<Position, MeteringError> {
+        let is_same_model =
+            timeline_id == self.rollback_count || timeline_id.max(self.rollback_count) < FIRST_PUBLISHED_TIMELINE_ID;
+        if (versions.newest.step, timeline_id) == (self.position.step, self.rollback_count) {
             Ok(versions.newest)
-        } else if versions.pinned.contains(&self.position) && self.attempt_count < MAX_PINNING_ATTEMPT_COUNT {
+        } else if is_same_model
+            && versions.pinned.contains(&self.position)
+            && self.attempt_count < MAX_PINNING_ATTEMPT_COUNT
+        {
             Ok(self.position)
         } else {
             Err(MeteringError::AttemptInProgress { step: self.position.step })
@@ -268,7 +283,7 @@ impl Metering {
         {
             return Err(MeteringError::IdempotencyKeyReused);
         }
-        let rollback_count = hold.map_or(account.rollback_count, |hold| hold.rollback_count);
+        let rollback_count = hold.map_or(request.get_timeline_id(account), |hold| hold.rollback_count);
         let is_retryable = idempotency.is_some() && versions.is_some();
         let paid_tokens = is_retryable.then(|| receipt.map(|receipt| receipt.charged_tokens).unwrap_or_default());
         let is_prepaid_at = |position: Option<Position>| {
@@ -277,7 +292,7 @@ impl Metering {
         };
         let (prices, held_tokens, position) = match hold.zip(versions) {
             Some((hold, versions)) => {
-                let position = Some(hold.select_position(versions, account.rollback_count)?);
+                let position = Some(hold.select_position(versions, request.get_timeline_id(account))?);
                 // The default limit of a chat grows with the context length.
                 let unfunded_tokens = limit.get_excess(paid_tokens.unwrap_or_default()).get_excess(hold.held_tokens);
                 if unfunded_tokens.get_total() > 0 && !is_prepaid_at(position) {

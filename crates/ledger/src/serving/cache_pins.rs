@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::leases::is_selectable;
+use super::leases::reserve_tokens;
+use super::pin_selection::is_selectable;
 use super::{Lease, ModelVersion, Purpose, ServingLedger};
 use crate::Ledger;
 use crate::metering::{AvailableVersions, Metering, Reservation, ReservationRequest};
@@ -65,15 +66,15 @@ pub(super) fn reserve_cached_version(
         && is_selectable(run, purpose, position)
         && metering.get_charged_step(request).is_none_or(|step| step == position.step);
     let versions = AvailableVersions { newest: position, pinned: BTreeSet::new() };
-    is_usable.then(|| metering.reserve_tokens(request, Some(&versions)).ok())?
+    is_usable.then(|| reserve_tokens(run, metering, request, Some(&versions)).ok())?
 }
 
 impl Ledger {
     /// Whether a prefix cache of `version` may start an answer. A run that does not train answers only from its served step.
     pub fn accepts_prefix_cache(&self, version: ModelVersion) -> bool {
-        let (purpose, position) = version.get_cache_pin();
+        let pin @ (_, position) = version.get_cache_pin();
         let newest = self.select_position(Purpose::for_answers(version.checkpoint));
-        is_selectable(borrow_run_view!(self), purpose, position)
+        !self.serving.is_retired(borrow_run_view!(self), pin)
             && newest.is_some_and(|newest| self.is_training() || newest.step == position.step)
     }
 }

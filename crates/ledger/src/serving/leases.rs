@@ -6,14 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::cache_pins::reserve_cached_version;
 use super::final_charges::ReplacedProcess;
+use super::pin_selection::is_selectable;
 use crate::amendments::MAX_DATASET_COUNT;
-use crate::metering::{AttemptPayments, AvailableVersions, Metering, Reservation, ReservationRequest};
+use crate::metering::{AttemptPayments, AvailableVersions, Metering, MeteringError, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
 use crate::view::RunView;
 use crate::{Ledger, MemberId, Refusal};
 
-/// The most versions that are pinned for one purpose.
-const MAX_PINNED_VERSION_COUNT: usize = 2;
 /// The routes of a verified answer.
 const MAX_ROUTE_COUNT: usize = 2;
 
@@ -45,7 +44,7 @@ impl Purpose {
 
 /// The weights that compute a stream. A position alone is ambiguous, because training can reach the step of a
 /// published checkpoint again after a rollback.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ModelVersion {
     pub position: Position,
     /// The published checkpoint whose interior lies between the bases of `position.epoch`.
@@ -77,6 +76,9 @@ pub struct ServingLedger {
     /// Each pinned version's digests, by stage.
     versions: BTreeMap<Position, Vec<Digest>>,
     pub leases: BTreeMap<MemberId, Lease>,
+    /// The pinned versions that a stage has failed to compute. Their answers may still finish if a holder returns.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_versions: BTreeSet<ModelVersion>,
 }
 
 /// What one gateway holds. Every update renews it; without updates it is expired by another node.
@@ -147,6 +149,9 @@ pub struct LeaseUpdate {
     /// Request numbers, each with a higher limit on its completion, which is granted as far as free funds cover it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub extensions: Vec<(u64, u64)>,
+    /// Versions that the lease had pinned before this update, and that a stage has repeatedly failed to compute.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_versions: BTreeSet<ModelVersion>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -208,24 +213,6 @@ impl ServingLedger {
     }
 }
 
-/// Whether a new request may get the pinned version at `position`. An abandoned or diverged one only finishes its answers.
-pub(super) fn is_selectable(run: RunView, purpose: Purpose, position: Position) -> bool {
-    if let Some(checkpoint) = purpose.get_checkpoint() {
-        return run.checkpoints.is_served_publication(checkpoint);
-    }
-    [purpose, Purpose::Scoring].iter().any(|purpose| run.select_position(*purpose) == Some(position))
-        || run.checkpoints.is_shareable(position)
-}
-
-/// Returns the served version if there is room to pin it, and otherwise the newer of `pinned_positions` if it is selectable.
-fn select_position(run: RunView, purpose: Purpose, pinned_positions: &BTreeSet<Position>) -> Option<Position> {
-    let saved_position = run.select_position(purpose)?;
-    if pinned_positions.contains(&saved_position) || pinned_positions.len() < MAX_PINNED_VERSION_COUNT {
-        return Some(saved_position);
-    }
-    pinned_positions.last().copied().filter(|position| is_selectable(run, purpose, *position))
-}
-
 impl ServingLedger {
     pub(crate) fn get_available_versions(
         &self,
@@ -235,7 +222,7 @@ impl ServingLedger {
     ) -> Option<AvailableVersions> {
         let saved_position = run.select_position(purpose)?;
         let mut pinned = self.get_positions(purpose, other_pins);
-        let newest = select_position(run, purpose, &pinned).unwrap_or(saved_position);
+        let newest = self.select_position(run, purpose, &pinned).unwrap_or(saved_position);
         if !run.awaits_upgrade {
             pinned.extend(self.get_positions(Purpose::PrefixCache(purpose.get_checkpoint()), other_pins));
         }
@@ -294,7 +281,7 @@ impl ServingLedger {
                 self.validation.clone_from(&update.validation);
             }
         }
-        let ServingLedger { versions, leases, .. } = self;
+        let ServingLedger { versions, leases, lost_versions, .. } = self;
         leases.insert(*gateway, lease);
         let departed_leases = leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
         for (_, lease) in departed_leases {
@@ -308,16 +295,19 @@ impl ServingLedger {
         leases.values_mut().for_each(|lease| lease.remove_expired_processes(run.ledger_index));
         let pins = leases.values().flat_map(|lease| &lease.pins).map(ModelVersion::from);
         versions.retain(|&position, _| pins.clone().any(|pin| pin == ModelVersion { position, checkpoint: None }));
+        lost_versions.retain(|version| pins.clone().any(|pin| pin == *version));
         Ok(())
     }
 
     /// Pins the saved version if there is room. Otherwise generation takes the newer pinned version, and scoring waits.
     fn update_pins(&mut self, run: RunView, lease: &mut Lease, update: &LeaseUpdate) {
         let previous_pins = lease.pins.clone();
+        let previous_versions = previous_pins.iter().map(ModelVersion::from);
+        self.lost_versions.extend(previous_versions.filter(|version| update.lost_versions.contains(version)));
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
         self.add_cache_pins(lease, &previous_pins, &update.cache_pins);
         for &purpose in update.acquired_purposes.iter().filter(|it| !matches!(it, Purpose::PrefixCache(_))) {
-            let Some(position) = select_position(run, purpose, &self.get_positions(purpose, &lease.pins)) else {
+            let Some(position) = self.select_position(run, purpose, &self.get_positions(purpose, &lease.pins)) else {
                 continue;
             };
             if let Some(saved) = run.select_version(purpose).filter(|saved| saved.position == position) {
@@ -347,7 +337,7 @@ impl ServingLedger {
         for (request_id, request) in &update.reservations {
             let purpose = Purpose::for_answers(request.checkpoint);
             let (has_version, versions) = versions_by_purpose.entry(purpose).or_insert_with(|| {
-                let position = select_position(run, purpose, &self.get_positions(purpose, &lease.pins));
+                let position = self.select_position(run, purpose, &self.get_positions(purpose, &lease.pins));
                 (position.is_some(), self.get_available_versions(run, purpose, &lease.pins))
             });
             if lease.reservations.len() + lease.expired_reservations.len()
@@ -359,7 +349,7 @@ impl ServingLedger {
             if let Some(reservation) = reserve_cached_version(run, metering, lease, request) {
                 lease.reservations.insert(*request_id, reservation);
             } else if (run.saved.is_none() || *has_version)
-                && let Ok(reservation) = metering.reserve_tokens(request, versions.as_ref())
+                && let Ok(reservation) = reserve_tokens(run, metering, request, versions.as_ref())
             {
                 // A retry shares the version of an attempt in progress, which another gateway may have pinned.
                 let is_held =
@@ -374,6 +364,17 @@ impl ServingLedger {
             }
         }
     }
+}
+
+pub(super) fn reserve_tokens(
+    run: RunView,
+    metering: &mut Metering,
+    request: &ReservationRequest,
+    versions: Option<&AvailableVersions>,
+) -> Result<Reservation, MeteringError> {
+    // The receipts of a stored entry do not distinguish the published checkpoints of one step.
+    let checkpoint = request.checkpoint.filter(|_| !run.awaits_upgrade);
+    metering.reserve_tokens(&ReservationRequest { checkpoint, ..*request }, versions)
 }
 
 /// Removes and charges the reservation of `settlement`. Those in `released` no longer hold funds.

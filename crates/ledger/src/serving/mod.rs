@@ -4,6 +4,7 @@ mod cache_pins;
 mod config;
 mod final_charges;
 mod leases;
+mod pin_selection;
 mod reservations;
 
 pub use self::config::{
@@ -14,3 +15,4 @@ pub use self::final_charges::FinalCharges;
 pub use self::leases::{
     Lease, LeaseCommand, LeaseUpdate, ModelVersion, Purpose, ServingLedger, Settlement, Validation,
 };
+pub use self::pin_selection::PinClass;

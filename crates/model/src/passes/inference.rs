@@ -225,6 +225,7 @@ impl StageWeights {
             return Ok(Vec::new());
         }
         let (config, positions) = (self.get_config(), self.start_requests(requests)?);
+        self.pass_cache.is_served.store(true, std::sync::atomic::Ordering::Relaxed);
         let projector = self.create_exact_projector(positions.len());
         let rope_table = config.create_rope_table(positions);
         let inputs = Vec::from_iter(requests.iter().map(|request| request.input));

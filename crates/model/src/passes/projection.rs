@@ -1,5 +1,6 @@
 //! Products of activations with weight matrices, through packed copies that are made on first use.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use shapeshift_kernels::{
@@ -26,6 +27,8 @@ pub(crate) struct PassCache {
     packed_matrices: Mutex<Vec<PackedCopies>>,
     rope_table: OnceLock<RopeTable>,
     has_identity_exit: OnceLock<bool>,
+    /// Whether the version has computed a request.
+    pub(super) is_served: AtomicBool,
 }
 
 impl PassCache {
@@ -46,9 +49,16 @@ impl ModelConfig {
 
 impl StageWeights {
     /// Frees the packed copies, which take up to twice the weights' memory. A later pass makes them again.
-    /// Call it on a version that is retained after training has moved on to the next.
+    /// Call it on a version that is retained after training has moved on to the next. The copies for inference stay if
+    /// it has computed a request, whose next chunk would otherwise wait for them in every stage in turn.
     pub fn release_packed_matrices(&self) {
-        self.pass_cache.lock_packed_matrices().clear();
+        let is_served = self.pass_cache.is_served.load(Ordering::Relaxed);
+        for copies in self.pass_cache.lock_packed_matrices().iter_mut() {
+            let PackedCopies { floats: [[exact_forward, _], _], decoded, .. } = std::mem::take(copies);
+            if is_served {
+                (copies.floats[0][0], copies.decoded) = (exact_forward, decoded);
+            }
+        }
     }
 
     /// Makes the packed copies and the RoPE table that training passes would otherwise make on first use.
@@ -306,5 +316,31 @@ impl Projector<'_> {
     /// Returns the gradient of an input that the matrices at the given indices share, from their outputs' gradients.
     pub fn backpropagate_rows(&self, output_gradients: &[(usize, &[f32])]) -> Buffer {
         self.sum_products(output_gradients, true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{InferenceRequest, KeyValueCache, ModelConfig, Seed, StageInput, StageState};
+
+    #[test]
+    fn only_a_served_version_keeps_its_copies_for_inference() {
+        let config = ModelConfig { stage_count: 1, ..ModelConfig::default() };
+        let state = StageState::initialize(&config, 0, &Seed::from_bytes([1; 32]));
+        let weights = state.get_weights();
+        let count_copies = || {
+            let matrices = weights.pass_cache.lock_packed_matrices();
+            matrices.iter().flat_map(|copies| copies.floats.iter().flatten().flatten()).count()
+        };
+        weights.pack_training_matrices();
+        weights.release_packed_matrices();
+        assert_eq!(count_copies(), 0);
+
+        let (cache, input) = (&mut KeyValueCache::new(weights), StageInput::Tokens(&[0]));
+        weights.infer(&mut [InferenceRequest { cache, input, parents: None, first_output_row: 0 }]).unwrap();
+        let inference_count = count_copies();
+        weights.pack_training_matrices();
+        weights.release_packed_matrices();
+        assert!(inference_count > 0 && count_copies() == inference_count);
     }
 }

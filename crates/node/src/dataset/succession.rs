@@ -93,8 +93,10 @@ struct TrackedState {
     /// An earlier dataset, whose tokenizer serves a restarted node until the present one is open.
     stored_dataset: Option<(Digest, Arc<Dataset>)>,
     stored_dataset_task: Option<JoinSet<()>>,
-    /// By earlier dataset. They run while the present one is missing.
+    /// By earlier dataset. They run while the present one is missing, or a published model has its chat template.
     tokenizer_tasks: BTreeMap<Digest, JoinSet<()>>,
+    /// The datasets that those tasks have opened.
+    earlier_datasets: BTreeMap<Digest, Arc<Dataset>>,
     /// The settings and the validation dataset with which requests are served, and the task of the validation.
     serving: Option<(Arc<Genesis>, Digest, JoinSet<()>)>,
 }
@@ -221,15 +223,25 @@ impl DatasetTracker {
         let find_opened = |digest: &Digest| Some((*digest, state.datasets[digest].opened_dataset.clone()?));
         let (opened, other) = (find_opened(&digests[0]), digests.iter().find_map(find_opened));
         let is_missing = opened.is_none() && state.datasets[&digests[0]].has_finished_attempt();
-        let saved_digest = ledger.list_datasets_from(ledger.get_saved_step()).first().copied();
-        let earlier_digests = saved_digest.into_iter().chain([Digest(self.locations.digest)]);
-        let earlier_digests = BTreeSet::from_iter(earlier_digests.filter(|it| is_missing && !digests.contains(it)));
+        let publications = &ledger.checkpoints.publications;
+        let mut earlier_digests = BTreeSet::from_iter(publications.list_template_datasets());
+        if is_missing {
+            earlier_digests.extend(ledger.list_trained_datasets().into_iter().chain([Digest(self.locations.digest)]));
+        }
+        earlier_digests.retain(|digest| !digests.contains(digest));
         state.tokenizer_tasks.retain(|digest, _| earlier_digests.contains(digest));
+        state.earlier_datasets.retain(|digest, _| earlier_digests.contains(digest));
+        self.inference.tokenizers.lock().follow_publications(publications, |digest| {
+            let tracked = state.datasets.get(&digest).and_then(|tracked| tracked.opened_dataset.as_ref());
+            tracked.or(state.earlier_datasets.get(&digest)).cloned()
+        });
         for digest in earlier_digests {
             state.tokenizer_tasks.entry(digest).or_insert_with(|| self.start_tokenizer_exchange(digest));
         }
         let other = other.filter(|_| state.datasets[&digests[0]].has_finished_attempt());
-        let stored = state.stored_dataset.take().or(other).filter(|_| state.serving.is_none());
+        let earlier = state.earlier_datasets.first_key_value().filter(|_| is_missing);
+        let earlier = earlier.map(|(digest, dataset)| (*digest, dataset.clone()));
+        let stored = state.stored_dataset.take().or(earlier).or(other).filter(|_| state.serving.is_none());
         if let Some((digest, dataset)) = opened.or(stored)
             && !state.serving.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, &ledger.genesis) && it.1 == digest)
         {
@@ -278,7 +290,7 @@ impl DatasetTracker {
         spawn_owned_task(async move {
             let Ok((dataset, _replication)) = loader.open_dataset(drop).await else { return };
             if let Some(state) = state.upgrade() {
-                state.lock().stored_dataset = Some((digest, dataset));
+                state.lock().earlier_datasets.insert(digest, dataset);
             }
             handle.post_call(|driver| driver.follow_datasets());
             std::future::pending().await

@@ -221,8 +221,6 @@ impl<'a> MemoryModel<'a> {
         let cache_bytes = config.get_node_cache_bytes();
         let required_cache_bytes = 2 * get_cache_bytes(&config.model, config.model.sequence_length);
         let required_update_count = config.get_max_depth().saturating_sub(config.get_max_lag(stage_index)).max(1);
-        // The served version, and its candidate unless that is always the saved one.
-        let required_version_count = 1 + usize::from(config.get_max_depth() > 1);
         MemoryLimits {
             tape_byte_count: interpolate(0, tape_bytes),
             microbatch_token_count: config.get_microbatch_tokens(),
@@ -236,7 +234,7 @@ impl<'a> MemoryModel<'a> {
                 required_update_count as usize,
                 config.training.max_unsaved_steps as usize,
             ),
-            pinned_version_count: interpolate(required_version_count, MAX_PINNED_VERSION_COUNT),
+            pinned_version_count: interpolate(config.count_required_serving_versions(), MAX_PINNED_VERSION_COUNT),
             published_model_count: (self.workload.published_model_count * level).div_ceil(LEVEL_COUNT),
             closed_step_count: (MAX_CLOSED_STEP_BYTES / self.count_closed_step_bytes()).clamp(1, MAX_CLOSED_STEP_COUNT),
             cache_byte_count: interpolate(required_cache_bytes.max(MIN_CACHE_BYTES).min(cache_bytes), cache_bytes),

@@ -59,7 +59,9 @@ impl Backend for ClusterBackend {
     fn list_models(&self) -> Result<Vec<ServedModel>, Refusal> {
         let publications = self.inference.publications.lock().clone();
         let names = [None].into_iter().chain(publications.iter().map(|(name, _)| Some(name)));
-        names.map(|name| self.inference.describe_model(&publications, name).map_err(convert_error)).collect()
+        let models = names.map(|name| self.inference.describe_model(&publications, name));
+        let models = models.filter(|model| !matches!(model, Err(ServingError::MissingChatTemplate { .. })));
+        models.map(|model| model.map_err(convert_error)).collect()
     }
 
     fn find_model<'a>(&'a self, name: Option<&'a str>) -> ModelLookup<'a> {

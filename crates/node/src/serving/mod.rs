@@ -6,11 +6,10 @@ mod delivery_log;
 mod final_charges;
 mod generations;
 mod http_server;
-#[cfg(test)]
-mod known_issues;
 mod read_barrier;
 mod replay;
 mod terminal;
+mod tokenizers;
 mod validation;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shapeshift_data::{Dataset, Tokenizer};
+use shapeshift_data::Dataset;
 use shapeshift_gateway::ServedModel;
 use shapeshift_import::ImportedModel;
 use shapeshift_model::{Seed, StageWeights};
@@ -37,6 +36,7 @@ pub(crate) use self::final_charges::ChargeSubmission;
 use self::http_server::HttpServer;
 use self::read_barrier::ReadBarrier;
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
+use self::tokenizers::Tokenizers;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 
@@ -68,6 +68,7 @@ pub(crate) struct Inference {
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
     /// The ledger's published models, which the event loop updates likewise.
     pub publications: Mutex<Publications>,
+    pub tokenizers: Mutex<Tokenizers>,
     /// Limits the context of a published model, because `serving.cache_bytes` can fall after its publication.
     pub max_cache_length: Mutex<usize>,
     /// The ledger's `serving.progress_timeout`, which the event loop also updates.
@@ -81,8 +82,6 @@ struct Run {
     sequence_length: Mutex<usize>,
     /// A proposal can replace it with one that has the same tokenizer.
     dataset: Mutex<Arc<Dataset>>,
-    /// That of `dataset`, with `serving.chat_template`.
-    tokenizer: Mutex<Arc<Tokenizer>>,
     /// Set by the first request. The inner cell is set once the model is built.
     ngrams: OnceLock<Arc<OnceLock<Arc<NgramModel>>>>,
 }
@@ -126,6 +125,7 @@ impl Inference {
             http_shutdown: watch::Sender::new(false),
             keys: Mutex::default(),
             publications: Mutex::default(),
+            tokenizers: Mutex::default(),
             max_cache_length: Mutex::new(usize::MAX),
             progress_timeout: ServingConfig::default().progress_timeout.into(),
             memory_fraction: Mutex::new(1.0),
@@ -151,18 +151,13 @@ impl Inference {
 
     /// Enables requests, and measures the validation loss at the configured interval until the node stops.
     pub async fn serve_run(self: Arc<Self>, config: RunConfig, dataset: Arc<Dataset>) {
-        let tokenizer = match &config.serving.chat_template {
-            Some(template) => dataset.get_tokenizer().with_chat_template(template).into(),
-            None => dataset.get_tokenizer(),
-        };
+        self.tokenizers.lock().set_present(&dataset, config.serving.chat_template.clone());
         let run = self.run.get_or_init(|| Run {
             sequence_length: config.model.sequence_length.into(),
             dataset: dataset.clone().into(),
-            tokenizer: tokenizer.clone().into(),
             ngrams: OnceLock::new(),
         });
         *run.dataset.lock() = dataset;
-        *run.tokenizer.lock() = tokenizer;
         *run.sequence_length.lock() = config.model.sequence_length;
         self.validate_periodically(&config).await;
     }
@@ -223,7 +218,7 @@ impl Inference {
             is_published: publication.is_some(),
             context_length: publication
                 .map_or_else(|| *run.sequence_length.lock(), |it| it.context_length.min(*self.max_cache_length.lock())),
-            tokenizer: run.get_tokenizer(),
+            tokenizer: self.tokenizers.lock().get_tokenizer(publication.and_then(|it| it.chat_template.as_ref()))?,
         })
     }
 
@@ -235,10 +230,6 @@ impl Inference {
 impl Run {
     fn get_dataset(&self) -> Arc<Dataset> {
         self.dataset.lock().clone()
-    }
-
-    fn get_tokenizer(&self) -> Arc<Tokenizer> {
-        self.tokenizer.lock().clone()
     }
 
     /// The first call starts to build the n-gram model. Until then, and without a readable corpus, the drafter uses only

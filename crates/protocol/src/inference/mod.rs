@@ -226,13 +226,15 @@ pub enum ServingError {
         "the account's cancelled and repeated requests have used too many uncharged tokens; retry in {delay_seconds} s"
     )]
     UnpaidWork { delay_seconds: u64 },
-    #[error("too few replicas still hold the answer's version: {cause}")]
-    LostVersion { cause: Failure },
+    #[error("the model's chat template is in the manifest of dataset {dataset_digest}, which this gateway lacks")]
+    MissingChatTemplate { dataset_digest: String },
     #[error("the request asks for {top_count} top log-probabilities, but the account's limit is {limit}")]
     TopCountLimit { top_count: u8, limit: u8 },
     #[error(transparent)]
     UnknownModel(#[from] UnknownModel),
-    #[error("the founders published another checkpoint under the requested name before the answer began")]
+    #[error(
+        "before the answer began, the requested name moved to a model with another chat template or a shorter context"
+    )]
     ModelChanged,
     #[error("the gateway is at capacity, and {queued_count} requests wait, which is serving.max_queued_requests")]
     QueueFull { queued_count: usize },

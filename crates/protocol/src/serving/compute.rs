@@ -7,8 +7,10 @@ use shapeshift_model::compute::{CacheId, InferenceItem, InferenceJob, InferenceO
 
 use super::versions::Weights;
 use crate::context::Context;
+use crate::inference::Sampling;
 use crate::io::{JobLane, JobPriority, RoleOutput};
-use crate::message::Chunk;
+use crate::ledger::serving::get_row_bytes;
+use crate::message::{Chunk, OutputKind};
 use crate::version::Position;
 
 /// An admitted chunk. `targets`, `earlier_samples` and `masks` are filled in when it joins a job.
@@ -52,3 +54,28 @@ pub(super) fn submit_batch(context: &mut Context, position: Position, weights: W
 }
 
 impl RoleOutput for BatchOutput {}
+
+/// The end of the job of `submit_warm_up`.
+pub(crate) struct WarmUpOutput;
+
+impl RoleOutput for WarmUpOutput {}
+
+/// Passes one row of zeros through `weights`, so that the backend decodes and packs or uploads them.
+pub(super) fn submit_warm_up(context: &mut Context, weights: Weights) {
+    let model = &context.ledger.get_config().model;
+    let row_bytes = if context.stage_index == 0 { size_of::<u32>() } else { get_row_bytes(model) };
+    let item = InferenceItem {
+        cache: CacheId::default(),
+        retained_rows: Vec::new(),
+        start_index: 0,
+        token_count: 1,
+        draft_parents: Vec::new(),
+        payload: vec![0; row_bytes].into(),
+        output: OutputKind::Samples(Sampling::GREEDY),
+        targets: Vec::new(),
+        earlier_samples: Vec::new(),
+        masks: Vec::new(),
+    };
+    let job = InferenceJob { state: weights.state, source: weights.source, items: vec![item] };
+    context.submit_job(JobLane::Inference, JobPriority::Deferred, job, |_| Box::new(WarmUpOutput));
+}

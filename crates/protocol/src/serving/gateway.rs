@@ -369,6 +369,7 @@ impl Gateway {
         for (request_id, response) in self.lease.resolve_update(context, &mut self.requests, &mut self.prefix_caches) {
             self.end_request(context, request_id, response);
         }
+        self.prefix_caches.handle_ledger_change(context);
         self.resume_prefix_hits();
     }
 

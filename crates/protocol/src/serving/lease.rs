@@ -43,6 +43,8 @@ const MAX_UPDATE_SETTLEMENT_BYTES: usize = MAX_QUEUED_BYTES_PER_ENTRY / 4;
 pub(super) struct LeaseHolder {
     /// A measurement that the ledger has not recorded yet.
     pub validation: Option<Validation>,
+    /// The losses that the ledger has not recorded yet.
+    pub lost_versions: BTreeSet<ModelVersion>,
     /// The `Synchronize` requests that await an update.
     pub barrier_requests: BTreeSet<u64>,
     pub stored_charges: StoredCharges,
@@ -86,11 +88,32 @@ pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a 
     }
 }
 
-/// Refuses a request whose model has changed, or that asks for more top log-probabilities than its account is granted.
-fn find_grant_error(ledger: &Ledger, request: &Request) -> Option<ServingError> {
-    if let Err(error) = request.task.check_model(ledger) {
-        return Some(error);
+/// Moves each request of `group` to the checkpoint that its name now selects, and returns whether any has moved.
+fn follow_models(
+    ledger: &Ledger,
+    group: &[u64],
+    requests: &mut BTreeMap<u64, Request>,
+    caches: &mut PrefixCaches,
+) -> Result<bool, ServingError> {
+    let mut has_moved = false;
+    for request_id in group {
+        if let Some(Request { task, billing, prefix_hit, .. }) = requests.get_mut(request_id)
+            && task.follow_model(ledger)?
+        {
+            caches
+                .closed_streams
+                .extend(prefix_hit.take().iter().flat_map(|hit| hit.cache.attempt.list_lane_streams()));
+            if let Some(billing) = billing {
+                (billing.request.checkpoint, billing.request.cached_position) = (task.checkpoint, None);
+            }
+            has_moved = true;
+        }
     }
+    Ok(has_moved)
+}
+
+/// Refuses a request that asks for more top log-probabilities than its account is granted.
+fn find_grant_error(ledger: &Ledger, request: &Request) -> Option<ServingError> {
     let limit = ledger.metering.find_account(&request.billing.as_ref()?.request.key_hash)?.max_top_count;
     let top_count = request.task.get_top_count();
     (top_count > limit).then_some(ServingError::TopCountLimit { top_count, limit })
@@ -116,7 +139,7 @@ impl LeaseHolder {
     pub fn discard_history(&mut self, context: &Context) {
         let next_number = context.ledger.serving.leases.get(&context.member_id).map_or(0, |lease| lease.next_number);
         self.pending.take_if(|pending| pending.number > next_number);
-        self.validation = None;
+        (self.validation, self.lost_versions) = Default::default();
     }
 
     /// Applies the outcome of the pending update to `requests`, and returns the requests that end, with their response.
@@ -134,6 +157,7 @@ impl LeaseHolder {
             resolved.filter(|pending| is_applied(pending) && !pending.update.settles_previous_process)
         {
             self.validation.take_if(|validation| Some(&*validation) == pending.update.validation.as_ref());
+            self.lost_versions.retain(|version| !pending.update.lost_versions.contains(version));
             let settlements = pending.update.settlements.iter().filter(|entry| entry.completion_tokens.is_some());
             endings.extend(settlements.map(|settlement| (settlement.request_id, ServingResponse::Settled)));
             for request_id in pending.barrier_requests.into_iter().filter(|id| self.barrier_requests.remove(id)) {
@@ -155,7 +179,13 @@ impl LeaseHolder {
             let mut granted_requests = Vec::new();
             for mut group in pending.acquiring_groups {
                 group.retain(|request_id| requests.contains_key(request_id));
-                if let Some(error) = group.iter().find_map(|id| find_grant_error(context.ledger, &requests[id])) {
+                let error = match follow_models(context.ledger, &group, requests, caches) {
+                    // A later update reserves the group again.
+                    Ok(true) => continue,
+                    Ok(false) => group.iter().find_map(|id| find_grant_error(context.ledger, &requests[id])),
+                    Err(error) => Some(error),
+                };
+                if let Some(error) = error {
                     endings.extend(group.iter().map(|id| (*id, ServingResponse::Failed(error.clone()))));
                     continue;
                 }
@@ -257,7 +287,8 @@ impl LeaseHolder {
             let update = LeaseUpdate { settlements, settles_previous_process: true, ..idle_update };
             return Some(PendingUpdate { number, update, ..PendingUpdate::default() });
         }
-        let mut update = LeaseUpdate { validation: self.validation.clone(), ..idle_update.clone() };
+        let (validation, lost_versions) = (self.validation.clone(), self.lost_versions.clone());
+        let mut update = LeaseUpdate { validation, lost_versions, ..idle_update.clone() };
         let (mut waiting_groups, mut used_pins) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
         // A new charge would overwrite the stored ones.
         let has_replaced_charges = context.ledger.admission.is_active(context.member_id)

@@ -40,7 +40,7 @@ use shapeshift_data::Dataset;
 
 use self::charge_replication::PeerCharges;
 pub(crate) use self::charge_replication::read_peer_charges;
-use self::compute::BatchOutput;
+use self::compute::{BatchOutput, WarmUpOutput};
 use self::draft_jobs::DraftOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
@@ -168,6 +168,7 @@ impl Serving {
                 self.gateway.handle_draft(context, *output.downcast().expect("the type was checked"));
                 self.advance_gateway(context);
             }
+            Err(output) if output.is::<WarmUpOutput>() => self.worker.versions.is_warming_up = false,
             Ok(output) => self.worker.handle_job_result(context, *output),
             Err(output) => {
                 let result = output.downcast().expect("every other job of serving reads a sample");

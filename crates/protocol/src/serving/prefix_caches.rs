@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use super::lanes::split_stream_number;
+use super::lanes::{REQUIRED_OPERATOR_COUNT, list_model_replicas, split_stream_number};
 use super::stream::Attempt;
 use crate::context::Context;
 use crate::ledger::Ledger;
@@ -45,6 +45,8 @@ pub(super) struct PrefixCaches {
     by_account: BTreeMap<String, Vec<PrefixCache>>,
     /// The number of caches of each version.
     version_counts: BTreeMap<ModelVersion, usize>,
+    /// For each version that this gateway pins, the last ledger index at which new answers could get it.
+    selection_indices: BTreeMap<ModelVersion, u64>,
     /// The streams of removed caches, which the gateway has yet to close.
     pub closed_streams: Vec<StreamId>,
 }
@@ -65,6 +67,27 @@ impl PrefixCaches {
 
     pub fn list_versions(&self) -> impl Iterator<Item = ModelVersion> + '_ {
         self.version_counts.keys().copied()
+    }
+
+    pub fn handle_ledger_change(&mut self, &Context { ledger, member_id, .. }: &Context) {
+        let pins = ledger.serving.leases.get(&member_id).into_iter().flat_map(|lease| &lease.pins);
+        let find_index = |version: ModelVersion| {
+            let is_selected =
+                ledger.select_position(Purpose::for_answers(version.checkpoint)) == Some(version.position);
+            (version, self.selection_indices.get(&version).copied().filter(|_| !is_selected).unwrap_or(ledger.index))
+        };
+        self.selection_indices = pins.map(ModelVersion::from).map(find_index).collect();
+    }
+
+    /// Whether an answer from `version` outlasts the failure of one more replica as well as a new answer would. A replica
+    /// that has restarted lacks the superseded versions.
+    fn has_spare_holders(&self, ledger: &Ledger, version: ModelVersion) -> bool {
+        let Some(&ledger_index) = self.selection_indices.get(&version) else { return false };
+        (0..ledger.get_stage_count()).all(|stage_index| {
+            let (holders, others): (Vec<_>, Vec<_>) = list_model_replicas(ledger, stage_index, version.checkpoint)
+                .partition(|id| ledger.members[id].incarnation_index <= ledger_index);
+            others.is_empty() || holders.len() > REQUIRED_OPERATOR_COUNT
+        })
     }
 
     /// Keeps `cache` if its version can be pinned, if necessary instead of this gateway's least recently used ones.
@@ -123,19 +146,20 @@ impl PrefixCaches {
         checkpoint: Option<Position>,
         prompt: &[u32],
     ) -> Option<PrefixHit> {
-        let (caches, model) = (self.by_account.get_mut(account_id)?, &context.ledger.get_config().model);
+        let (caches, model) = (self.by_account.get(account_id)?, &context.ledger.get_config().model);
         let measure_prefix = |(index, cache): (usize, &PrefixCache)| {
             // The last token of the prompt is computed in any case, for its logits.
             let pairs = cache.tokens.iter().zip(&prompt[..prompt.len() - 1]).take(cache.paid_length);
             let length = model.get_rewind_length(pairs.take_while(|(cached, token)| cached == token).count());
             let is_hit = length >= MIN_PREFIX_LENGTH.max(cache.prompt_length.min(cache.paid_length) / 2)
                 && cache.is_usable(context)
-                && cache.attempt.has_serving_routes(context.ledger);
+                && cache.attempt.has_serving_routes(context.ledger)
+                && self.has_spare_holders(context.ledger, cache.version);
             is_hit.then_some((length, cache.version.position, index))
         };
         let candidates = caches.iter().enumerate().filter(|(_, cache)| cache.version.checkpoint == checkpoint);
         let (length, _, index) = candidates.filter_map(measure_prefix).max()?;
-        let cache = caches.remove(index);
+        let cache = self.by_account.get_mut(account_id)?.remove(index);
         self.forget_cache(&cache);
         Some(PrefixHit { cache, length })
     }

@@ -13,6 +13,7 @@ use crate::inference::{
     TokenDetails, compute_mean_loss,
 };
 use crate::ledger::Ledger;
+use crate::ledger::checkpoints::ChatTemplate;
 use crate::ledger::serving::{
     MAX_SCORED_SEQUENCE_COUNT, MAX_SCORED_TOKEN_COUNT, ModelVersion, Purpose, Validation, get_cache_bytes,
     get_message_row_count,
@@ -28,6 +29,8 @@ pub(super) struct Task {
     kind: TaskKind,
     /// The published checkpoint that answers.
     pub checkpoint: Option<Position>,
+    /// The template of that publication.
+    chat_template: Option<ChatTemplate>,
     /// The completion tokens for which funds are reserved.
     pub funded_token_count: usize,
     /// The prompt tokens that a prefix cache has supplied. It is final with the first generated token.
@@ -70,6 +73,7 @@ impl Task {
             streams,
             kind: TaskKind::Scoring { request, counted_indices, log_probabilities: vec![0.0; token_count] },
             checkpoint: None,
+            chat_template: None,
             funded_token_count: usize::MAX,
             draft_jobs: DraftJobs::default(),
             cached_token_count: 0,
@@ -119,6 +123,7 @@ impl Task {
             streams,
             kind: TaskKind::Generation(request),
             checkpoint,
+            chat_template: publication.and_then(|publication| publication.chat_template.clone()),
             draft_jobs,
             funded_token_count,
             cached_token_count: 0,
@@ -215,11 +220,19 @@ impl Task {
         }
     }
 
-    /// Checks that the request's `model` still selects the checkpoint that it selected at admission.
-    pub fn check_model(&self, ledger: &Ledger) -> Result<(), ServingError> {
-        let TaskKind::Generation(request) = &self.kind else { return Ok(()) };
+    /// Selects the checkpoint to which the request's `model` has moved, and returns whether it has. The prompt must suit
+    /// that publication's template and context length.
+    pub fn follow_model(&mut self, ledger: &Ledger) -> Result<bool, ServingError> {
+        let TaskKind::Generation(request) = &self.kind else { return Ok(false) };
         let publication = ledger.checkpoints.publications.resolve_name(request.model.as_deref())?;
-        (publication.map(|it| it.checkpoint) == self.checkpoint).then_some(()).ok_or(ServingError::ModelChanged)
+        if publication.map(|it| it.checkpoint) == self.checkpoint {
+            return Ok(false);
+        }
+        let token_count = request.prompt.len() + request.max_token_count;
+        let publication =
+            publication.filter(|it| it.chat_template == self.chat_template && token_count <= it.context_length);
+        self.checkpoint = Some(publication.ok_or(ServingError::ModelChanged)?.checkpoint);
+        Ok(true)
     }
 
     pub fn get_top_count(&self) -> u8 {

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use shapeshift_model::compute::{StateId, StateSource};
 use shapeshift_model::{BoundaryBases, EncodedBases};
 
+use super::compute::submit_warm_up;
 use crate::context::Context;
-use crate::ledger::serving::{ModelVersion, Purpose};
+use crate::ledger::serving::{ModelVersion, PinClass, Purpose};
 use crate::version::{Digest, Position, Version};
 
 /// A version that the replica holds in memory, with its boundary bases.
@@ -25,6 +26,9 @@ pub(super) struct HeldVersions {
     published: BTreeMap<ModelVersion, Weights>,
     /// The memory of the bases that only prefix caches need.
     pub cached_basis_bytes: usize,
+    /// The held versions for which a warm-up has started.
+    warm_versions: BTreeSet<ModelVersion>,
+    pub is_warming_up: bool,
 }
 
 /// Returns the memory for this node's key-value caches, and for the bases that only they need.
@@ -65,6 +69,23 @@ impl HeldVersions {
         self.update_published(context, &find_weights, &is_in_use);
     }
 
+    /// Prepares one newly pinned version. All stages do so at once, whereas the first chunk would wait for the decoding of
+    /// one stage after another (`journal/bugs/cold-versions-fail-requests.md`).
+    pub fn start_warm_up(&mut self, context: &mut Context) {
+        let mut warm_versions = std::mem::take(&mut self.warm_versions);
+        warm_versions.retain(|version| self.contains_version(*version));
+        let pins = context.ledger.serving.list_pins().filter(|pin| !matches!(pin.0, Purpose::PrefixCache(_)));
+        let mut cold_versions = pins.map(ModelVersion::from).filter(|version| !warm_versions.contains(version));
+        if !self.is_warming_up
+            && let Some((version, weights)) = cold_versions.find_map(|it| Some((it, self.find_weights(it)?)))
+        {
+            submit_warm_up(context, weights);
+            warm_versions.insert(version);
+            self.is_warming_up = true;
+        }
+        self.warm_versions = warm_versions;
+    }
+
     /// Accounts for one more epoch of a held interior. Prefix caches may use a quarter of the cache memory for those.
     fn add_cached_bases(&mut self, context: &Context, is_in_use: bool) -> bool {
         // The bases are held encoded, decoded, and packed in both directions.
@@ -85,11 +106,13 @@ impl HeldVersions {
         let convert_version = |version: &Version| ModelVersion { position: version.position, checkpoint: None };
         let is_cached = |version: &Version| ledger.serving.is_pinned_only_for_caches(convert_version(version));
         let is_idle = |version: &Version| is_cached(version) && !is_in_use(convert_version(version));
-        let (idle, active): (Vec<_>, Vec<_>) = ledger.serving.get_pinned_versions(stage_index).partition(is_idle);
+        let (idle, mut active): (Vec<_>, Vec<_>) = ledger.serving.get_pinned_versions(stage_index).partition(is_idle);
+        // Within a class the oldest versions come first, so that their requests finish.
+        active.sort_by_cached_key(|version| ledger.find_pin_class(convert_version(version)));
         let (saved, serving) =
             (ledger.get_saved_version(stage_index), Vec::from_iter(ledger.list_serving_versions(stage_index)));
-        // Within the memory limits the oldest pinned versions come first, so that their requests finish.
-        let versions = saved.iter().chain(&active).chain(&serving).chain(idle.iter().rev());
+        // A dropped version never returns, so no pin may displace those that new requests get.
+        let versions = saved.iter().chain(&serving).chain(&active).chain(idle.iter().rev());
         let (previous, mut free_count) =
             (std::mem::take(&mut self.states), context.environment.memory_limits.pinned_version_count);
         for version in versions {
@@ -133,7 +156,10 @@ impl HeldVersions {
             self.published.extend(weights.map(|weights| (version, weights)));
         }
         for (version, weights) in previous.into_iter().rev().filter(|(version, _)| pinned.contains(version)) {
-            if !ledger.serving.is_pinned_only_for_caches(version) || self.add_cached_bases(context, is_in_use(version))
+            // The memory budget has bases only for the active pins of answers.
+            if ledger.find_pin_class(version) == Some(PinClass::Answers)
+                || self
+                    .add_cached_bases(context, is_in_use(version) || !ledger.serving.is_pinned_only_for_caches(version))
             {
                 self.published.insert(version, weights);
             }

@@ -98,6 +98,7 @@ impl Worker {
             self.admit_batch(context, sender, batch, arrival_time);
         }
         self.start_job(context);
+        self.versions.start_warm_up(context);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {

@@ -68,7 +68,7 @@ impl fmt::Display for PublishedModelStatus {
 }
 
 pub(super) fn list_published_models(ledger: &Ledger) -> Vec<PublishedModelStatus> {
-    let describe_model = |(name, Publication { checkpoint, context_length }): (&str, _)| PublishedModelStatus {
+    let describe_model = |(name, &Publication { checkpoint, context_length, .. }): (&str, _)| PublishedModelStatus {
         name: name.to_owned(),
         step: checkpoint.step,
         context_length,

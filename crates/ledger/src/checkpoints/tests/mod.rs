@@ -4,6 +4,7 @@ mod conversion;
 mod divergence;
 mod expiry;
 mod late_charges;
+mod lost_pins;
 mod model;
 mod publications;
 mod replaced_version;

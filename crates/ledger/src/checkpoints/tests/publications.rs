@@ -52,3 +52,28 @@ fn later_proposal_for_a_name_cancels_its_pending_publication() {
     run.execute_action(FounderAction::UnpublishModel("production".to_owned())).unwrap();
     assert_eq!(list_cancellations(&run), [true, true]);
 }
+
+#[test]
+fn publication_keeps_the_chat_template_of_its_step() {
+    let mut run = TestRun::new(3);
+    let publish_step = |run: &mut TestRun, name: &str, step| {
+        run.execute_action(FounderAction::PublishModel { name: name.into(), step, epoch: None, context_length: None })
+            .unwrap();
+    };
+    run.train_until(3);
+    run.rotate_epoch();
+    run.train_until(5);
+    run.change_setting("serving.chat_template", "first");
+    run.train_until(9);
+    publish_step(&mut run, "early", 8);
+    run.change_setting("serving.chat_template", "second");
+    run.train_until(12);
+    run.change_setting("serving.chat_template", "third");
+    [("late", 8), ("original", 4), ("saved", 12)]
+        .into_iter()
+        .for_each(|(name, step)| publish_step(&mut run, name, step));
+    run.change_setting("serving.chat_template", "fourth");
+    let templates = run.ledger.checkpoints.publications.iter().map(|(_, it)| it.chat_template.clone().unwrap());
+    let [first, third] = ["first", "third"].map(|text| ChatTemplate::Setting(text.into()));
+    assert_eq!(Vec::from_iter(templates), [first.clone(), first, ChatTemplate::Dataset(Digest([0; 32])), third]);
+}

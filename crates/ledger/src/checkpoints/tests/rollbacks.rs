@@ -72,10 +72,10 @@ fn divergence_after_an_undo_serves_an_ancestor_and_no_pinned_version() {
     while !run.ledger.is_paused {
         run.save_step(50.0);
     }
-    assert_eq!(run.start_answer(MemberId(2)), None, "both pins are in use");
+    assert_eq!(run.start_answer(MemberId(2)).map(|position| position.step), Some(44));
     assert_eq!(run.start_answer(MemberId(0)).map(|position| position.step), Some(44));
     run.roll_back(44, 0);
-    assert_eq!(run.start_answer(MemberId(2)), None, "both pins are in use");
+    assert_eq!(run.start_answer(MemberId(2)), run.ledger.get_saved_position());
     assert_eq!(run.start_answer(MemberId(1)), run.ledger.get_saved_position());
 }
 

@@ -6,8 +6,8 @@ use super::Gateway;
 use crate::context::Context;
 use crate::event::Event;
 use crate::inference::{ChargeTemplate, Failure, ServingError, ServingResponse};
+use crate::ledger::MemberId;
 use crate::ledger::serving::{ModelVersion, Purpose};
-use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
 use crate::serving::draft_jobs::DraftOutput;
 use crate::serving::lanes::split_stream_number;
@@ -248,38 +248,28 @@ impl Gateway {
             stream.failure_count >= MAX_FAILURES_PER_VERSION && is_version_stale,
             request.task.count_generated_tokens() > 0,
         );
+        // An overload causes timeouts too, so only a request that gives up its version counts those.
+        let indicates_loss = match failure {
+            Failure::MissingVersion { .. } | Failure::SingleOperator { .. } | Failure::Unreachable { .. } => true,
+            failure => failure == Failure::Timeout && !has_tokens,
+        };
+        let is_superseded = |(purpose, position): &_| context.ledger.select_position(*purpose) != Some(*position);
+        let lost_pin = request.get_pin().filter(|pin| is_version_failing && indicates_loss && is_superseded(pin));
+        let lost_version = lost_pin.as_ref().map(ModelVersion::from);
+        self.lease.lost_versions.extend(lost_version.filter(|it| !context.ledger.serving.lost_versions.contains(it)));
         // Without its prefix cache, a new answer has no use for that cache's version.
         let has_lost_hit = !has_tokens && request.cache_pin_time.take().is_some();
-        if !is_version_failing && !has_lost_hit {
+        if has_tokens || !(is_version_failing || has_lost_hit) {
             return;
         }
-        if !has_tokens {
-            if let Phase::Running(position) = std::mem::replace(&mut request.phase, Phase::AwaitingPin)
-                && request.task.checkpoint.is_none()
-                && !has_lost_hit
-            {
-                self.failed_position = Some(position);
-            }
-            request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
-            request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
-            (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
-        } else if matches!(failure, Failure::MissingVersion { .. } | Failure::SingleOperator { .. })
+        if let Phase::Running(position) = std::mem::replace(&mut request.phase, Phase::AwaitingPin)
             && request.task.checkpoint.is_none()
-            && has_several_superseded_pins(context.ledger)
+            && !has_lost_hit
         {
-            self.end_request(
-                context,
-                request_id,
-                ServingResponse::Failed(ServingError::LostVersion { cause: failure }),
-            );
+            self.failed_position = Some(position);
         }
+        request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
+        request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
+        (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
     }
-}
-
-/// Such pins keep new answers from the served version, so they must not wait for a holder that may not return.
-fn has_several_superseded_pins(ledger: &Ledger) -> bool {
-    let positions = ledger.serving.get_pinned_versions(0).map(|version| version.position);
-    let current_positions = [ledger.get_saved_position(), ledger.get_served_position()];
-    let is_cached = |position| ledger.serving.is_pinned_only_for_caches(ModelVersion { position, checkpoint: None });
-    positions.filter(|position| !is_cached(*position) && !current_positions.contains(&Some(*position))).count() > 1
 }

@@ -1,30 +1,8 @@
 //! Open bugs of serving and metering. A control omits each trigger.
 
-use shapeshift_protocol::Input;
-use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::{AvailableVersions, ReservationRequest, TokenCounts};
 
-use super::publications::create_publishing_cluster;
 use super::*;
-
-impl Cluster {
-    /// Starts an answer of `model` that outlasts `progress_timeout`, and returns once its first token has arrived.
-    fn start_long_answer(&mut self, gateway_index: usize, model: Option<&str>) {
-        let request =
-            GenerationRequest { model: model.map(Into::into), max_draft_tokens: Some(0), ..create_generation(250) };
-        let request_id = self.submit_request(gateway_index, ServingRequest::Generate(request));
-        self.run_until(|cluster| !cluster.responses[&request_id].is_empty());
-        assert!(matches!(self.responses[&request_id][0], ServingResponse::Tokens { .. }));
-    }
-
-    /// Returns whether gateway 2 answers a request for one token of `model` within 15 s.
-    fn answers_short_request(&mut self, model: Option<&str>) -> bool {
-        let request = GenerationRequest { model: model.map(Into::into), ..create_generation(1) };
-        let (request_id, start_time) = (self.submit_request(2, ServingRequest::Generate(request)), self.elapsed);
-        let response = self.wait_for_last_response(request_id);
-        matches!(response, ServingResponse::Tokens { .. }) && self.elapsed - start_time < Duration::from_secs(15)
-    }
-}
 
 /// Gateway 0 invents a request. With `reads_ledger`, it takes the hash of the API key from its own ledger.
 fn assert_invented_request_is_free(reads_ledger: bool) {
@@ -83,89 +61,6 @@ fn retry_after_16383_later_keys_is_free() {
 #[should_panic(expected = "known issue: the ledger evicts the receipts of idempotency keys")]
 fn known_issue_retry_after_16384_later_keys_is_free() {
     assert_late_retry_is_free(16_384);
-}
-
-/// Publishes step 2, rolls back to step 1, and publishes again after `step_count` further steps.
-fn assert_published_models_report_different_positions(step_count: usize) {
-    let (mut cluster, first) = create_publishing_cluster();
-    cluster.publish_new_version("abandoned");
-    cluster.execute_action(0, FounderAction::RollBack { step: first.step, skipped_step_count: 3 });
-    cluster.forge_ledger(|ledger| ledger.total_steps = first.step);
-    cluster.run_until(|cluster| cluster.ledger.checkpoints.rollback.is_none() && cluster.ledger.rotation.is_none());
-    cluster.run_for(Duration::from_secs(1));
-    cluster.record_version();
-    (1..step_count).for_each(|_| _ = cluster.save_version());
-    cluster.publish_new_version("retrained");
-    let [abandoned, retrained] = ["abandoned", "retrained"].map(|name| {
-        let request = GenerationRequest { model: Some(name.into()), ..create_generation(10) };
-        let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
-        cluster.wait_for_answer(request_id)
-    });
-    assert_ne!(abandoned.1, retrained.1);
-    assert_ne!(abandoned.0, retrained.0, "known issue: one step and epoch name two published models");
-}
-
-#[test]
-fn published_checkpoints_of_two_steps_report_different_positions() {
-    assert_published_models_report_different_positions(2);
-}
-
-#[test]
-#[should_panic(expected = "known issue: one step and epoch name two published models")]
-fn known_issue_published_checkpoints_of_one_step_report_different_positions() {
-    assert_published_models_report_different_positions(1);
-}
-
-/// Requests a published model while two of its answers use superseded epochs.
-fn assert_published_model_answers(restarts_stage: bool) {
-    let (mut cluster, _) = create_publishing_cluster();
-    for gateway_index in [0, 1] {
-        cluster.start_long_answer(gateway_index, Some("first"));
-        cluster.rotate_boundaries();
-    }
-    (2 * REPLICA_COUNT..3 * REPLICA_COUNT).filter(|_| restarts_stage).for_each(|index| cluster.restart_node(index));
-    cluster.run_until(|cluster| cluster.list_replicas(2).iter().all(|index| cluster.is_serving(*index)));
-    assert!(cluster.answers_short_request(Some("first")), "known issue: lost epochs keep a published model's pins");
-}
-
-#[test]
-fn published_model_answers_while_two_superseded_epochs_are_pinned() {
-    assert_published_model_answers(false);
-}
-
-#[test]
-#[should_panic(expected = "known issue: lost epochs keep a published model's pins")]
-fn known_issue_published_model_answers_after_a_restart_of_one_stage() {
-    assert_published_model_answers(true);
-}
-
-/// Saves a step during a long answer and another during a short one. Stage 1 keeps `pinned_version_count` old versions.
-fn assert_short_request_is_answered(pinned_version_count: usize) {
-    let mut cluster = Cluster::new(ServingConfig::default());
-    for machine_index in cluster.list_replicas(1) {
-        let limits = MemoryLimits { pinned_version_count, ..MemoryLimits::UNLIMITED };
-        cluster.handle_input(machine_index, Input::MemoryLimits(limits));
-    }
-    cluster.start_long_answer(0, None);
-    cluster.save_version();
-    let request_id = cluster.start_answer(1);
-    cluster.save_version();
-    let response = cluster.wait_for_last_response(request_id);
-    assert!(
-        matches!(response, ServingResponse::Tokens { .. }),
-        "known issue: the required memory covers only one of two pins: {response:?}"
-    );
-}
-
-#[test]
-fn short_request_is_answered_with_memory_for_two_pinned_versions() {
-    assert_short_request_is_answered(2);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the required memory covers only one of two pins")]
-fn known_issue_short_request_is_answered_with_the_required_memory() {
-    assert_short_request_is_answered(1);
 }
 
 /// Retries a delivered answer at gateway 1 after a further step. With `is_delayed`, the charge commits only afterward.

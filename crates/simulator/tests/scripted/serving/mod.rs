@@ -7,6 +7,7 @@ mod fixture;
 mod grammars;
 mod growth;
 mod known_issues;
+mod lost_pins;
 mod options;
 mod overload;
 mod prefix_caches;
@@ -265,8 +266,7 @@ fn new_answer_does_not_wait_for_those_that_a_restart_has_interrupted() {
 }
 
 #[test]
-#[should_panic(expected = "has waited for the interrupted ones")]
-fn known_issue_new_answer_does_not_wait_after_a_restart_without_one_replica() {
+fn new_answer_does_not_wait_after_a_restart_without_one_replica() {
     assert_new_answer_starts_after_restart(1);
 }
 

@@ -218,6 +218,22 @@ fn detect_a_replica_that_turns_wrong_between_two_turns() {
 }
 
 #[test]
+fn finish_a_turn_after_a_restart_and_a_pause_in_one_stage() {
+    let mut cluster = create_cluster(ServingConfig::default());
+    cluster.rotate_boundaries();
+    let first = cluster.run_turn("alice", &create_prompt(0, 160));
+    cluster.rotate_boundaries();
+    let busy_nodes = cluster.find_busy_nodes(1);
+    cluster.restart_node((REPLICA_COUNT..2 * REPLICA_COUNT).find(|index| !busy_nodes.contains(index)).unwrap());
+    cluster.run_until(|cluster| cluster.list_replicas(1).iter().all(|index| cluster.is_serving(*index)));
+    let request = GenerationRequest { max_draft_tokens: Some(0), ..create_turn("alice", &first.tokens) };
+    let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
+    cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+    cluster.stopped_nodes.insert(busy_nodes[0]);
+    cluster.finish_turn("alice", &first.tokens, request_id);
+}
+
+#[test]
 fn answer_and_charge_correctly_under_random_faults() {
     let (mut cluster, mut rng) = (create_cluster(ServingConfig::default()), StdRng::seed_from_u64(0));
     cluster.rotate_boundaries();
@@ -227,7 +243,6 @@ fn answer_and_charge_correctly_under_random_faults() {
         let length = conversations[index].len().min(200) - rng.random_range(0..10);
         let prompt = [&conversations[index][..length], &create_prompt(rng.random(), 5)].concat();
         let request_id = cluster.submit_request(0, ServingRequest::Generate(create_turn(member, &prompt)));
-        let previous_amount = cluster.get_charged_amount(member);
         cluster.run_for(Duration::from_millis(rng.random_range(0..600)));
         let node_index = rng.random_range(REPLICA_COUNT..STAGE_COUNT * REPLICA_COUNT);
         match rng.random_range(0..8) {
@@ -235,15 +250,6 @@ fn answer_and_charge_correctly_under_random_faults() {
             1 => _ = cluster.stopped_nodes.insert(node_index),
             2 => cluster.rotate_boundaries(),
             _ => {}
-        }
-        if let ServingResponse::Failed(error) = cluster.wait_for_last_response(request_id) {
-            // A restarted replica lacks a superseded version, so one more fault can end an answer that has begun.
-            let ServingResponse::Tokens { position, .. } = cluster.responses[&request_id][0] else { panic!("{error}") };
-            assert_ne!(Some(position), cluster.ledger.get_saved_position(), "{error}");
-            cluster.stopped_nodes.clear();
-            cluster.run_for(Duration::from_secs(1));
-            assert_eq!(cluster.get_charged_amount(member), previous_amount);
-            continue;
         }
         let turn = cluster.finish_turn(member, &prompt, request_id);
         (conversations[index], hit_count) = (turn.tokens, hit_count + usize::from(turn.cached_count > 0));

@@ -112,3 +112,98 @@ fn publish_saved_step_whose_checkpoint_predates_the_private_basis() {
     let request_id = cluster.start_published_answer("base");
     cluster.verify_published_answer(request_id, initial_position);
 }
+
+/// Publishes step 2 as "abandoned", rolls back to step 1, and publishes step 2 of the new timeline as "retrained".
+fn publish_one_step_twice() -> (Cluster, [Position; 2]) {
+    let (mut cluster, first) = create_publishing_cluster();
+    let abandoned = cluster.publish_new_version("abandoned");
+    cluster.execute_action(0, FounderAction::RollBack { step: first.step, skipped_step_count: 3 });
+    cluster.forge_ledger(|ledger| ledger.total_steps = first.step);
+    cluster.run_until(|cluster| cluster.ledger.checkpoints.rollback.is_none() && cluster.ledger.rotation.is_none());
+    cluster.run_for(Duration::from_secs(1));
+    cluster.record_version();
+    let retrained = cluster.publish_new_version("retrained");
+    assert_eq!(abandoned.step, retrained.step);
+    (cluster, [abandoned, retrained])
+}
+
+impl Cluster {
+    fn move_name(&mut self, name: &str, Position { step, epoch }: Position) {
+        let (name, epoch) = (name.into(), Some(epoch));
+        self.execute_action(0, FounderAction::PublishModel { name, step, epoch, context_length: None });
+    }
+}
+
+#[test]
+fn published_checkpoints_of_one_step_report_different_versions() {
+    let (mut cluster, checkpoints) = publish_one_step_twice();
+    for (name, checkpoint) in ["abandoned", "retrained"].into_iter().zip(checkpoints) {
+        let request_id = cluster.start_published_answer(name);
+        cluster.verify_published_answer(request_id, checkpoint);
+        let ServingResponse::Tokens { details, .. } = cluster.wait_for_last_response(request_id) else { panic!() };
+        assert_eq!(details.checkpoint, Some(checkpoint));
+    }
+}
+
+#[test]
+fn retry_needs_funds_only_at_another_checkpoint_of_its_step() {
+    let (mut cluster, [abandoned, retrained]) = publish_one_step_twice();
+    cluster.move_name("chat", abandoned);
+    cluster.add_account("bob", Some(14));
+    let send_attempt = |cluster: &mut Cluster| {
+        let request = create_paid_choice("bob", 10, Some(Idempotency::new(&[7; 32], b"body")));
+        let request = ServingRequest::Generate(GenerationRequest { model: Some("chat".into()), ..request });
+        let request_id = cluster.submit_request(0, request);
+        let response = cluster.wait_for_last_response(request_id);
+        cluster.finish_request(0, request_id, 10);
+        response
+    };
+    (0..2).for_each(|_| assert!(matches!(send_attempt(&mut cluster), ServingResponse::Tokens { .. })));
+    cluster.move_name("chat", retrained);
+    let error = MeteringError::QuotaExceeded { required_tokens: 14, available_tokens: 0 };
+    assert_eq!(send_attempt(&mut cluster), ServingResponse::Failed(error.into()));
+}
+
+#[test]
+fn waiting_request_follows_its_name_unless_the_chat_template_changes() {
+    for changes_template in [false, true] {
+        let (mut cluster, _) = create_publishing_cluster();
+        let second = cluster.publish_new_version("second");
+        if changes_template {
+            let settings = [("serving.chat_template".into(), "other".into())];
+            cluster.execute_action(0, FounderAction::Configure(settings.into()));
+        }
+        cluster.stopped_nodes.insert(0);
+        cluster.run_for(Duration::from_millis(100));
+        let request_id = cluster.start_published_answer("first");
+        cluster.move_name("first", second);
+        cluster.stopped_nodes.clear();
+        if changes_template {
+            assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(ServingError::ModelChanged));
+        } else {
+            cluster.verify_published_answer(request_id, second);
+        }
+    }
+}
+
+#[test]
+fn every_replica_prepares_a_pinned_version_once_and_before_its_first_chunk() {
+    let (mut cluster, _) = create_publishing_cluster();
+    let count_passes = |cluster: &Cluster| {
+        let nodes = (1..STAGE_COUNT).flat_map(|index| cluster.list_replicas(index)).map(|index| &cluster.nodes[index]);
+        Vec::from_iter(nodes.map(|node| node.backend.as_ref().unwrap().get_device().count_inference_passes()))
+    };
+    cluster.stopped_nodes.extend(REPLICA_COUNT..STAGE_COUNT * REPLICA_COUNT);
+    let [default, published] = [None, Some("first".to_owned())]
+        .map(|model| ServingRequest::Generate(GenerationRequest { model, ..create_generation(1) }));
+    for request in [default, published, ServingRequest::Probe] {
+        cluster.rotate_boundaries();
+        cluster.run_until(|cluster| cluster.ledger.serving.list_pins().next().is_none());
+        let expected_counts = Vec::from_iter(count_passes(&cluster).into_iter().map(|count| count + 1));
+        let request_id = cluster.submit_request(0, request);
+        cluster.run_until(|cluster| cluster.ledger.serving.list_pins().next().is_some());
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(count_passes(&cluster), expected_counts);
+        cluster.finish_request(0, request_id, 0);
+    }
+}

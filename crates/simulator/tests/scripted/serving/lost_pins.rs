@@ -1,0 +1,80 @@
+//! New requests while other answers pin superseded versions, which restarts or a low memory budget may have lost.
+
+use shapeshift_protocol::Input;
+
+use super::publications::create_publishing_cluster;
+use super::*;
+
+impl Cluster {
+    /// Starts an answer of `model` that outlasts `progress_timeout`, and returns once its first token has arrived.
+    fn start_long_answer(&mut self, gateway_index: usize, model: Option<&str>) -> u64 {
+        let request =
+            GenerationRequest { model: model.map(Into::into), max_draft_tokens: Some(0), ..create_generation(250) };
+        let request_id = self.submit_request(gateway_index, ServingRequest::Generate(request));
+        self.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+        assert!(matches!(self.responses[&request_id][0], ServingResponse::Tokens { .. }));
+        request_id
+    }
+
+    /// Returns how long gateway 2 takes for one token of `model`.
+    fn measure_short_request(&mut self, model: Option<&str>) -> Duration {
+        let request = GenerationRequest { model: model.map(Into::into), ..create_generation(1) };
+        let (request_id, start_time) = (self.submit_request(2, ServingRequest::Generate(request)), self.elapsed);
+        self.wait_for_answer(request_id);
+        self.elapsed - start_time
+    }
+}
+
+#[test]
+fn no_lost_pin_delays_a_new_request() {
+    for model in [None, Some("first")] {
+        for (restart_count, absent_count) in [(0, 0), (2, 0), (3, 0), (3, 1)] {
+            for stops_old_gateway in [false, true] {
+                let (mut cluster, _) = create_publishing_cluster();
+                for gateway_index in [0, 1] {
+                    cluster.start_long_answer(gateway_index, model);
+                    if model.is_some() { cluster.rotate_boundaries() } else { _ = cluster.save_version() }
+                }
+                let replicas = 2 * REPLICA_COUNT..3 * REPLICA_COUNT;
+                replicas.clone().take(restart_count).for_each(|index| cluster.restart_node(index));
+                cluster.stopped_nodes.extend(replicas.take(absent_count));
+                cluster.stopped_nodes.extend(stops_old_gateway.then_some(1));
+                cluster.run_until(|cluster| cluster.list_replicas(2).iter().all(|index| cluster.is_serving(*index)));
+                let durations = [(); 2].map(|()| cluster.measure_short_request(model));
+                assert!(
+                    durations[0] < Duration::from_secs(15) && durations[1] < Duration::from_secs(3),
+                    "model={model:?}, restart_count={restart_count}, absent_count={absent_count}: {durations:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn answer_of_a_lost_version_continues_once_a_holder_returns() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let request_ids = [0, 1].map(|index| (cluster.start_answer(index), cluster.save_version()).0);
+    cluster.restart_node(REPLICA_COUNT);
+    cluster.stopped_nodes.insert(REPLICA_COUNT + 1);
+    cluster.run_until(|cluster| cluster.ledger.serving.lost_versions.len() == 2);
+    cluster.stopped_nodes.clear();
+    let new_id = cluster.start_answer(2);
+    assert_eq!([request_ids[0], request_ids[1], new_id].map(|id| cluster.verify_answer(id).step), [0, 1, 2]);
+    cluster.run_until(|cluster| cluster.ledger.serving.lost_versions.is_empty());
+}
+
+#[test]
+fn answers_keep_their_versions_with_the_required_memory() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let pinned_version_count = cluster.ledger.get_config().count_required_serving_versions();
+    for machine_index in cluster.list_replicas(1) {
+        let limits = MemoryLimits { pinned_version_count, ..MemoryLimits::UNLIMITED };
+        cluster.handle_input(machine_index, Input::MemoryLimits(limits));
+    }
+    let long_id = cluster.start_long_answer(0, None);
+    cluster.save_version();
+    let short_id = cluster.start_answer(1);
+    cluster.save_version();
+    cluster.verify_answer(short_id);
+    assert_eq!(cluster.wait_for_answer(long_id).1.len(), 250);
+}
