@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import aiohttp
-from completion_client import Answer, create_session, request_answer
+from completion_client import Answer, request_answer
 from running_cluster import RunningCluster, allocate_http_address, create_parser, query_status, start_cluster
 
 CONFIG = """
@@ -26,7 +26,7 @@ model = { stage_count = 2, width = 256, ffn_width = 256, head_count = 2, sequenc
 training = { steps = 1000000, batch_tokens = 768 }
 rotation = { interval = "10s" }
 """
-CAPACITY_CLIENT_COUNT = 100
+CAPACITY_CLIENT_COUNT = 300
 PHASE_SECONDS = 30
 NORMAL_LOAD_FACTOR = 0.3
 MAX_RECOVERY_SECONDS = 30
@@ -106,7 +106,8 @@ class Load:
 
 
 async def run_phases(cluster: RunningCluster, url: str, arguments: argparse.Namespace) -> bool:
-    async with create_session() as session:
+    connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout(total=None)
+    async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         load = Load(cluster, session, url)
         sampler = asyncio.create_task(load.sample_status())
         capacity = await load.measure_capacity()

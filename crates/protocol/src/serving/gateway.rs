@@ -405,6 +405,9 @@ impl Gateway {
         self.extend_timeouts(context);
         let timeout = context.ledger.get_config().serving.progress_timeout;
         self.backlogs.update_counts(context.now, timeout, self.progress_times[0], self.requests.values());
+        for (request_id, error) in self.backlogs.list_dropped_requests(&self.requests) {
+            self.end_request(context, request_id, ServingResponse::Failed(error));
+        }
         let find_error = |(request_id, request): (&u64, &Request)| {
             let error = match (request.phase, request.last_failure) {
                 _ if context.now - request.progress_time <= timeout => return None,

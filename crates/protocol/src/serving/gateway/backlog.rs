@@ -3,6 +3,7 @@
 //! A burst may fill the gateway's slots and its queue. If such a backlog persisted, every answer would wait for all of
 //! it, and so would those for minutes after the overload.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,8 @@ use crate::serving::request::{Phase, Request};
 
 /// A persistent backlog is limited to the answers that start in `serving.progress_timeout` divided by this.
 const WAIT_DIVISOR: u32 = 3;
+/// A batch client with this many concurrent requests is never refused, however slow the pipeline is.
+const MIN_WAITING_COUNT: usize = 64;
 
 #[derive(Default)]
 struct Backlog {
@@ -19,13 +22,19 @@ struct Backlog {
     waiting_count: usize,
     /// The answers that have had their first token. It decays, and so equals those within the intended wait.
     started_count: f64,
+    /// The answers that were refused for the backlog. It decays likewise.
+    refused_count: Cell<f64>,
     /// Since when `waiting_count` has been above half of its limit.
     excess_time: Option<Instant>,
 }
 
+fn is_waiting(request: &Request) -> bool {
+    !matches!(request.phase, Phase::AwaitingFinish | Phase::Settling(_)) && request.task.count_generated_tokens() == 0
+}
+
 impl Backlog {
     fn get_limit(&self) -> usize {
-        self.started_count.ceil().max(1.0) as usize
+        MIN_WAITING_COUNT.max(self.started_count as usize)
     }
 }
 
@@ -60,9 +69,9 @@ impl Backlogs {
         let decay = (-elapsed.div_duration_f64(progress_timeout / WAIT_DIVISOR)).exp();
         for backlog in self.by_client.values_mut() {
             (backlog.waiting_count, backlog.started_count) = (0, backlog.started_count * decay);
+            *backlog.refused_count.get_mut() *= decay;
         }
-        let is_open = |request: &&Request| !matches!(request.phase, Phase::AwaitingFinish | Phase::Settling(_));
-        for request in requests.filter(is_open).filter(|it| it.task.count_generated_tokens() == 0) {
+        for request in requests.filter(|request| is_waiting(request)) {
             self.by_client.entry(request.slot.client_id).or_default().waiting_count += 1;
         }
         self.by_client.retain(|_, backlog| {
@@ -77,9 +86,33 @@ impl Backlogs {
         let is_persistent = |time| now - time > progress_timeout.saturating_mul(QUEUE_TIMEOUT_FACTOR);
         match self.by_client.get(&client_id).filter(|backlog| backlog.excess_time.is_some_and(is_persistent)) {
             Some(backlog) if backlog.waiting_count > backlog.get_limit() => {
+                backlog.refused_count.update(|count| count + 1.0);
                 Err(ServingError::MemberBacklog { waiting_count: backlog.waiting_count })
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the oldest unstarted requests of each client that is refused more often than it is answered, as far as
+    /// they exceed its limit by half. A client that only waits for its burst keeps all of it.
+    pub fn list_dropped_requests(&mut self, requests: &BTreeMap<u64, Request>) -> Vec<(u64, ServingError)> {
+        let is_excessive = |backlog: &Backlog| {
+            2 * backlog.waiting_count > 3 * backlog.get_limit()
+                && backlog.refused_count.get() > backlog.get_limit() as f64
+        };
+        let mut dropped_requests = Vec::new();
+        let requests =
+            Vec::from_iter(self.by_client.values().any(is_excessive).then_some(requests).into_iter().flatten());
+        for group in requests.chunk_by(|(_, first), (_, second)| first.group_id == second.group_id) {
+            let is_unstarted = |request: &Request| is_waiting(request) && request.task.count_computed_tokens() == 0;
+            if let Some(backlog) = self.by_client.get_mut(&group[0].1.slot.client_id).filter(|it| is_excessive(it))
+                && group.iter().all(|(_, request)| is_unstarted(request))
+            {
+                let error = ServingError::MemberBacklog { waiting_count: backlog.waiting_count };
+                dropped_requests.extend(group.iter().map(|(request_id, _)| (**request_id, error.clone())));
+                backlog.waiting_count = backlog.waiting_count.saturating_sub(group.len());
+            }
+        }
+        dropped_requests
     }
 }

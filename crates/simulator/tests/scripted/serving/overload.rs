@@ -38,14 +38,14 @@ fn burst_on_slow_links_is_answered_without_a_failover_and_delays_no_other_accoun
     assert!(other_duration < (cluster.elapsed - start_time) / 2, "other_duration={other_duration:?}");
 }
 
-#[test]
-fn persistent_overload_is_refused_and_leaves_a_short_backlog() {
+/// Sends `request_count` requests in each of `round_count` quarters of a second. The links carry about 4 a second.
+fn assert_overload_leaves_a_short_backlog(round_count: usize, request_count: usize) {
     let mut cluster = create_cluster_with_slow_links();
     let mut request_ids = Vec::new();
-    // 8 requests a second, of which the links carry about 4.
-    for _ in 0..840 {
+    for _ in 0..round_count {
         let request = GenerationRequest { prompt: vec![1; 28], ..create_paid_choice("alice", 1, None) };
-        request_ids.extend(cluster.submit_choices(0, vec![request; 2]));
+        request_ids
+            .extend((0..request_count).map(|_| cluster.submit_request(0, ServingRequest::Generate(request.clone()))));
         cluster.run_for(Duration::from_millis(250));
     }
     let other_id = cluster.submit_request(0, create_paid_generation("bob", 1, None));
@@ -58,6 +58,16 @@ fn persistent_overload_is_refused_and_leaves_a_short_backlog() {
     cluster.wait_for_answer(other_id);
     let request_id = cluster.submit_request(0, create_paid_generation("alice", 1, None));
     cluster.wait_for_answer(request_id);
+}
+
+#[test]
+fn persistent_overload_is_refused_and_leaves_a_short_backlog() {
+    assert_overload_leaves_a_short_backlog(840, 2);
+}
+
+#[test]
+fn heavy_overload_also_drops_its_first_backlog() {
+    assert_overload_leaves_a_short_backlog(440, 4);
 }
 
 #[test]
