@@ -57,7 +57,9 @@ That is a real cost: a crash now more often falls between an answer's last write
 interval, so a crash still costs at most one. After each kill, the answers that clients had received exceeded the log's records by 0 or 1,
 and every logged answer was charged. An append in `block_in_place` would avoid the wake-up, but two threads could then handle
 requests at once, and the handling of retries assumes one. It was not built.
-A lost charge outweighs a delayed API, so the writer thread (eae074ec) was reverted, and the first slow write stays a known issue.
+A lost charge outweighs a delayed API, so the writer thread (eae074ec) was reverted.
+
+The HTTP thread now [leaves its runtime for each append](bugs/slow-append-blocks-api.md), which needs neither a wake-up nor two threads at once.
 
 **One deadline.** A superseded gateway gave no reply within 50 s, with a `progress_timeout` of 30 s. The timeout restarted when the
 version was pinned, which an election delays, and barriers and confirmations each added 10 s. Shortening each wait would leave

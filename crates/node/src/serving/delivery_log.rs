@@ -3,13 +3,15 @@
 //! A record survives a crash of the process without a sync. The state machine syncs and replicates the same charge.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shapeshift_protocol::io::StoredContents;
 use shapeshift_storage::{OsFileSystem, StorageError, Store};
+use tokio::runtime::Runtime;
+use tokio::sync::{Notify, watch};
 
 use super::Inference;
 use crate::background_writer::{BackgroundWriter, QueuedItem};
@@ -29,6 +31,16 @@ type AppendRecords = dyn FnMut(&[Vec<u8>]) -> Result<(), StorageError> + Send;
 pub(super) struct DeliveryWriter {
     writer: BackgroundWriter<Vec<u8>>,
     log: Arc<Mutex<TimedLog>>,
+    /// The records that the HTTP thread appends before it runs another task.
+    due_records: Mutex<Vec<Vec<u8>>>,
+    has_due_records: Notify,
+    /// When the HTTP thread began its present append.
+    append_time: watch::Sender<Option<Instant>>,
+}
+
+/// Returns a runtime for [`DeliveryWriter::run_server`], which polls the future of `block_on` after every task.
+pub(super) fn create_http_runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().event_interval(1).build()
 }
 
 struct TimedLog {
@@ -68,15 +80,65 @@ impl DeliveryWriter {
         let write_batch = move |batch: Vec<QueuedItem<Vec<u8>>>| {
             shared_log.lock().write_records(&Vec::from_iter(batch.into_iter().map(|queued| queued.item)))
         };
-        Ok(Self { writer: BackgroundWriter::start_thread("deliveries", write_batch)?, log })
+        let (writer, (due_records, has_due_records, append_time)) =
+            (BackgroundWriter::start_thread("deliveries", write_batch)?, Default::default());
+        Ok(Self { writer, log, due_records, has_due_records, append_time })
     }
 
-    /// Returns once `record` is written, or without waiting if the disk is slow. The other operators' copies then
-    /// protect the charge.
+    /// Has `record` written when the calling task of `run_server` yields, or in the background if the disk is slow. The
+    /// other operators' copies then protect the charge.
     pub fn append_record(&self, record: Vec<u8>) {
-        match self.log.try_lock().filter(|log| log.slow_append_time.is_none()) {
-            Some(mut log) => log.write_records(&[record]),
-            None => self.writer.queue_item(record),
+        if self.append_time.borrow().is_none() && self.log.try_lock().is_some_and(|log| log.slow_append_time.is_none())
+        {
+            self.due_records.lock().push(record);
+            self.has_due_records.notify_one();
+        } else {
+            self.writer.queue_item(record);
+        }
+    }
+
+    /// Runs `server` to its end. The calling thread leaves `runtime` for each append, so that a standby thread can run
+    /// the tasks during a slow one. The runtime never runs two tasks at once.
+    pub fn run_server(&self, runtime: Runtime, server: impl Future<Output = ()> + Send + 'static) {
+        let (mut server, (stop_sender, stop_receiver)) = (runtime.spawn(server), mpsc::channel());
+        std::thread::scope(|scope| {
+            let builder = std::thread::Builder::new().name("http-standby".into());
+            if let Err(error) = builder.spawn_scoped(scope, || self.run_standby(&runtime, stop_receiver)) {
+                tracing::warn!(%error, "cannot start a thread, so a slow disk can block the API");
+            }
+            let mut wait_for_records = async || {
+                tokio::select! {
+                    biased;
+                    () = self.has_due_records.notified() => true,
+                    _ = &mut server => false,
+                }
+            };
+            while runtime.block_on(wait_for_records()) {
+                self.write_due_records();
+            }
+            drop(stop_sender);
+        });
+        // A dropped task ends its answer.
+        drop(runtime);
+        self.write_due_records();
+    }
+
+    fn write_due_records(&self) {
+        let records = std::mem::take(&mut *self.due_records.lock());
+        if !records.is_empty() {
+            self.append_time.send_replace(Some(Instant::now()));
+            self.log.lock().write_records(&records);
+            self.append_time.send_replace(None);
+        }
+    }
+
+    /// Returns once the sender of `stop_receiver` is dropped.
+    fn run_standby(&self, runtime: &Runtime, stop_receiver: mpsc::Receiver<()>) {
+        while stop_receiver.recv_timeout(MAX_FAST_APPEND_DURATION) == Err(mpsc::RecvTimeoutError::Timeout) {
+            let start_time = *self.append_time.borrow();
+            if start_time.is_some_and(|time| time.elapsed() > MAX_FAST_APPEND_DURATION) {
+                let _ = runtime.block_on(self.append_time.subscribe().wait_for(|time| *time != start_time)).map(drop);
+            }
         }
     }
 }
@@ -121,33 +183,56 @@ impl DeliveryLog {
 mod tests {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "the first slow append has blocked its caller")]
-    fn known_issue_first_slow_append_does_not_block_the_api() {
-        let (sender, thread_ids) = std::sync::mpsc::channel();
-        let append_records = move |_: &[Vec<u8>]| {
-            std::thread::sleep(2 * MAX_FAST_APPEND_DURATION);
-            sender.send(std::thread::current().id()).unwrap();
-            Ok(())
-        };
-        DeliveryWriter::start_thread(Box::new(append_records)).unwrap().append_record(vec![0]);
-        assert!(thread_ids.recv() != Ok(std::thread::current().id()), "the first slow append has blocked its caller");
+    /// Runs one task for each of 100 answers, which calls `deliver_answer` and then records the answer's charge.
+    fn serve_answers(append_records: Box<AppendRecords>, deliver_answer: impl Fn(u8) + Clone + Send + 'static) {
+        let writer = Arc::new(DeliveryWriter::start_thread(append_records).unwrap());
+        let server_writer = Arc::clone(&writer);
+        writer.run_server(create_http_runtime().unwrap(), async move {
+            let tasks = (0..100).map(|index| {
+                let (writer, deliver_answer) = (Arc::clone(&server_writer), deliver_answer.clone());
+                async move {
+                    deliver_answer(index);
+                    writer.append_record(vec![index]);
+                }
+            });
+            tokio::task::JoinSet::from_iter(tasks).join_all().await;
+        });
     }
 
     #[test]
-    fn append_on_the_calling_thread_only_until_an_append_is_slow() {
-        let (sender, written_records) = std::sync::mpsc::channel();
+    fn charge_is_appended_on_the_same_thread_before_the_next_answer_unless_an_append_was_slow() {
+        let (sender, events) = mpsc::channel();
+        let answer_sender = sender.clone();
+        let create_event = |name, index| (name, index, std::thread::current().id(), Instant::now());
         let append_records = move |records: &[Vec<u8>]| {
-            std::thread::sleep(2 * MAX_FAST_APPEND_DURATION);
-            records.iter().for_each(|record| sender.send((record[0], std::thread::current().id())).unwrap());
+            records.iter().for_each(|record| _ = sender.send(create_event("append", record[0])));
             Ok(())
         };
-        let writer = DeliveryWriter::start_thread(Box::new(append_records)).unwrap();
-        (0..100).for_each(|index| writer.append_record(vec![index]));
-        for expected_index in 0..100 {
-            let (index, thread_id) = written_records.recv().unwrap();
-            assert_eq!((index, thread_id == std::thread::current().id()), (expected_index, expected_index == 0));
+        serve_answers(Box::new(append_records), move |index| _ = answer_sender.send(create_event("answer", index)));
+        let events = Vec::from_iter(events.into_iter().take(200));
+        // A preempted append counts as slow.
+        let fast_events = events.iter().take_while(|(.., time)| *time - events[0].3 < MAX_FAST_APPEND_DURATION);
+        for (event_index, (name, index, thread_id, _)) in fast_events.enumerate() {
+            let expected = (["answer", "append"][event_index % 2], event_index / 2, std::thread::current().id());
+            assert_eq!((*name, usize::from(*index), *thread_id), expected);
         }
+    }
+
+    #[test]
+    fn first_slow_append_does_not_block_the_api() {
+        let ((answer_sender, answers), (sender, written_records)) = (mpsc::channel(), mpsc::channel());
+        let mut is_first = true;
+        let append_records = move |records: &[Vec<u8>]| {
+            while is_first
+                && answers.recv_timeout(Duration::from_secs(60)).expect("the append has blocked the API") < 99
+            {
+            }
+            is_first = false;
+            records.iter().for_each(|record| _ = sender.send(record[0]));
+            Ok(())
+        };
+        serve_answers(Box::new(append_records), move |index| _ = answer_sender.send(index));
+        assert!(written_records.into_iter().take(100).eq(0..100));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use tokio::net::TcpSocket;
 
+use super::delivery_log::create_http_runtime;
 use super::{Inference, SETTLEMENT_TIMEOUT};
 use crate::error::NodeError;
 
@@ -42,7 +43,7 @@ impl Inference {
         address: SocketAddr,
         curves_path: PathBuf,
     ) -> Result<JoinHandle<()>, NodeError> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::Thread)?;
+        let runtime = create_http_runtime().map_err(NodeError::Thread)?;
         let bind_listener = || {
             let _guard = runtime.enter();
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -52,7 +53,13 @@ impl Inference {
         };
         let (listener, inference) = (bind_listener(), self.clone());
         let serve_requests = move || match listener {
-            Ok(listener) => runtime.block_on(inference.serve_http(listener, curves_path)),
+            Ok(listener) => {
+                let server = inference.clone().serve_http(listener, curves_path);
+                match inference.delivery_writer.get() {
+                    Some(writer) => writer.run_server(runtime, server),
+                    None => runtime.block_on(server),
+                }
+            }
             Err(error) => inference
                 .handle
                 .post_call(move |driver| driver.state.failure = Some(NodeError::Http { address, error })),
