@@ -15,8 +15,7 @@ with the ledger, and a status omits departed members beyond the newest 1,024 ide
 **Rejected:** Pruning. A retry with `--id` has a new expiry, so an expired ID must stay. A departed member needs its key,
 stage, operator, invitation and credit. Those are random bytes, and exceed one message at the tested size in any encoding.
 
-**Cost:** The ledger still grows, up to 1 GiB, and each copy also holds its encoding in memory. The checks of memory and
-disk before a join do not count it.
+**Cost:** The ledger still grows, up to 1 GiB, and each copy also holds its encoding in memory.
 
 **Measured** with ten processes on four cores of an AMD EPYC, in the test profile, on a machine with a load average above 100. The times count from the start of the
 surviving voter. The command is `SHAPESHIFT_TEST_DEPARTED_COUNT=200000 cargo test --test cluster large_ledgers -- --nocapture`.
@@ -29,6 +28,7 @@ surviving voter. The command is `SHAPESHIFT_TEST_DEPARTED_COUNT=200000 cargo tes
 **Test:** The scripted `large_ledgers::joiner_accepts_the_ledger_of_200_000_identities`, which also has a million executed
 proposals, its neighbors, and `large_ledgers` in the cluster tests.
 
-**Open:** The checks before a join do not know the ledger's size, and allow 64 MiB of disk for it. Requiring the full 1 GiB would
-refuse small machines in every run. The tests are `known_issue_disk_check_covers_a_large_ledger` and
-`known_issue_memory_check_covers_a_large_ledger` in `node/src/capacity.rs`.
+**The checks before a join** did not know the ledger's size, and requiring the full 1 GiB would refuse small machines in every run. An
+introduction now names the size. A joiner needs 13 times that in memory and 3 times on disk, and a running node's budget follows it too.
+In the test above, ledger files of 50 and 153 MB gave peaks of 481 to 643 MB and of 1,215 to 1,979 MB (one run each). The tests are
+`disk_check_covers_a_large_ledger`, `memory_check_covers_a_large_ledger`, and the refused joiner in `large_ledgers`.

@@ -4,24 +4,39 @@ use std::path::Path;
 
 use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::ledger::size_limits::MAX_LEDGER_BYTES;
 
 use crate::directory::NodeDirectory;
 use crate::error::NodeError;
-use crate::memory::{MemoryModel, Processor};
+use crate::memory::{MemoryModel, Processor, estimate_ledger_memory_bytes};
 use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get_cgroup_memory_limit};
 use crate::settings::{Limits, NodeSettings};
 use crate::stopped::StoppedNode;
 
 /// The ledger, the history and the log on disk.
 const BASE_BYTES: u64 = 64 << 20;
+/// The stored ledger, its replacement, and the entries after it.
+const LEDGER_COPY_COUNT: u64 = 3;
 
-/// Checks everything that a node needs before it first joins, for each of `stages`.
+/// Checks everything that a first voter needs, for each of `stages`.
 pub(crate) fn check_capacity(
     config: &RunConfig,
     settings: &NodeSettings,
     directory: &Path,
     stages: &[usize],
 ) -> Result<(), NodeError> {
+    check_join_capacity(config, settings, directory, stages, 0)
+}
+
+/// Checks everything that a node needs before it first joins a run whose ledger has `ledger_bytes`, for each of `stages`.
+pub(crate) fn check_join_capacity(
+    config: &RunConfig,
+    settings: &NodeSettings,
+    directory: &Path,
+    stages: &[usize],
+    ledger_bytes: u64,
+) -> Result<(), NodeError> {
+    let ledger_bytes = ledger_bytes.min(MAX_LEDGER_BYTES as u64);
     let limits = &settings.limits;
     let count_parameters = |stage_index: &usize| config.count_stage_parameters(*stage_index) as usize;
     let gpu = settings.device.find_gpu(stages.iter().map(count_parameters).max().unwrap_or(0));
@@ -35,9 +50,11 @@ pub(crate) fn check_capacity(
     }
     let memory_bytes = models.iter().map(MemoryModel::estimate_required_bytes).max().unwrap_or(0);
     let disk_bytes = stages.iter().map(|index| estimate_disk_bytes(config, *index)).max().unwrap_or(0);
+    let memory_bytes = memory_bytes + estimate_ledger_memory_bytes(ledger_bytes);
+    let disk_bytes = disk_bytes + (LEDGER_COPY_COUNT * ledger_bytes).saturating_sub(BASE_BYTES / 4);
     check_fixed_memory_limits(memory_bytes, limits)?;
-    check_resource("memory", memory_bytes, "the available memory", get_available_memory_bytes())?;
     check_resource("disk space", disk_bytes, "--max-disk", limits.disk_bytes)?;
+    check_resource("memory", memory_bytes, "the available memory", get_available_memory_bytes())?;
     check_resource("disk space", disk_bytes, "the free space of --data-dir", get_available_disk_bytes(directory))
 }
 
@@ -110,29 +127,28 @@ fn check_resource(
 
 #[cfg(test)]
 mod tests {
-    use shapeshift_protocol::ledger::size_limits::MAX_LEDGER_BYTES;
-
     use super::*;
 
-    /// Whether the check, which does not know the ledger's size, refuses `limits` because of `option_name`.
-    fn is_limit_refused(limits: Limits, option_name: &str) -> bool {
+    /// Checks that `option_name` in `limits` suffices for a ledger of 1 MB, but not for one of 400 MiB.
+    fn assert_only_large_ledger_is_refused(limits: Limits, option_name: &str) {
         let settings = NodeSettings { limits, ..NodeSettings::default() };
-        check_capacity(&RunConfig::default(), &settings, &std::env::temp_dir(), &[0])
-            .is_err_and(|error| error.to_string().contains(option_name))
+        let [small, large] = [1_000_000, 400 << 20].map(|ledger_bytes| {
+            check_join_capacity(&RunConfig::default(), &settings, &std::env::temp_dir(), &[0], ledger_bytes)
+        });
+        small.unwrap();
+        assert!(large.is_err_and(|error| error.to_string().contains(option_name)));
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the disk check ignores the ledger's size")]
-    fn known_issue_disk_check_covers_a_large_ledger() {
+    fn disk_check_covers_a_large_ledger() {
         let limits = Limits { disk_bytes: Some(MAX_LEDGER_BYTES as u64), ..Limits::default() };
-        assert!(is_limit_refused(limits, "--max-disk"), "known issue: the disk check ignores the ledger's size");
+        assert_only_large_ledger_is_refused(limits, "--max-disk");
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the memory check ignores the ledger's size")]
-    fn known_issue_memory_check_covers_a_large_ledger() {
+    fn memory_check_covers_a_large_ledger() {
         let limits = Limits { memory_bytes: Some(MAX_LEDGER_BYTES as u64), ..Limits::default() };
-        assert!(is_limit_refused(limits, "--max-memory"), "known issue: the memory check ignores the ledger's size");
+        assert_only_large_ledger_is_refused(limits, "--max-memory");
     }
 
     #[test]

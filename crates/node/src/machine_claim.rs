@@ -9,7 +9,8 @@ use shapeshift_protocol::admission::IntroductionDetails;
 use shapeshift_protocol::ledger::admission::{InvitationToken, MachineClaim, compute_region_id};
 use shapeshift_protocol::{Genesis, RunConfig};
 
-use crate::capacity::check_capacity;
+use crate::capacity::check_join_capacity;
+use crate::directory::NodeDirectory;
 use crate::error::NodeError;
 use crate::settings::NodeSettings;
 
@@ -32,8 +33,11 @@ pub(crate) fn build_machine_claim(
 ) -> Result<MachineClaim, NodeError> {
     let config = &genesis.config;
     let permitted_stages = list_permitted_stages(config, details, settings.invitation.as_deref());
+    // A member that has lost only its ledger may hold the last copy of its stage.
+    let is_returning = NodeDirectory(directory.to_owned()).get_contacts_path().exists();
+    let ledger_bytes = if is_returning { 0 } else { details.ledger_bytes };
     Ok(MachineClaim {
-        max_parameter_count: find_parameter_limit(config, settings, directory, permitted_stages)?,
+        max_parameter_count: find_parameter_limit(config, settings, directory, permitted_stages, ledger_bytes)?,
         tokens_per_second: Some(estimate_tokens_per_second(config, settings) as u32),
         region_id: settings.region.as_deref().map(compute_region_id),
         requested_stage: settings.supervision.as_ref().and_then(|supervision| supervision.requested_stage),
@@ -56,9 +60,10 @@ fn find_parameter_limit(
     settings: &NodeSettings,
     directory: &Path,
     permitted_stages: Vec<usize>,
+    ledger_bytes: u64,
 ) -> Result<Option<u64>, NodeError> {
     let (mut claim, mut stages) = (MachineClaim::default(), permitted_stages.clone());
-    while let Err(error) = check_capacity(config, settings, directory, &stages) {
+    while let Err(error) = check_join_capacity(config, settings, directory, &stages, ledger_bytes) {
         let largest_count = stages.iter().map(|index| config.count_stage_parameters(*index)).max();
         claim.max_parameter_count = largest_count.map(|count| count.saturating_sub(1));
         let smaller_stages = claim.list_holdable_stages(config, permitted_stages.clone());

@@ -12,6 +12,8 @@ use crate::identity::{PublicKey, Signature};
 #[serde(default)]
 pub struct IntroductionDetails {
     pub ledger_index: u64,
+    /// The size of the sender's last stored ledger.
+    pub ledger_bytes: u64,
     /// The stages that each vetter's operators can draw.
     pub vetter_stages: BTreeMap<PublicKey, BTreeSet<usize>>,
     pub address_records: Vec<AddressRecord>,

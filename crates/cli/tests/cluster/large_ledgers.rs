@@ -74,6 +74,8 @@ fn run_with_a_ledger_above_the_message_limit_recovers_admits_and_restarts() {
     print_phase("recovered");
 
     let invitation = workspace.run_successfully("invite --data-dir cluster --count 1");
+    let small_node = format!("node --data-dir small --invite {} --max-memory 400MB", invitation.trim());
+    workspace.assert_failure(&small_node, "--max-memory is 400 MB");
     let _joiner = workspace.spawn_process(&format!("node --data-dir joiner --invite {}", invitation.trim()));
     workspace.wait_for_available_replica("joiner");
     let ledger_path = workspace.get_path("joiner/state/ledger.log");

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::{Genesis, Ledger, MemoryLimits};
@@ -12,12 +13,23 @@ use super::{MemoryModel, Processor};
 use crate::resources::{get_available_memory_bytes, get_cgroup_memory_limit, get_total_memory_bytes};
 use crate::settings::{Limits, NodeSettings};
 
+/// The decoded ledger, a validator's copy, and their encodings while one is stored, sent or replaced
+/// (`journal/bugs/ledger-exceeds-message-limit.md`).
+const MEMORY_BYTES_PER_LEDGER_BYTE: u64 = 13;
+/// Measuring the ledger encodes its changed parts.
+const LEDGER_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(60);
+
 /// 0 until the node has a stage.
 static BUDGET_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Returns the budget for the resident set size, once the node has a stage. It does not allocate.
 pub fn get_memory_budget_bytes() -> Option<u64> {
     Some(BUDGET_BYTES.load(Ordering::Relaxed)).filter(|byte_count| *byte_count > 0)
+}
+
+/// Returns the memory that a ledger of `ledger_bytes` takes beyond a [`MemoryModel`], which covers one below 1 MiB.
+pub(crate) fn estimate_ledger_memory_bytes(ledger_bytes: u64) -> u64 {
+    MEMORY_BYTES_PER_LEDGER_BYTE * (ledger_bytes >> 20 << 20)
 }
 
 pub(crate) struct MemoryBudget {
@@ -33,6 +45,8 @@ pub(crate) struct MemoryBudget {
     workload: ReplicaWorkload,
     has_api: bool,
     draft_model_bytes: u64,
+    ledger_memory_bytes: u64,
+    ledger_measurement_time: Option<Instant>,
     /// The part of its full limits that the API may use.
     pub api_fraction: f64,
     logged_limits: Option<MemoryLimits>,
@@ -59,6 +73,8 @@ impl MemoryBudget {
             workload: ReplicaWorkload::default(),
             has_api: settings.http.is_some(),
             draft_model_bytes: 0,
+            ledger_memory_bytes: 0,
+            ledger_measurement_time: None,
             api_fraction: 1.0,
             logged_limits: None,
             warning: None,
@@ -81,9 +97,15 @@ impl MemoryBudget {
         (self.draft_model_bytes, self.has_gpu) = (8 * parameter_count as u64, None);
     }
 
-    /// Follows the largest share that the plans give `member_id`, and the `shard_count` of the open datasets.
+    /// Follows the largest share that the plans give `member_id`, the `shard_count` of the open datasets, and the ledger's size.
     pub fn update_workload(&mut self, ledger: &Ledger, member_id: MemberId, shard_count: usize) {
         let Some((genesis, stage_index)) = &self.stage else { return };
+        if self.ledger_measurement_time.is_none_or(|time| time.elapsed() >= LEDGER_MEASUREMENT_INTERVAL) {
+            self.ledger_measurement_time = Some(Instant::now());
+            let byte_count = estimate_ledger_memory_bytes(ledger.count_bytes() as u64);
+            self.has_gpu.take_if(|_| self.ledger_memory_bytes != byte_count);
+            self.ledger_memory_bytes = byte_count;
+        }
         let stages = ledger.plans.iter().filter_map(|plan| plan.stages.get(*stage_index));
         let counts = stages.map(|stage| stage.get_microbatch_owners().iter().filter(|id| **id == member_id).count());
         let workload = ReplicaWorkload::new(&genesis.config, *stage_index, counts.max().unwrap_or(0), shard_count);
@@ -104,8 +126,9 @@ impl MemoryBudget {
         // This precedes the workload, since a node that waits has no share.
         self.wait_reason = self.find_wait_reason(genesis, &model);
         model.set_workload(self.workload);
+        let fixed_bytes = self.draft_model_bytes + self.ledger_memory_bytes;
         let [required_bytes, preferred_bytes] =
-            [model.estimate_required_bytes(), model.estimate_preferred_bytes()].map(|it| it + self.draft_model_bytes);
+            [model.estimate_required_bytes(), model.estimate_preferred_bytes()].map(|it| it + fixed_bytes);
         // Other stages serve only the dashboard.
         let max_api_bytes = u64::from(self.has_api) * if *stage_index == 0 { MAX_API_BYTES } else { MIN_API_BYTES };
         let min_bytes = required_bytes + max_api_bytes.min(MIN_API_BYTES);
@@ -117,7 +140,7 @@ impl MemoryBudget {
         self.api_fraction = api_bytes.max(MIN_API_BYTES) as f64 / MAX_API_BYTES as f64;
         // The API's minimum never takes the stage below its requirement.
         let stage_bytes = budget_bytes.saturating_sub(api_bytes).max(required_bytes.min(budget_bytes));
-        let stage_bytes = stage_bytes.saturating_sub(self.draft_model_bytes);
+        let stage_bytes = stage_bytes.saturating_sub(fixed_bytes);
         let mut limits = model.limit_tapes(model.select_limits(stage_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
         limits.weight_tape_count += model.count_spare_weight_tapes(gpu_bytes);
         let token_count = genesis.config.get_microbatch_tokens();

@@ -4,6 +4,6 @@ mod api;
 mod budget;
 mod model;
 
-pub(crate) use budget::MemoryBudget;
 pub use budget::get_memory_budget_bytes;
+pub(crate) use budget::{MemoryBudget, estimate_ledger_memory_bytes};
 pub use model::{MemoryModel, Processor};

@@ -32,6 +32,7 @@ pub(crate) fn send_introduction(context: &mut Context, peer: PublicKey, address_
     let appointments = ledger.admission.vetters.keys().filter_map(|vetter| ledger.admission.get_appointment(*vetter));
     let details = Box::new(IntroductionDetails {
         ledger_index: ledger.index,
+        ledger_bytes: context.environment.ledger_log.snapshot_bytes,
         vetter_stages: appointments.map(|it| (it.vetter, it.stage_indices.clone())).collect(),
         address_records,
     });

@@ -59,6 +59,8 @@ pub(crate) struct LedgerLogState {
     pub required_index: u64,
     /// The saved position of the last ledger that this process has written, with or without a sync.
     pub written_position: Option<crate::version::Position>,
+    /// The size of the last ledger that this process has written whole.
+    pub snapshot_bytes: u64,
     /// The error of the last write, if it failed.
     pub failure: Option<String>,
 }

@@ -56,7 +56,7 @@ impl LedgerWriter {
             if backlog <= MAX_STORAGE_BACKLOG && self.retry_time.is_none_or(|time| now >= time) {
                 self.stored_entry_count = Some(0);
                 let bytes = ledger.to_bytes();
-                self.snapshot_byte_count = bytes.len();
+                (self.snapshot_byte_count, environment.ledger_log.snapshot_bytes) = (bytes.len(), bytes.len() as u64);
                 let record =
                     StoredRecord::State(Box::new(Snapshot { bytes: bytes.into(), endorsement: endorsement.clone() }));
                 self.write_record(environment, ledger, &record, Some(ledger.index));
