@@ -107,7 +107,7 @@ impl Planner {
         let is_depleted = |plan: &Plan| {
             stage_indices().any(|index| {
                 let has_worker = plan.stages[index].get_active_shares().next().is_some();
-                let is_understaffed = 2 * get_active_members(&plan.stages[index]).len() < get_available(index).len();
+                let is_understaffed = is_understaffed(&plan.stages[index], get_available(index).len(), step_duration);
                 !has_worker || (is_understaffed && !ledger.repeats_refused_work())
             })
         };
@@ -222,6 +222,16 @@ fn choose_candidate(model: &CostModel, routing: Routing, current: Option<&Plan>,
         }
     }
     best
+}
+
+/// Whether the running steps are worth aborting, so that all `available_count` replicas share the work of `stage`. That
+/// takes over twice its active replicas, whose work must fill half of a step. Otherwise a later plan costs less.
+fn is_understaffed(stage: &StagePlan, available_count: usize, step_duration: Option<Duration>) -> bool {
+    let planned_count = BTreeSet::from_iter(stage.shares.iter().map(|share| share.member_id)).len() as u32;
+    let active_count = get_active_members(stage).len();
+    let planned_work = Duration::from_millis(stage.load.milliseconds.into()) * planned_count;
+    2 * active_count < available_count
+        && step_duration.is_none_or(|duration| 2 * planned_work >= duration * active_count as u32)
 }
 
 /// A plan that is not young is also replaced to measure an idle replica, and to return to equal ranges.

@@ -14,15 +14,8 @@ const MIN_RANGE_LENGTH: usize = 16;
 const PROBE_MICROBATCH_COUNT: usize = 4;
 
 /// Gives each replica one equal range of the batch. A replica then has the fewest neighbors.
-///
-/// The replicas with the lowest IDs also lead their stages. Each stage starts at another replica, so that the delays of
-/// that work do not add up on one route.
 pub(super) fn assign_equal_ranges(model: &CostModel) -> Assignment {
-    let mut assignment = assign_ranges(model, 1, |_| 1.0);
-    for (stage_index, (stage, owners)) in model.stages.iter().zip(&mut assignment).enumerate() {
-        owners.iter_mut().for_each(|owner| *owner = (*owner + stage_index) % stage.len());
-    }
-    assignment
+    assign_ranges(model, 1, |_| 1.0)
 }
 
 /// Gives each replica ranges in proportion to its speed, so it still has few neighbors.

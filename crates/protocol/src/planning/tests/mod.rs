@@ -88,9 +88,8 @@ fn charge_both_directions_to_one_uplink() {
 #[test]
 fn keep_straight_equal_lanes_on_uniform_links() {
     let candidate = choose_routes(&create_model([8, 4, 512], |_| (None, 100.0, 1.0)), Routing::Measured);
-    for (stage_index, owners) in candidate.assignment.iter().enumerate() {
-        assert_eq!(*owners, Vec::from_iter((0..512).map(|index| (index / 128 + stage_index) % 4)));
-    }
+    let expected: Vec<_> = (0..512).map(|index| index / 128).collect();
+    assert!(candidate.assignment.iter().all(|owners| *owners == expected));
 }
 
 #[test]
@@ -149,6 +148,18 @@ fn keep_a_plan_whose_predicted_loss_is_small_against_the_measured_step() {
     let predicted_duration = Duration::from_secs_f64(current.predict_step_seconds(&model));
     assert!(should_replace_plan(&model, &current, &candidate, false, Some(predicted_duration)));
     assert!(!should_replace_plan(&model, &current, &candidate, false, Some(20 * predicted_duration)));
+}
+
+#[test]
+fn abort_for_more_replicas_only_if_the_stage_slows_the_step() {
+    // Each of the four replicas computes for 1 s.
+    let model = create_model([3, 4, 400], |_| (None, 100.0, 10.0));
+    let mut stage = choose_routes(&model, Routing::Measured).build_plan(&model, 1).stages.swap_remove(1);
+    let [short_step, long_step] = [1500, 3000].map(|milliseconds| Some(Duration::from_millis(milliseconds)));
+    assert!(is_understaffed(&stage, 9, short_step) && is_understaffed(&stage, 9, None));
+    assert!(!is_understaffed(&stage, 8, short_step) && !is_understaffed(&stage, 9, long_step));
+    stage.shares[1..].iter_mut().for_each(|share| share.is_active = false);
+    assert!(is_understaffed(&stage, 4, long_step));
 }
 
 #[test]
