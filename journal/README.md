@@ -77,6 +77,7 @@ the code of its time; [docs/](../docs) describes the present.
 ## Control plane
 
 - [Costs that grew with the number of nodes](many-nodes.md)
+- [What membership costs at 2,048 nodes](membership-costs.md)
 - [Continuing after the loss of a region](lost-regions.md)
 - [Naming the bottleneck](bottleneck.md)
 - [Commands carry evidence](command-evidence.md)
@@ -94,6 +95,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [One rule for departures](departure-rule.md)
 - [Tests that the switch changed](switch-tests.md)
 - [One committee instead of five quorum protocols](ratifications.md)
+- [Dropping old committee changes](committee-compaction.md)
 - [Failover on long links](failover.md)
 - [Training across a lasting partial partition](reachability.md)
 - [Who gets no work](quarantine.md)

@@ -25,4 +25,14 @@ machines of an upgraded run stay.
 `operators::known_issue_surge_of_overloaded_machines_does_not_stall_training` models the second: 16 joiners that together handle 300 messages a second stop steps of 0.2 s for 5 s,
 and at 1,000 a second for at most 0.4 s. That the real stall has the same cause was not traced.
 
+A trace of that model shows that the joiners could carry the steps. The stall is the exchange of certificates between all pairs at their first plan, and its repetitions.
+Two attempts let a learner fetch its probable partners' certificates before its promotion, with a backoff, and were dropped:
+
+| Attempt | Result |
+| --- | --- |
+| It reports itself as current only afterwards | The test passed, but only because no joiner was promoted within 15 s, even at 500 messages a second |
+| It downloads the stage only afterwards ([patch](../patches/learner-certificates.patch)) | No promotion at 300 to 340 messages a second, and a stall of 3 s at 380 |
+
+With five steps a second, a learner's fetches cost more messages than a replica's work, so any delay of the promotion saturates the joiners.
+
 **Test.** `operators::bound_the_further_machines_of_a_stage`.

@@ -91,7 +91,7 @@ cause. `status` on that node explains it, and `status --json` lists it as the me
 
 | Cause | Evidence | Ends after the last evidence |
 | --- | --- | --- |
-| `straggler` | For 1 s and at least a quarter of a step, its round trip exceeds 750 ms or its outages a quarter of the time, and that is three times the stage's median | 5 s |
+| `straggler` | For 1 s and at least a quarter of a step, its round trip exceeds 750 ms or its outages a quarter of the time, and that is three times the stage's median | 5 s for every eight members of its stage, and at least 5 s |
 | `straggler` | Its oldest job is older than 2 s and than all steps in flight, while half of its stage is prompt | 30 s |
 | `unreachable_member`, `unreachable_peers` | A link to it, or from it, is broken | 30 s |
 | `withholding` | Its [results or their proofs](verified-work.md#withheld-work) do not arrive | 150 s, and about four times as long after each recurrence, up to a day |

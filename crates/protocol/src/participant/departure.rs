@@ -105,6 +105,11 @@ impl Participant {
         if let Some(reason) = self.describe_charge_wait() {
             return Some(reason);
         }
+        // A save in flight may count this node's acknowledgement, although the ledger has no saved version yet.
+        let has_initial_weights = ledger.saved.is_none() && self.replica.get_held_position().is_some();
+        if has_initial_weights && ledger.rotation.is_some() && ledger.is_quorum_replica(member_id) {
+            return Some(format!("the run is saving this node's copy of the initial weights of stage {stage_index}"));
+        }
         let is_vetted = ledger.is_quorum_member(member_id);
         copies.may_hold_saved_version =
             ledger.is_quorum_replica(member_id) || (is_vetted && copies.may_hold_saved_version);

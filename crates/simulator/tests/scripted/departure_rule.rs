@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use shapeshift_protocol::io::ExitReason;
+use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::ledger::evidence::Submission;
 use shapeshift_protocol::message::TransferMessage;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -257,4 +259,24 @@ fn third_of_the_validators_is_restored_from_the_backup_of_a_departed_member() {
     cluster.execute_action(0, FounderAction::create_recovery(1, voters, false));
     add_vetted_node(&mut cluster, 2);
     cluster.wait_for_steps(3);
+}
+
+#[test]
+fn holders_of_the_initial_weights_stay_while_their_save_is_in_flight() {
+    let mut config = create_config(5, 3);
+    config.placement.formation_sizes = vec![3, 3, 3, 3, 2];
+    let mut cluster = TestCluster::start(config);
+    let (save_sender, saves) = std::sync::mpsc::channel();
+    cluster.proposal_filter = Some(Box::new(move |_, submissions| {
+        let is_save = |it: &mut Submission| matches!(it.command, Command::Save(_));
+        submissions.extract_if(.., is_save).for_each(|save| _ = save_sender.send(save));
+    }));
+    (0..cluster.run.count_formation_volunteers()).for_each(|_| _ = cluster.invite_node(true));
+    cluster.wait_until(|_| saves.try_recv().is_ok());
+    let holders = cluster.list_replicas(4);
+    holders.iter().for_each(|index| cluster.handle_input(*index, Input::Leave));
+    cluster.run_for(Duration::from_secs(15));
+    cluster.proposal_filter = None;
+    assert!(holders.iter().all(|index| cluster.nodes[*index].exit_reason.is_none()), "a holder has left");
+    cluster.wait_until(|cluster| cluster.ledger.saved.is_some());
 }
