@@ -318,7 +318,7 @@ impl<A: Application> Engine<A> {
     /// Every change of the height's state passes through here, so the log reproduces it.
     fn record_input(&mut self, input: Input) {
         if let Input::Proposal { proposal, .. } = &input {
-            self.record_proposal_arrival(proposal.round);
+            self.record_proposal_arrival(proposal);
         }
         let Some(state) = &mut self.state else { return };
         state.apply_input(&input, self.now.monotonic);

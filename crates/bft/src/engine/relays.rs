@@ -50,15 +50,18 @@ impl RelayContent {
     }
 
     fn count_bytes(&self) -> usize {
-        let count_vote_bytes = |set: &VoteSet| size_of_val(&set.votes[..]);
         match self {
-            Self::Proposal(proposal) => {
-                proposal.block.commands.iter().map(crate::Command::count_bytes).sum::<usize>()
-                    + proposal.evidence.iter().map(bytes::Bytes::len).sum::<usize>()
-                    + proposal.parent_certificate.as_ref().map_or(0, count_vote_bytes)
-            }
-            Self::Quorum(set) => count_vote_bytes(set),
+            Self::Proposal(proposal) => proposal.count_bytes(),
+            Self::Quorum(set) => size_of_val(&set.votes[..]),
         }
+    }
+}
+
+impl Proposal {
+    pub(super) fn count_bytes(&self) -> usize {
+        self.block.commands.iter().map(crate::Command::count_bytes).sum::<usize>()
+            + self.evidence.iter().map(bytes::Bytes::len).sum::<usize>()
+            + self.parent_certificate.as_ref().map_or(0, |set| size_of_val(&set.votes[..]))
     }
 }
 

@@ -43,13 +43,12 @@ impl<A: Application> Engine<A> {
 
     pub(super) fn poll_peers(&mut self) {
         self.answer_deadlines.retain(|_, deadline| *deadline > self.now.monotonic);
-        // Where blocks are slow, most of what a validator lacks is on its way.
-        let delay = self.config.retry_interval + self.get_block_duration();
+        let delay = self.config.retry_interval + self.get_poll_delay();
         let is_stalled = self.now.monotonic >= self.get_block_due_time() + delay;
         let is_idle = self.now.monotonic >= self.committed_at + self.config.retry_interval;
         let peers = self.select_peers(if is_stalled && self.state.is_some() { STALLED_FANOUT } else { is_idle.into() });
         self.request_heights(&peers);
-        if self.now.monotonic < self.polled_at + self.get_block_duration() / 2 {
+        if self.now.monotonic < self.polled_at + self.get_poll_delay() / 2 {
             return;
         }
         self.polled_at = self.now.monotonic;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Engine;
 use crate::backoff::Backoff;
 use crate::config::scale_timeout;
-use crate::{Application, Input, Step, VoteKind};
+use crate::{Application, Input, Proposal, Step, VoteKind};
 
 /// Only bounds the arithmetic. A delay of an hour is an outage.
 const MAX_ROUND_EXTENSION: Duration = Duration::from_secs(3600);
@@ -19,6 +19,9 @@ const MAX_AGGREGATION_EXTENSION: Duration = Duration::from_secs(4);
 const LATENESS_FACTOR: u32 = 4;
 /// The estimate of a block's duration at most doubles, plus this, so that one outage barely changes it.
 const MAX_DURATION_STEP: Duration = Duration::from_millis(500);
+/// Polls slow down at most to one recent proposal at this rate. Across cut links, the polls themselves determine a block's
+/// duration, so each slow block would otherwise make the next one slower.
+const MIN_POLL_BYTES_PER_SECOND: f64 = 5000.0;
 
 #[derive(Default)]
 pub(super) struct Timeouts {
@@ -26,6 +29,8 @@ pub(super) struct Timeouts {
     aggregation_backoff: Backoff,
     /// The recent peak of the time from a proposal to its commit.
     block_duration: Duration,
+    /// The recent peak of the proposals' sizes.
+    proposal_byte_count: usize,
     /// The round of the present height in which a timer has expired, and when.
     expiry: Option<(u32, Duration)>,
     /// When the proposal of the present height's round 0 arrived, and how long after it was due.
@@ -41,6 +46,12 @@ impl<A: Application> Engine<A> {
     /// Returns the recent peak of the time from a proposal's arrival to its commit.
     pub fn get_block_duration(&self) -> Duration {
         self.timeouts.block_duration
+    }
+
+    /// Returns for how long what this validator lacks may be on its way, so that a poll would only add a copy.
+    pub(super) fn get_poll_delay(&self) -> Duration {
+        let transfer_duration = self.timeouts.proposal_byte_count as f64 / MIN_POLL_BYTES_PER_SECOND;
+        self.timeouts.block_duration.min(Duration::from_secs_f64(transfer_duration))
     }
 
     /// Returns how long this validator waits for votes that the proposer collects.
@@ -95,9 +106,10 @@ impl<A: Application> Engine<A> {
         }
     }
 
-    pub(super) fn record_proposal_arrival(&mut self, round: u32) {
+    pub(super) fn record_proposal_arrival(&mut self, proposal: &Proposal) {
         let (now, due_time) = (self.now.monotonic, self.get_block_due_time());
-        if round == 0 {
+        self.timeouts.proposal_byte_count = proposal.count_bytes().max(self.timeouts.proposal_byte_count / 8 * 7);
+        if proposal.round == 0 {
             self.timeouts.proposal_arrival.get_or_insert((now, now.saturating_sub(due_time)));
         }
     }

@@ -97,3 +97,17 @@ fn refused_proposals_extend_no_timeout_of_a_bare_quorum() {
         assert_eq!(extensions, vec![Duration::ZERO; quorum], "validator_count={validator_count}");
     }
 }
+
+#[test]
+fn entries_stay_fast_if_every_quorum_needs_polls_across_cut_links() {
+    for validator_count in [12, 28] {
+        let mut load = EntryLoad::start(validator_count, 100);
+        // Each validator reaches about half of the others, and so no quorum.
+        let is_cut = |sender: usize, receiver: usize| {
+            sender.abs_diff(receiver).min(validator_count - sender.abs_diff(receiver)) > validator_count / 4
+        };
+        load.cluster.network.cut_links_where(validator_count, is_cut);
+        let [_, steady] = [(); 2].map(|()| load.run_entries(30, Duration::from_secs(600)));
+        assert!(steady.duration < 30 * Duration::from_secs(5), "validator_count={validator_count}: {steady:?}");
+    }
+}
