@@ -48,7 +48,7 @@ Real processes with emulated passes on an otherwise idle 32-core AMD EPYC, seven
 | Without the order within a step | 68%, 71%, 70% |
 | All, on 32 stages | 71%, 70%, 71% |
 
-The rows with the changes also had a [patch](patches/exact-backlog.patch) that lets a window-limited path yield after 20 ms of backlog instead of 400.
+The rows with the changes also had a [change](fresh-cycle.md) that lets a window-limited path yield after 20 ms of backlog instead of 400.
 Without it the second row was 70%, 69% and 68%, so it was left out. The order within a step needs wider stages to matter. Six stages of eight replicas:
 
 | Build | Runs |

@@ -82,7 +82,7 @@ Each row below changes one thing, on 16 stages of 3 in the same runs. None gaine
 | Change | Share of the link limit | Kept |
 | --- | --- | --- |
 | None | 67%, 67%, 64% | |
-| [A backlog of 20 ms](patches/exact-backlog.patch) instead of 400 | 64%, 64%, 64% | No |
+| A backlog of 20 ms instead of 400 | 64%, 64%, 64% | [Later](fresh-cycle.md) |
 | Forward passes before the backward passes of their step | 65%, 66%, 65% | No |
 | Stale from 75% at stage 0 to none at stage 13, with the same mean | 64%, 67%, 68% | No |
 | Jobs in the order of positions; windows of 48 ms instead of 80. One run each on a loaded machine, against 63% | 63%; 61% | No |

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use noq::{ConnectionError, VarInt};
+use noq::{ConnectionError, ConnectionStats, VarInt};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -75,7 +75,7 @@ struct Activity {
     sent_frame_count: u64,
     /// The bytes of sent datagrams that were not lost.
     transmitted_bytes: u64,
-    /// A lower bound on the `Tensor` bytes in QUIC's send buffer at `check_time`.
+    /// A lower bound on the `Tensor` bytes in QUIC's send buffer when its counters were last read.
     buffered_tensor_bytes: u64,
     /// The `Tensor` bytes written since then.
     new_tensor_bytes: u64,
@@ -86,6 +86,24 @@ struct Activity {
     is_unresponsive: bool,
     /// The last result of `get_path_state`, and when it was read.
     path_state: Option<((Duration, bool), Instant)>,
+}
+
+impl Activity {
+    fn update_buffered_bytes(&mut self, now: Instant, statistics: &ConnectionStats) {
+        let transmitted_bytes = statistics.udp_tx.bytes.saturating_sub(statistics.lost_bytes);
+        if transmitted_bytes.abs_diff(self.transmitted_bytes) >= MIN_FULL_DATAGRAM_BYTES as u64
+            || self.new_tensor_bytes > 0
+            || self.unanswered_since.is_some()
+        {
+            self.busy_time = now;
+        }
+        let required_bytes = std::mem::replace(&mut self.transmitted_bytes, transmitted_bytes)
+            + self.buffered_tensor_bytes
+            + std::mem::take(&mut self.new_tensor_bytes);
+        // Some lost packets need no retransmission, so the difference alone might never reach zero.
+        let is_idle = now - self.busy_time > BUFFER_IDLE_TIMEOUT;
+        self.buffered_tensor_bytes = if is_idle { 0 } else { required_bytes.saturating_sub(transmitted_bytes) };
+    }
 }
 
 impl Session {
@@ -160,12 +178,17 @@ impl Session {
 
     /// Returns the `Tensor` bytes that have left the queue and wait for the scheduler or the congestion window.
     pub fn get_unsent_tensor_bytes(&self) -> usize {
-        self.unwritten_tensor_bytes.load(Ordering::Relaxed) + self.get_buffered_tensor_bytes() as usize
+        self.unwritten_tensor_bytes.load(Ordering::Relaxed) + self.activity.lock().buffered_tensor_bytes as usize
     }
 
-    /// Returns the `Tensor` bytes that waited for the congestion window at the last check.
-    pub fn get_buffered_tensor_bytes(&self) -> u64 {
-        self.activity.lock().buffered_tensor_bytes
+    /// Returns whether more than `limit_bytes` of `Tensor` data wait for the congestion window. It reads QUIC's counters
+    /// only if that many may have accumulated.
+    pub fn has_tensor_backlog(&self, limit_bytes: u64) -> bool {
+        let mut activity = self.activity.lock();
+        if activity.buffered_tensor_bytes + activity.new_tensor_bytes > limit_bytes {
+            activity.update_buffered_bytes(Instant::now(), &self.connection.stats());
+        }
+        activity.buffered_tensor_bytes > limit_bytes
     }
 
     pub fn get_last_use_time(&self) -> Instant {
@@ -253,19 +276,7 @@ impl Session {
         }
         activity.ack_frame_count = ack_frame_count;
         activity.sent_frame_count = sent_frame_count;
-        let transmitted_bytes = statistics.udp_tx.bytes.saturating_sub(statistics.lost_bytes);
-        if transmitted_bytes.abs_diff(activity.transmitted_bytes) >= MIN_FULL_DATAGRAM_BYTES as u64
-            || activity.new_tensor_bytes > 0
-            || activity.unanswered_since.is_some()
-        {
-            activity.busy_time = now;
-        }
-        let required_bytes = std::mem::replace(&mut activity.transmitted_bytes, transmitted_bytes)
-            + activity.buffered_tensor_bytes
-            + std::mem::take(&mut activity.new_tensor_bytes);
-        // Some lost packets need no retransmission, so the difference alone might never reach zero.
-        let is_idle = now - activity.busy_time > BUFFER_IDLE_TIMEOUT;
-        activity.buffered_tensor_bytes = if is_idle { 0 } else { required_bytes.saturating_sub(transmitted_bytes) };
+        activity.update_buffered_bytes(now, &statistics);
         activity.is_unresponsive = activity.unanswered_since.is_some_and(|time| {
             now - time >= RESPONSE_TIMEOUT + timeout_margin + 2 * self.connection.get_path_state().unwrap_or_default().0
         });

@@ -18,9 +18,11 @@ use crate::{
 
 /// A peer that takes this long for 64 KiB of a message is disconnected, which releases its share of the budget.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// The uplink time of the tensor bytes that may wait for one path's window. It exceeds the interval between checks.
-const MAX_BUFFERED_DURATION: Duration = Duration::from_millis(400);
-const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// The uplink time of the tensor bytes that may wait for one path's window. No lower rank can overtake them.
+const MAX_BUFFERED_DURATION: Duration = Duration::from_millis(20);
+/// On a slow uplink, that duration would be less than one write.
+const MIN_BUFFER_LIMIT_BYTES: u64 = 8 << 10;
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The reason why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -103,9 +105,10 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
 
 /// Whether further writes would only wait in QUIC's buffer, and so take uplink time from peers that could use it.
 fn is_path_backlogged(shared: &Shared, session: &Session) -> bool {
-    let bit_count = 8 * session.get_buffered_tensor_bytes();
-    let exceeds_limit = |rate: u64| bit_count as f64 > rate as f64 * MAX_BUFFERED_DURATION.as_secs_f64();
-    bit_count > 0 && shared.scheduler.get_uplink_bits_per_second().is_some_and(exceeds_limit)
+    shared.scheduler.get_uplink_bits_per_second().is_some_and(|rate| {
+        let limit_bytes = (rate as f64 / 8.0 * MAX_BUFFERED_DURATION.as_secs_f64()) as u64;
+        session.has_tensor_backlog(limit_bytes.max(MIN_BUFFER_LIMIT_BYTES))
+    })
 }
 
 /// Chooses the parity of the message after `message`, assuming that it is similar.
