@@ -230,6 +230,10 @@ impl TestCluster {
         self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_unix_time(unix_time));
     }
 
+    pub fn set_send_window(&mut self, index: usize, byte_count: std::num::NonZeroUsize) {
+        self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_send_window(byte_count));
+    }
+
     pub fn set_formation(&mut self, index: usize, formation: shapeshift_protocol::validator::Formation) {
         self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_formation(formation));
     }

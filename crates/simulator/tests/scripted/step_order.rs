@@ -1,6 +1,7 @@
 //! A busy replica finishes the oldest step in flight before it works on later ones.
 
 use std::cell::RefCell;
+use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -39,6 +40,38 @@ fn finish_the_oldest_step_first_with_memory_for_one_weight_tape_a_step() {
         .filter(|(step, body)| *step > 1 && matches!(body, StepBody::Tensor { kind: TensorKind::Activation, .. }))
         .count();
     assert!(later_activation_count < 15, "later_activation_count = {later_activation_count}");
+}
+
+#[test]
+fn start_no_stale_pass_while_fresh_ones_of_the_previous_step_wait_for_credit() {
+    let mut config = create_config(2, 4);
+    config.training.batch_tokens = 120 * config.model.sequence_length;
+    let training = &mut config.training;
+    (training.overlap_steps, training.max_steps_in_flight, training.stale_stage_fraction) = (true, 2, 0.5);
+    (training.stale_microbatch_fraction, training.microbatch_sequences) = (Some(0.5), 1);
+    (training.max_unsaved_steps, config.placement.formation_sizes) = (4, vec![3, 4]);
+    let window_bytes = NonZeroUsize::new(2 * config.get_activation_bytes()).unwrap();
+    let mut cluster = TestCluster::start(config);
+    (0..3).for_each(|index| cluster.set_send_window(index, window_bytes));
+    cluster.complete_formation();
+    let sent_steps = Rc::new(RefCell::new([const { Vec::new() }; 3]));
+    let (recorded_steps, step) = (sent_steps.clone(), cluster.ledger.get_saved_step() + 4);
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        if let Message::Step(message) = message
+            && matches!(message.body, StepBody::Tensor { kind: TensorKind::Activation, .. })
+        {
+            recorded_steps.borrow_mut()[sender].push(message.tag.position.step);
+        }
+        true
+    });
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() > step);
+
+    for steps in sent_steps.borrow().iter() {
+        // Only the passes that had already started may follow: a window and one tensor for each of two recipients.
+        let later_steps = steps.iter().skip_while(|sent_step| **sent_step <= step);
+        let overtaken_count = later_steps.filter(|sent_step| **sent_step == step).count();
+        assert!(steps.contains(&(step + 1)) && overtaken_count <= 6, "overtaken_count = {overtaken_count}: {steps:?}");
+    }
 }
 
 /// Returns whether the last stage has sent a gradient of a step of which one activation never arrives.

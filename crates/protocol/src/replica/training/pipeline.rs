@@ -111,25 +111,14 @@ pub(super) struct Pipeline {
     weight_tapes: WeightTapeCount,
     /// Microbatches whose backward pass waits for the release of a weight tape. Each index follows its order.
     postponed_indices: BTreeSet<(u32, u32)>,
-    /// Microbatches whose forward pass waits for send credit, by the recipient of its result. Each index follows its order.
-    blocked_indices: BTreeMap<MemberId, BTreeSet<(u32, u32)>>,
-    /// The recipients for whose credit an earlier step waits.
-    reserved_recipients: BTreeSet<MemberId>,
+    /// Microbatches whose forward pass has its input, by the recipient of its result. Each index follows its order.
+    queued_indices: BTreeMap<MemberId, BTreeSet<(u32, u32)>>,
     next_batch: Option<AccumulationBatch>,
     turnaround: Turnaround,
     /// How many microbatches have passed each phase, by the phase's first event.
     phase_counts: BTreeMap<StepPhase, usize>,
     /// A received tensor was dropped, possibly after a result had been computed from it.
     has_dropped_input: bool,
-}
-
-fn has_credit(
-    context: &Context,
-    recipient: MemberId,
-    reserved_recipients: &BTreeSet<MemberId>,
-    pending_count: usize,
-) -> bool {
-    !reserved_recipients.contains(&recipient) && context.has_activation_credit(recipient, pending_count)
 }
 
 impl Pipeline {
@@ -204,6 +193,8 @@ impl Pipeline {
         if has_foreign_part && self.sum.is_some() {
             self.reset_sum(|| Progress::Waiting);
         }
+        // A former recipient may never return its credit.
+        self.queued_indices.clear();
         for index in &scope.routes.owned_indices {
             self.advance_microbatch(context, scope, *index);
         }
@@ -274,7 +265,7 @@ impl Pipeline {
         }
     }
 
-    /// Sends what the microbatch's present neighbors lack, and starts its next pass if the inputs are here.
+    /// Sends what the microbatch's present neighbors lack, and starts or queues its next pass if the inputs are here.
     pub fn advance_microbatch(&mut self, context: &mut Context, scope: &StepScope, index: u32) {
         if !scope.routes.is_owned(index) {
             return;
@@ -297,7 +288,13 @@ impl Pipeline {
                 );
             }
         }
+        self.start_pass(context, scope, index, false);
+    }
 
+    /// Queues a forward pass for [`Self::start_forward_passes`] unless `has_credit`.
+    fn start_pass(&mut self, context: &mut Context, scope: &StepScope, index: u32, has_credit: bool) {
+        let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
+        let (batch, weights) = (self.microbatches.entry(index).or_default(), scope.weights.find_weights(index));
         let gradient = batch.get_received(TensorKind::Gradient).filter(|_| batch.has_output());
         if !matches!((&batch.progress, &gradient), (Progress::Waiting, _) | (Progress::Taped(_), Some(_))) {
             return;
@@ -318,10 +315,10 @@ impl Pipeline {
         }
         // A backward pass needs no credit, because it frees more memory than its result takes.
         if !is_backward
+            && !has_credit
             && let Some(recipient) = scope.routes.get_destination(context, TensorKind::Activation, index)
-            && !has_credit(context, recipient, &self.reserved_recipients, self.running_pass_count)
         {
-            self.blocked_indices.entry(recipient).or_default().insert((order, index));
+            self.queued_indices.entry(recipient).or_default().insert((order, index));
             return;
         }
         let (lane, priority) = (JobLane::Pipeline, JobPriority::CriticalPath);
@@ -347,31 +344,19 @@ impl Pipeline {
         self.weight_tapes.add_tapes(context, usize::from(is_backward));
     }
 
-    /// Uses the credit that earlier steps have not reserved, and adds the recipients for whose credit this step waits.
-    pub fn use_send_credit(
-        &mut self,
-        context: &mut Context,
-        scope: &StepScope,
-        reserved_recipients: &mut BTreeSet<MemberId>,
-    ) {
-        self.reserved_recipients.clone_from(reserved_recipients);
-        self.resume_forward_passes(context, scope);
-        reserved_recipients
-            .extend(self.blocked_indices.iter().filter(|(_, indices)| !indices.is_empty()).map(|(id, _)| *id));
-    }
-
-    /// Starts the blocked forward passes that have send credit now, in the order of their microbatches.
-    fn resume_forward_passes(&mut self, context: &mut Context, scope: &StepScope) {
+    /// Starts the queued forward passes that have send credit, in the order of their microbatches. Returns whether none
+    /// remains.
+    pub fn start_forward_passes(&mut self, context: &mut Context, scope: &StepScope) -> bool {
         loop {
-            let candidates = self.blocked_indices.iter().filter_map(|(id, indices)| Some((*indices.first()?, *id)));
-            let Some(((_, index), recipient)) = candidates
-                .filter(|(_, id)| has_credit(context, *id, &self.reserved_recipients, self.running_pass_count))
-                .min()
+            self.queued_indices.retain(|_, indices| !indices.is_empty());
+            let candidates = self.queued_indices.iter().filter_map(|(id, indices)| Some((*indices.first()?, *id)));
+            let Some(((_, index), recipient)) =
+                candidates.filter(|(_, id)| context.has_activation_credit(*id, self.running_pass_count)).min()
             else {
-                return;
+                return self.queued_indices.is_empty();
             };
-            self.blocked_indices.entry(recipient).or_default().pop_first();
-            self.advance_microbatch(context, scope, index);
+            self.queued_indices.entry(recipient).or_default().pop_first();
+            self.start_pass(context, scope, index, true);
         }
     }
 
@@ -404,7 +389,6 @@ impl Pipeline {
                 }
             }
         }
-        self.resume_forward_passes(context, scope);
         // A deferred job could not start before the running passes end anyway.
         let min_length = if self.running_pass_count == 0 { 0 } else { self.limits.max_batch_length };
         if let Some(batch) = self.next_batch.take_if(|batch| batch.tapes.len() >= min_length) {

@@ -1,6 +1,6 @@
 //! One replica's work on one step: its microbatches, then its part of the reduction, then the update.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -442,8 +442,9 @@ impl StepWork {
         chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress });
     }
 
-    pub fn use_send_credit(&mut self, context: &mut Context, reserved_recipients: &mut BTreeSet<MemberId>) {
-        self.pipeline.use_send_credit(context, &self.scope, reserved_recipients);
+    /// Returns whether no forward pass waits for send credit.
+    pub fn start_forward_passes(&mut self, context: &mut Context) -> bool {
+        self.pipeline.start_forward_passes(context, &self.scope)
     }
 
     pub fn resume_backward_passes(&mut self, context: &mut Context) {

@@ -1,6 +1,6 @@
 //! The steps that a replica has open, and the messages that are ahead of its ledger.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,7 +32,6 @@ pub(in crate::replica) struct Trainer {
     token_reader: TokenReader,
     steps: BTreeMap<u64, StepWork>,
     next_work_id: u64,
-    has_blocked_passes: bool,
     deferred_messages: VecDeque<(Instant, MemberId, StepMessage)>,
     deferred_byte_count: usize,
     successor_waiters: Vec<(MemberId, Version)>,
@@ -118,6 +117,7 @@ impl Trainer {
         for step in self.steps.keys().copied().collect::<Vec<_>>() {
             self.advance_step(context, chain, step);
         }
+        self.resume_forward_passes(context);
         self.request_tokens(context, chain);
         self.verifier.check_early_evidence(context, &self.steps);
     }
@@ -136,6 +136,7 @@ impl Trainer {
                 work.add_tokens(context, target.microbatch_index, tokens);
             }
         }
+        self.resume_forward_passes(context);
         self.request_tokens(context, chain);
     }
 
@@ -253,6 +254,7 @@ impl Trainer {
             Verdict::Discard => {}
             Verdict::Reject(mismatch) => context.reject_message(sender, mismatch),
         }
+        self.resume_forward_passes(context);
     }
 
     pub fn handle_job_result(
@@ -281,9 +283,7 @@ impl Trainer {
             }
         }
         self.resume_backward_passes(context);
-        if self.has_blocked_passes {
-            self.resume_forward_passes(context);
-        }
+        self.resume_forward_passes(context);
     }
 
     /// Gives the memory for weight tapes to the oldest step first.
@@ -291,12 +291,14 @@ impl Trainer {
         self.steps.values_mut().for_each(|work| work.resume_backward_passes(context));
     }
 
-    /// Gives send credit to the oldest step first. Steps that shared it would end together (`journal/rehearsal.md`).
+    /// Starts the forward passes of a step only while none of an older step waits for send credit. Its activations would
+    /// take that credit, and a share of the recipients' downlinks (`journal/fresh-cycle.md`).
     pub fn resume_forward_passes(&mut self, context: &mut Context) {
-        let unsaved_steps = self.steps.range_mut(context.ledger.get_saved_step() + 1..);
-        let mut reserved_recipients = BTreeSet::new();
-        unsaved_steps.for_each(|(_, work)| work.use_send_credit(context, &mut reserved_recipients));
-        self.has_blocked_passes = !reserved_recipients.is_empty();
+        for (_, work) in self.steps.range_mut(context.ledger.get_saved_step() + 1..) {
+            if !work.start_forward_passes(context) {
+                return;
+            }
+        }
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
