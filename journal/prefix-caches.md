@@ -38,9 +38,7 @@ shortage would recompute prompts that could have waited for an answer to end.
 **Gateways divide the replicas' memory.** Each first grew up to all of `cache_bytes`. With two gateways the replicas then refused
 growth, and every long answer failed while it waited for the others. A replica cannot choose which answer waits, because it
 knows neither their ages nor their accounts. Equal shares waste memory when one gateway has few answers.
-A gateway's only answer still grows beyond its share
-(`known_issue_oldest_answers_of_several_gateways_finish_although_they_outgrow_the_memory`). The first version of that test, with drafts
-and the default `progress_timeout`, did not fail: the 503 needs answers that hold their caches for longer than that timeout.
+A gateway's only answer still grows beyond its share, and [waits for the others](bugs/answer-times-out-behind-other-gateways.md) if the replicas refuse that.
 
 **A free request filled the cache.** A cache was kept when the computation ended, before the delivery was known. An account that cancelled
 each request and repeated it paid 3,150 instead of 30,120 for 30 new prompts. A cache now records how many of its tokens are paid, and only those

@@ -17,3 +17,5 @@ served version, with all nodes on three cores of a loaded machine. A request for
 | --- | --- |
 | Before | 503 after 30.0, then 21.1 and 9.5 |
 | After | 6.2, 5.1 and 5.2 |
+| Before | 503 after 30.1, then 23.4, then 503 after 30.0 |
+| After | 6.3, 5.1 and 5.2 |

@@ -41,7 +41,7 @@ one step, log-probabilities differ by rounding only, which can change a token on
   Superseded versions are held in memory, so a restarted replica has only the saved one. A pin that is lost, abandoned or diverged is *retired*: it
   finishes its answers, but leaves its slot to new ones, up to six pins in all. Every replica decodes a version as soon as it is pinned.
 - **Routes.** Each node chooses the next hop of a new sequence by round-trip time and reported load, and avoids replicas
-  that are silent, have refused, or could not pass the sequence on before. It computes all waiting rows of one version in one batch,
+  that are silent, have refused, could not pass the sequence on before, or have much less free cache memory than another. It computes all waiting rows of one version in one batch,
   on threads that have priority over training passes. `status` names a request or a batch that has stalled for a third of `serving.progress_timeout`.
   A gateway that lacks the version or the cache memory has another replica compute stage 0.
 - **Failover.** If a hop breaks, the gateway sends the prompt and the tokens so far over a new route, which rebuilds the

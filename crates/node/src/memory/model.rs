@@ -405,6 +405,17 @@ mod tests {
         assert!(limits.microbatch_token_count > 0 && model.estimate_peak_bytes(&limits) <= budget_bytes);
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: the required memory covers no published model")]
+    fn known_issue_required_memory_covers_a_published_model() {
+        let config = RunConfig::default();
+        let mut model = MemoryModel::new(&config, 1, Processor { thread_count: 4, has_gpu: false, has_bf16: true });
+        let budget_bytes = model.estimate_required_bytes();
+        model.set_workload(ReplicaWorkload { published_model_count: 1, ..ReplicaWorkload::default() });
+        let model_count = model.select_limits(budget_bytes).published_model_count;
+        assert_eq!(model_count, 1, "known issue: the required memory covers no published model");
+    }
+
     /// The planner gives a stage's only working replica the whole batch, whatever its budget.
     #[test]
     #[should_panic(expected = "known issue: the required memory assumes an equal share")]

@@ -255,7 +255,7 @@ pub enum Failure {
     MissingVersion { stage_index: usize, position: Position },
     #[error("a replica of stage {stage_index} no longer has the key-value cache")]
     MissingCache { stage_index: usize },
-    #[error("a replica of stage {stage_index} has no room in its queue or its cache memory")]
+    #[error("a replica of stage {stage_index} has no room in its queue, or too little cache memory for the request")]
     Overloaded { stage_index: usize },
     #[error("stage {stage_index} received a malformed chunk")]
     InvalidData { stage_index: usize },
@@ -269,4 +269,9 @@ pub enum Failure {
     /// `replicas`, which may be one member twice, were to compute both lanes and have the same operator.
     #[error("no second operator of stage {stage_index} verified the result")]
     SingleOperator { stage_index: usize, replicas: [MemberId; 2] },
+    #[error("other requests hold the cache memory of a replica of stage {stage_index}")]
+    FullCache { stage_index: usize },
+    /// See `Chunk::max_cache_percentage`.
+    #[error("a replica of stage {stage_index} has less free cache memory than another")]
+    UnbalancedCache { stage_index: usize },
 }

@@ -25,6 +25,9 @@ pub enum ServingMessage {
         batch_numbers: Vec<u64>,
         refusals: Vec<(StreamId, Failure)>,
         load_microseconds: u32,
+        /// The part of the sender's cache memory that requests in progress hold.
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        cache_percentage: u8,
     },
     /// To the next stage: these streams' caches can be freed.
     Close(Vec<StreamId>),
@@ -120,6 +123,9 @@ pub struct Chunk {
     /// In chunk 0, two replicas of one stage that have disagreed. The first two lanes take them again.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub disputants: Option<[MemberId; 2]>,
+    /// In chunk 0, the recipient's `cache_percentage` above which its sender knows a replica with much more free memory.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub max_cache_percentage: Option<u8>,
     /// In a verified stream, the concatenated attestations of the members that have computed this chunk.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub attestations: Bytes,

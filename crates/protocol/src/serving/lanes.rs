@@ -30,6 +30,13 @@ pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Opt
     ledger.get_operator(member_id).filter(|_| ledger.is_quorum_member(member_id) && !defers_to_vetted_replica)
 }
 
+/// Whether no other replica of the stage of `member_id` has its vouching operator.
+pub(super) fn is_sole_replica_of_operator(ledger: &Ledger, member_id: MemberId) -> bool {
+    let (operator, stage_index) = (get_vouching_operator(ledger, member_id), ledger.get_member_stage(member_id));
+    let mut replicas = stage_index.into_iter().flat_map(|index| &ledger.replicas[index]);
+    replicas.all(|id| *id == member_id || get_vouching_operator(ledger, *id) != operator)
+}
+
 /// Returns the available replicas of `stage_index`, and its quarantined ones too if an answer needs their operators.
 /// A contradicted replica is never among them.
 pub(super) fn get_serving_replicas(ledger: &Ledger, stage_index: usize) -> impl Iterator<Item = MemberId> + '_ {

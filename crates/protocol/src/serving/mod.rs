@@ -103,7 +103,7 @@ impl Serving {
             ServingMessage::Suspend(streams) if is_from_previous_stage || is_within_first_stage => {
                 self.worker.suspend_streams(context, sender, streams)
             }
-            ServingMessage::Receipt { batch_numbers, refusals, load_microseconds } => {
+            ServingMessage::Receipt { batch_numbers, refusals, load_microseconds, cache_percentage } => {
                 let load = Duration::from_micros(load_microseconds.into());
                 let router = if is_within_first_stage {
                     self.gateway.token_router.as_mut()
@@ -111,7 +111,7 @@ impl Serving {
                     Some(&mut self.worker.router)
                 };
                 if let Some(router) = router {
-                    router.handle_receipt(context, sender, &batch_numbers, refusals, load);
+                    router.handle_receipt(context, sender, &batch_numbers, refusals, load, cache_percentage);
                 }
             }
             ServingMessage::Targets { stream_number, targets } => {

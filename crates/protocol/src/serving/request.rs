@@ -76,7 +76,7 @@ impl Request {
     /// the growth of its answer.
     pub fn awaits_other_requests(&self, now: Instant) -> bool {
         let streams = &self.task.streams;
-        let awaits_memory = matches!(self.last_failure, Some(Failure::Overloaded { .. }))
+        let awaits_memory = matches!(self.last_failure, Some(Failure::Overloaded { .. } | Failure::FullCache { .. }))
             && streams[0].failure_count > 0
             && self.task.count_generated_tokens() > 0;
         let awaits_turn = || {

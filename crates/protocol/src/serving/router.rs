@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::lanes::{
-    REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas, may_hold_model,
-    verifies_answers,
+    REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, is_sole_replica_of_operator, list_lane_replicas,
+    may_hold_model, verifies_answers,
 };
 use super::send_message;
 use crate::context::Context;
@@ -33,6 +33,9 @@ const CANDIDATE_COUNT: usize = 4;
 const CONNECT_INTERVAL: Duration = Duration::from_secs(30);
 /// While this node serves, it sends each candidate a batch at least this often.
 const POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// A new stream avoids a replica whose cache usage exceeds another's by this many percentage points. A verified answer
+/// needs memory at two operators, so it could not use what remains free at only one.
+const MAX_CACHE_IMBALANCE: u8 = 25;
 
 #[derive(Default)]
 pub(super) struct Router {
@@ -47,14 +50,26 @@ pub(super) struct Router {
 
 struct Hop {
     peer: MemberId,
+    /// See `Chunk::max_cache_percentage`.
+    max_cache_percentage: Option<u8>,
+    history: HopHistory,
+}
+
+/// The earlier choices for one stream.
+#[derive(Default)]
+struct HopHistory {
     /// The replicas that have refused the stream or not answered.
     failed_peers: BTreeSet<MemberId>,
+    /// The replicas that have refused it for their cache usage. They must accept it if they are chosen again.
+    unbalanced_peers: BTreeSet<MemberId>,
+    has_full_cache: bool,
 }
 
 #[derive(Default)]
 struct PeerState {
     /// The reported load plus that of the streams assigned since.
     load: Duration,
+    cache_percentage: u8,
     send_time: Option<Instant>,
     receipt_time: Option<Instant>,
     refusal_time: Option<Instant>,
@@ -86,11 +101,12 @@ impl Router {
     pub fn send_chunks(&mut self, context: &mut Context, position: Position, chunks: Vec<Chunk>) {
         let failure = Failure::Unreachable { stage_index: self.get_target_stage(context) };
         let mut batches: BTreeMap<MemberId, Vec<Chunk>> = BTreeMap::new();
-        for chunk in chunks {
+        for mut chunk in chunks {
             if chunk.index == 0 && !self.hops.contains_key(&chunk.stream) {
-                self.choose_hop(context, &chunk, BTreeSet::new(), failure);
+                self.choose_hop(context, &chunk, HopHistory::default(), failure);
             }
             if let Some(hop) = self.hops.get(&chunk.stream) {
+                chunk.max_cache_percentage = hop.max_cache_percentage.filter(|_| chunk.index == 0);
                 batches.entry(hop.peer).or_default().push(chunk);
             }
         }
@@ -162,17 +178,29 @@ impl Router {
         context: &mut Context,
         peer: MemberId,
         batch_numbers: &[u64],
-        refusals: Vec<(StreamId, Failure)>,
+        mut refusals: Vec<(StreamId, Failure)>,
         load: Duration,
+        cache_percentage: u8,
     ) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         (state.load, state.receipt_time, state.is_silent) = (load, Some(context.now), false);
-        // A replica that computes the other lane of a stream is as good as before for further streams.
-        if refusals.iter().any(|(_, failure)| !matches!(failure, Failure::SingleOperator { .. })) {
+        state.cache_percentage = cache_percentage;
+        // A replica that computes the other lane of a stream, or that is only fuller than another, is as good as before
+        // for further streams.
+        let is_harmless = |(stream, failure): &(StreamId, Failure)| {
+            matches!(failure, Failure::SingleOperator { .. })
+                || refusals.iter().any(|it| it.0 == *stream && matches!(it.1, Failure::UnbalancedCache { .. }))
+                || self.hops.get(stream).is_some_and(|hop| hop.history.unbalanced_peers.contains(&peer))
+        };
+        if !refusals.iter().all(is_harmless) {
             state.refusal_time = Some(context.now);
         }
         // Refusals are sent at once, so they belong to the last batch.
         if let Some(batch) = batch_numbers.last().and_then(|number| self.unanswered_batches.get(number)) {
+            // Only a stream's first refusal counts, because its later chunks follow the refused one.
+            let mut streams =
+                BTreeSet::from_iter(batch.chunks.iter().filter(|_| !refusals.is_empty()).map(|it| it.stream));
+            refusals.retain(|(stream, _)| streams.remove(stream));
             self.reroute_streams(context, peer, batch.position, refusals);
         }
         for number in batch_numbers {
@@ -225,12 +253,15 @@ impl Router {
             for batch in self.unanswered_batches.values_mut() {
                 chunks.extend(batch.chunks.extract_if(.., |chunk| chunk.stream == stream));
             }
-            let mut failed_peers = self.hops.remove(&stream).map(|hop| hop.failed_peers).unwrap_or_default();
-            failed_peers.insert(peer);
-            send_message(context, peer, ServingMessage::Close(vec![stream]));
+            let mut history = self.hops.remove(&stream).map(|hop| hop.history).unwrap_or_default();
+            history.has_full_cache |= matches!(failure, Failure::FullCache { .. });
+            if !(matches!(failure, Failure::UnbalancedCache { .. }) && history.unbalanced_peers.insert(peer)) {
+                history.failed_peers.insert(peer);
+                send_message(context, peer, ServingMessage::Close(vec![stream]));
+            }
             if let Some(first_chunk) = chunks.first().filter(|chunk| chunk.index == 0) {
                 send_message(context, stream.gateway, ServingMessage::Rerouted { stream_number: stream.number });
-                self.choose_hop(context, first_chunk, failed_peers, failure);
+                self.choose_hop(context, first_chunk, history, failure);
                 resent_chunks.extend(chunks.into_iter().filter(|_| self.hops.contains_key(&stream)));
             } else {
                 report_failure(context, stream, failure);
@@ -240,17 +271,10 @@ impl Router {
     }
 
     /// Assigns the replica with the least expected delay, or reports `failure` if every replica has failed.
-    fn choose_hop(
-        &mut self,
-        context: &mut Context,
-        first_chunk: &Chunk,
-        failed_peers: BTreeSet<MemberId>,
-        failure: Failure,
-    ) {
-        let stream = first_chunk.stream;
-        let (unknown_state, candidates) =
-            (PeerState::default(), list_candidates(context, self.get_target_stage(context)));
-        let lane_replicas = list_lane_replicas(context.ledger, self.get_target_stage(context), first_chunk);
+    fn choose_hop(&mut self, context: &mut Context, first_chunk: &Chunk, history: HopHistory, failure: Failure) {
+        let (stream, stage_index) = (first_chunk.stream, self.get_target_stage(context));
+        let (unknown_state, candidates) = (PeerState::default(), list_candidates(context, stage_index));
+        let lane_replicas = list_lane_replicas(context.ledger, stage_index, first_chunk);
         let get_cost = |peer: &MemberId| {
             let state = self.peers.get(peer).unwrap_or(&unknown_state);
             let has_refused = state.refusal_time.is_some_and(|time| context.now - time < AVOIDANCE_DURATION);
@@ -267,14 +291,35 @@ impl Router {
                 delay,
             )
         };
-        let replicas = context.ledger.replicas[self.get_target_stage(context)].difference(&failed_peers).copied();
         let may_serve =
             |peer: &MemberId| context.ledger.admission.is_active(*peer) && !context.ledger.is_contradicted(*peer);
-        let Some(peer) = replicas.filter(may_serve).min_by_key(get_cost) else {
-            return report_failure(context, stream, failure);
+        let replicas =
+            context.ledger.replicas[stage_index].difference(&history.failed_peers).copied().filter(may_serve);
+        let Some(preferred_peer) = replicas.clone().min_by_key(get_cost) else {
+            let is_waiting = history.has_full_cache && !matches!(failure, Failure::Unreachable { .. });
+            return report_failure(
+                context,
+                stream,
+                if is_waiting { Failure::FullCache { stage_index } } else { failure },
+            );
         };
+        // A replica refuses a second lane of a stream, but cannot know of one on another machine of its operator.
+        let is_alternative = |peer: &MemberId| {
+            candidates.contains(peer)
+                && matches!(get_cost(peer), (false, false, _, 0, false, false, ..))
+                && first_chunk.disputants.is_none()
+                && (lane_replicas.contains(peer) || is_sole_replica_of_operator(context.ledger, *peer))
+        };
+        let alternatives = Vec::from_iter(replicas.filter(|peer| *peer == preferred_peer || is_alternative(peer)));
+        let get_usage = |peer: &MemberId| self.peers.get(peer).map_or(0, |state| state.cache_percentage);
+        let limit = alternatives.iter().map(get_usage).min().unwrap_or(0).saturating_add(MAX_CACHE_IMBALANCE);
+        let balanced_peers = alternatives.iter().copied().filter(|peer| get_usage(peer) <= limit);
+        let peer = balanced_peers.min_by_key(get_cost).unwrap_or(preferred_peer);
+        // The known usage can be outdated, so the recipient compares its own with the limit.
+        let max_cache_percentage =
+            (alternatives.len() > 1 && !history.unbalanced_peers.contains(&peer)).then_some(limit);
         self.peers.entry(peer).or_default().load += STREAM_LOAD;
-        self.hops.insert(stream, Hop { peer, failed_peers });
+        self.hops.insert(stream, Hop { peer, max_cache_percentage, history });
     }
 }
 

@@ -251,6 +251,7 @@ impl Stream {
             suspects: Vec::new(),
             lane_count: if attempt.lanes.len() > 1 { attempt.lanes.len() as u8 } else { 0 },
             disputants: self.disputants.filter(|_| attempt.next_index == 0),
+            max_cache_percentage: None,
             attestations: Bytes::new(),
             payload: tokens.flat_map(|token| token.to_le_bytes()).collect(),
         };

@@ -129,8 +129,9 @@ impl Worker {
     pub fn submit_chunk(&mut self, context: &mut Context, position: Position, chunk: Chunk) -> Option<Chunk> {
         let (stream, first_chunk) = (chunk.stream, (chunk.index == 0).then(|| chunk.clone()));
         let failure = self.admit_chunk(context, context.member_id, position, chunk).err()?;
-        let refused_chunk =
-            first_chunk.filter(|_| matches!(failure, Failure::MissingVersion { .. } | Failure::Overloaded { .. }));
+        let refused_chunk = first_chunk.filter(|_| {
+            matches!(failure, Failure::MissingVersion { .. } | Failure::Overloaded { .. } | Failure::FullCache { .. })
+        });
         if refused_chunk.is_none() {
             report_failure(context, stream, failure);
         }
@@ -198,7 +199,14 @@ impl Worker {
             missing_bytes = missing_bytes.saturating_sub(self.streams[&id].cache_bytes);
         }
         if missing_bytes > 0 {
-            return Err(Failure::Overloaded { stage_index: context.stage_index });
+            let (stage_index, own_bytes) =
+                (context.stage_index, self.streams.get(&owner).map_or(0, |it| it.cache_bytes));
+            let fits_alone = own_bytes + byte_count <= limit;
+            return Err(if fits_alone {
+                Failure::FullCache { stage_index }
+            } else {
+                Failure::Overloaded { stage_index }
+            });
         }
         self.drop_streams(context, &evicted);
         self.cache_bytes += byte_count;
@@ -269,7 +277,19 @@ impl Worker {
         let Some((batch_numbers, _)) = self.delayed_receipts.remove(&recipient) else { return };
         let load = self.service_duration + STREAM_LOAD * (self.streams.len() - self.suspended_streams.len()) as u32;
         let load_microseconds = u32::try_from(load.as_micros()).unwrap_or(u32::MAX);
-        send_message(context, recipient, ServingMessage::Receipt { batch_numbers, refusals, load_microseconds });
+        let cache_percentage = self.compute_cache_percentage(context);
+        send_message(
+            context,
+            recipient,
+            ServingMessage::Receipt { batch_numbers, refusals, load_microseconds, cache_percentage },
+        );
+    }
+
+    /// Returns the part of the cache memory that no new stream can evict.
+    fn compute_cache_percentage(&self, context: &Context) -> u8 {
+        let idle_bytes: usize = self.suspended_streams.keys().map(|id| self.streams[id].cache_bytes).sum();
+        let used_bytes = self.cache_bytes - idle_bytes + self.versions.cached_basis_bytes;
+        (100 * used_bytes).checked_div(get_cache_limit(context)).map_or(100, |percentage| percentage.min(100) as u8)
     }
 
     /// The one place where a chunk is checked against its version and its stream.
@@ -353,6 +373,14 @@ impl Worker {
     fn open_stream(&mut self, context: &mut Context, position: Position, chunk: &Chunk) -> Result<(), Failure> {
         if get_excluded_stream(chunk).is_some_and(|stream| self.streams.contains_key(&stream)) {
             return Err(Failure::SingleOperator { stage_index: context.stage_index, replicas: [context.member_id; 2] });
+        }
+        // The sum over the prefix caches is needed only if the limit is exceeded with them.
+        let all_bytes = self.cache_bytes + self.versions.cached_basis_bytes;
+        if chunk.max_cache_percentage.is_some_and(|limit| {
+            all_bytes > get_cache_limit(context) / 100 * usize::from(limit)
+                && self.compute_cache_percentage(context) > limit
+        }) {
+            return Err(Failure::UnbalancedCache { stage_index: context.stage_index });
         }
         let config = context.ledger.get_config();
         let cache_bytes = get_cache_bytes(&config.model, chunk.capacity as usize).max(STREAM_OVERHEAD_BYTES);

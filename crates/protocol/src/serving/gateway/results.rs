@@ -215,6 +215,14 @@ impl Gateway {
         }
         request.last_failure = Some(failure);
         self.failover_count += 1;
+        // This gateway cannot see the progress of the others' answers, each of which ends or times out.
+        let mut other_leases = context.ledger.serving.leases.iter().filter(|(id, _)| **id != context.member_id);
+        if matches!(failure, Failure::FullCache { .. })
+            && request.task.count_generated_tokens() > 0
+            && other_leases.any(|(_, lease)| !lease.reservations.is_empty())
+        {
+            request.progress_time = context.now;
+        }
         if let Failure::InvalidResult { suspects, .. } = failure
             && suspects.iter().all(|suspect| context.ledger.members.contains_key(suspect))
             && self.suspects.record_failure(suspects, context.now)

@@ -93,8 +93,7 @@ fn divide_the_replicas_memory_among_gateways() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no gateway waits with its oldest answer")]
-fn known_issue_oldest_answers_of_several_gateways_finish_although_they_outgrow_the_memory() {
+fn oldest_answers_of_several_gateways_finish_although_they_outgrow_the_memory() {
     let config = ServingConfig { cache_bytes: 1 << 20, progress_timeout: Duration::from_secs(5), ..Default::default() };
     let mut cluster = Cluster::with_model(config, |model| (model.sequence_length, model.width) = (768, 128));
     cluster.add_account("alice", None);
@@ -103,9 +102,6 @@ fn known_issue_oldest_answers_of_several_gateways_finish_although_they_outgrow_t
     let request = GenerationRequest { max_draft_tokens: Some(0), ..create_paid_choice("alice", 700, None) };
     let request_ids = [0, 1, 2].map(|index| cluster.submit_request(index, ServingRequest::Generate(request.clone())));
     let is_complete = |response: Option<&ServingResponse>| match response {
-        Some(ServingResponse::Failed(ServingError::ProgressTimeout { .. })) => {
-            panic!("known issue: no gateway waits with its oldest answer")
-        }
         Some(ServingResponse::Failed(error)) => panic!("{error:?}"),
         response => matches!(response, Some(ServingResponse::Tokens { is_final: true, .. })),
     };

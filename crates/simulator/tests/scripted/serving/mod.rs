@@ -424,8 +424,7 @@ fn gateway_with_a_full_cache_routes_its_lane_to_another_replica() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: routes ignore cache usage")]
-fn known_issue_verified_answers_use_the_cache_memory_of_all_replicas() {
+fn verified_answers_use_the_cache_memory_of_all_replicas() {
     let mut cluster = Cluster::new(ServingConfig { progress_timeout: Duration::from_secs(5), ..Default::default() });
     let start_long_answer = |cluster: &mut Cluster, gateway_index| {
         let request = GenerationRequest { max_draft_tokens: Some(0), ..create_generation(250) };
@@ -441,12 +440,6 @@ fn known_issue_verified_answers_use_the_cache_memory_of_all_replicas() {
         cluster.handle_input(machine_index, shapeshift_protocol::Input::MemoryLimits(limits));
     }
     assert!(matches!(start_long_answer(&mut cluster, 2), ServingResponse::Tokens { .. }));
-    let has_idle_replica = cluster.find_busy_nodes(1).len() < REPLICA_COUNT;
-    match start_long_answer(&mut cluster, 1) {
-        ServingResponse::Tokens { .. } => {}
-        ServingResponse::Failed(ServingError::ProgressTimeout { .. }) if has_idle_replica => {
-            panic!("known issue: routes ignore cache usage")
-        }
-        response => panic!("{response:?}"),
-    }
+    let response = start_long_answer(&mut cluster, 1);
+    assert!(matches!(response, ServingResponse::Tokens { .. }), "{response:?}");
 }
