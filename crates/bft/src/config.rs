@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::NodeId;
+
 pub const MAX_VALIDATOR_COUNT: usize = 1024;
 /// The limit for the sum of a block's commands, and so for one command.
 pub const MAX_BLOCK_BYTE_COUNT: usize = 1 << 20;
@@ -35,6 +37,8 @@ pub struct Config {
     /// How long a started validator waits for more than two thirds of the committee, if a quorum has answered but
     /// does not vote yet. Each further validator that starts in this time outweighs one more old disk.
     pub restart_delay: Duration,
+    /// A proposer that has probably crashed. The waits for its messages have only a part of their extension.
+    pub failed_proposer: Option<NodeId>,
 }
 
 impl Default for Config {
@@ -49,6 +53,7 @@ impl Default for Config {
             vote_broadcast_interval: Duration::from_secs(4),
             max_broadcast_byte_count: 256 << 10,
             restart_delay: Duration::from_secs(30),
+            failed_proposer: None,
         }
     }
 }

@@ -19,6 +19,8 @@ const MAX_AGGREGATION_EXTENSION: Duration = Duration::from_secs(4);
 const LATENESS_FACTOR: u32 = 4;
 /// The estimate of a block's duration at most doubles, plus this, so that one outage barely changes it.
 const MAX_DURATION_STEP: Duration = Duration::from_millis(500);
+/// A wrong suspicion of every proposer only raises the extension by this factor, so the chain still grows.
+const FAILED_PROPOSER_DIVISOR: u32 = 8;
 /// Polls slow down at most to one recent proposal at this rate. Across cut links, the polls themselves determine a block's
 /// duration, so each slow block would otherwise make the next one slower.
 const MIN_POLL_BYTES_PER_SECOND: f64 = 5000.0;
@@ -56,7 +58,13 @@ impl<A: Application> Engine<A> {
 
     /// Returns how long this validator waits for votes that the proposer collects.
     pub(super) fn get_aggregation_timeout(&self) -> Duration {
-        self.config.vote_timeout + self.get_timeout_extension() + self.timeouts.aggregation_backoff.get_extension()
+        let extension = self.get_timeout_extension() + self.timeouts.aggregation_backoff.get_extension();
+        self.config.vote_timeout + self.reduce_for_failed_proposer(extension)
+    }
+
+    fn reduce_for_failed_proposer(&self, extension: Duration) -> Duration {
+        let has_failed = self.config.failed_proposer.is_some_and(|proposer| proposer == self.get_proposer());
+        if has_failed { extension / FAILED_PROPOSER_DIVISOR } else { extension }
     }
 
     /// Returns the time from which the next block is due.
@@ -73,7 +81,11 @@ impl<A: Application> Engine<A> {
         let state = self.state.as_ref().filter(|_| self.is_voting() && self.decision_deadline.is_none())?;
         let extend_timeout = |timeout| scale_timeout(timeout, state.round) + self.get_timeout_extension();
         let compute_deadline = |step, started_at: Duration| match step {
-            Step::Propose => started_at.max(self.get_block_due_time()) + extend_timeout(self.config.propose_timeout),
+            Step::Propose => {
+                started_at.max(self.get_block_due_time())
+                    + scale_timeout(self.config.propose_timeout, state.round)
+                    + self.reduce_for_failed_proposer(self.get_timeout_extension())
+            }
             Step::Prevote if state.is_round_refused(state.round) => started_at,
             Step::Precommit if state.has_quorum(state.create_subject(state.round, VoteKind::Precommit, None)) => {
                 started_at

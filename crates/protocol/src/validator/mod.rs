@@ -8,6 +8,7 @@ mod locked_entry;
 mod lost_votes;
 mod objections;
 mod proposer;
+mod proposer_monitor;
 mod vote_log;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use self::lost_votes::DiskCheck;
 pub(crate) use self::lost_votes::{detect_empty_disk, set_lost_votes};
 use self::objections::{StallTimer, is_timely};
 use self::proposer::Proposer;
+use self::proposer_monitor::ProposerMonitor;
 use self::vote_log::VoteLog;
 pub(crate) use self::vote_log::read_stored_votes;
 use crate::context::{CommitPace, Environment, get_protection_duration};
@@ -57,6 +59,7 @@ pub(crate) struct Validator {
     /// Whether the ledger has named this process, and so was current.
     is_registered: bool,
     proposer: Proposer,
+    proposer_monitor: ProposerMonitor,
     stall_timer: StallTimer,
     /// The origin of the engine's clock, which does not count the pauses of this process.
     start_time: Instant,
@@ -103,6 +106,7 @@ impl Validator {
             is_registered: false,
             log: VoteLog::new(votes),
             proposer: Proposer::default(),
+            proposer_monitor: ProposerMonitor::default(),
             stall_timer: StallTimer::new(now),
             start_time: now,
             poll_time: now,
@@ -250,16 +254,18 @@ impl Validator {
         self.run_engine(environment, feed, |engine, _, now| engine.skip_to_tip(chain_tip, now));
     }
 
-    pub fn handle_tick(&mut self, environment: &Environment, feed: &LedgerFeed) {
+    pub fn handle_tick(&mut self, environment: &mut Environment, feed: &LedgerFeed) {
+        let failed_proposer = self.engine.as_ref().and_then(|engine| {
+            let (height, proposer) = (engine.get_tip().height, engine.get_proposer());
+            let message_time = self.message_times.get(&PublicKey(proposer.0)).copied();
+            self.proposer_monitor.detect_failure(environment, (height, proposer), message_time)
+        });
         let is_registered = self.is_registered;
         self.run_engine(environment, feed, |engine, _, now| {
             let link = environment.links.get(&PublicKey(engine.get_proposer().0));
-            *engine.get_config_mut() = create_config(
-                environment,
-                feed.get_ledger(),
-                link.map_or(Duration::ZERO, |it| it.round_trip_time),
-                is_registered,
-            );
+            let round_trip_time = link.map_or(Duration::ZERO, |it| it.round_trip_time);
+            let config = create_config(environment, feed.get_ledger(), round_trip_time, is_registered);
+            *engine.get_config_mut() = bft::Config { failed_proposer, ..config };
             if now.monotonic >= engine.get_deadline() {
                 engine.handle_timeout(now);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shapeshift_protocol::Message;
 use shapeshift_protocol::message::FeedMessage;
-use shapeshift_simulator::scripted::{ClientLoad, TestCluster, TrafficTable};
+use shapeshift_simulator::scripted::{ClientLoad, TestCluster, TrafficTable, create_config};
 
 const STAGE_COUNT: usize = 20;
 /// The leads of the stages that do not validate.
@@ -59,4 +59,27 @@ fn leads_request_the_entries_that_a_relay_drops() {
     let answer_count: usize = (0..250).map(|_| load.run_round().len()).sum();
     let step_count = load.cluster.ledger.get_saved_step() - first_step;
     assert!(answer_count > 30 && step_count > 5, "answer_count={answer_count} step_count={step_count}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a report passes through only one voter")]
+fn known_issue_stage_stays_available_if_its_voters_do_not_reach_the_coordinator() {
+    let mut config = create_config(3, 5);
+    config.membership.eviction_timeout = Duration::from_secs(600);
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_for_steps(2);
+    let (coordinator, mut voters, stage) =
+        (cluster.leader.unwrap(), cluster.list_replicas(0), cluster.list_replicas(1));
+    voters.retain(|index| *index != coordinator);
+    // The next lead of stage 0 is the only voter that reaches the coordinator, and stage 1 reaches neither of them.
+    let lead = voters.remove(0);
+    let is_cut = move |first, second| {
+        (first == coordinator && voters.contains(&second))
+            || ([coordinator, lead].contains(&first) && stage.contains(&second))
+    };
+    cluster.interceptor =
+        Box::new(move |sender, recipient, _| !is_cut(sender, recipient) && !is_cut(recipient, sender));
+    cluster.run_for(Duration::from_secs(90));
+    let is_reported = cluster.ledger.get_available_replicas(1).count() > 0;
+    assert!(is_reported, "known issue: a report passes through only one voter");
 }

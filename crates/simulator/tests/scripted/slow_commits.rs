@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::io::{LinkState, TICK_INTERVAL};
 use shapeshift_protocol::message::{ControlMessage, Priority};
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -131,4 +131,29 @@ fn coordinator_keeps_its_role_if_its_heartbeats_are_late_only_while_it_trains() 
         }
     });
     assert_eq!((was_quarantined, cluster.term), (true, term));
+}
+
+#[test]
+fn failover_after_slow_disks_does_not_wait_for_the_extended_timeouts() {
+    let mut cluster = form_cluster(3, 3);
+    let node_count = cluster.nodes.len();
+    for (write_seconds, seconds) in [(4, 200), (0, 20)] {
+        (0..node_count).for_each(|index| cluster.set_write_duration(index, Duration::from_secs(write_seconds)));
+        cluster.run_for(Duration::from_secs(seconds));
+    }
+    let (coordinator, crash_time) = (cluster.leader.unwrap(), cluster.elapsed);
+    cluster.stop_node(coordinator);
+    let (index_sender, sender_indices) = mpsc::channel();
+    cluster.interceptor =
+        Box::new(move |sender, recipient, _| recipient != coordinator || index_sender.send(sender).is_err());
+    let link = LinkState { unreachable_duration: Duration::from_secs(1), ..LinkState::default() };
+    let peers = BTreeMap::from([(cluster.nodes[coordinator].identity, link)]);
+    while cluster.leader.is_none() {
+        assert!(cluster.elapsed - crash_time < Duration::from_secs(10));
+        run_tick(&mut cluster);
+        // A transport reports a peer as unreachable only after a message to it.
+        for index in Vec::from_iter(sender_indices.try_iter()) {
+            cluster.handle_input(index, Input::Links { peers: peers.clone(), uplink_bytes_per_second: None });
+        }
+    }
 }
