@@ -271,6 +271,15 @@ impl Cluster {
         });
     }
 
+    /// Returns the size of the activations that wait for an uplink or a stopped node.
+    pub fn count_held_bytes(&self) -> usize {
+        let count_bytes = |(.., message): &Envelope| match message {
+            ServingMessage::Batch(batch) => batch.chunks.iter().map(|chunk| chunk.payload.len()).sum(),
+            _ => 0,
+        };
+        self.held_messages.iter().map(count_bytes).sum()
+    }
+
     /// Returns whether the uplink of `sender` can start `message` in this tick.
     fn reserve_uplink(&mut self, sender: usize, message: &ServingMessage) -> bool {
         let is_limited = !matches!(message, ServingMessage::Receipt { .. });

@@ -22,12 +22,19 @@ fn create_cluster_with_slow_links() -> Cluster {
 #[test]
 fn burst_on_slow_links_is_answered_without_a_failover_and_delays_no_other_account() {
     let mut cluster = create_cluster_with_slow_links();
-    let create_request = |member| create_paid_generation(member, 6, None);
+    let create_request = |member| create_paid_generation(member, 24, None);
     let request_ids = Vec::from_iter((0..500).map(|_| cluster.submit_request(0, create_request("alice"))));
     cluster.run_for(Duration::from_secs(10));
     let (start_time, other_id) = (cluster.elapsed, cluster.submit_request(0, create_request("bob")));
     cluster.wait_for_answer(other_id);
     let other_duration = cluster.elapsed - start_time;
+    let max_held_bytes = Cell::new(0);
+    cluster.run_until(|cluster| {
+        max_held_bytes.set(max_held_bytes.get().max(cluster.count_held_bytes()));
+        cluster.get_status(0).serving.pinned_versions.is_empty()
+    });
+    // Two lanes, each with a window of prompts and one of decoding steps.
+    assert!(max_held_bytes.get() < 1 << 20, "max_held_bytes={}", max_held_bytes.get());
     for request_id in request_ids {
         let (position, answer) = cluster.wait_for_answer(request_id);
         if request_id % 100 == 0 {
