@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use crate::backend::{Backend, Outcome};
 
@@ -44,6 +44,7 @@ struct Generation {
     id: u64,
     outcome: Mutex<Outcome>,
     is_server_aborting: Arc<AtomicBool>,
+    _request_permit: Arc<OwnedSemaphorePermit>,
 }
 
 /// A client's socket, which records the outcomes of `unflushed_frames` as they are written.
@@ -53,15 +54,22 @@ pub(crate) struct ClientStream {
 }
 
 impl Delivery {
-    /// An answer that ends while `is_server_aborting` is free.
+    /// An answer that ends while `is_server_aborting` is free. It holds `request_permit` until it ends.
     pub(crate) fn new(
         backend: Arc<dyn Backend>,
         generation_id: u64,
         unflushed_frames: UnflushedFrames,
         is_server_aborting: Arc<AtomicBool>,
+        request_permit: Arc<OwnedSemaphorePermit>,
     ) -> Self {
         let outcome = Mutex::new(Outcome::Cancelled { token_count: 0 });
-        let generation = Arc::new(Generation { backend, id: generation_id, outcome, is_server_aborting });
+        let generation = Arc::new(Generation {
+            backend,
+            id: generation_id,
+            outcome,
+            is_server_aborting,
+            _request_permit: request_permit,
+        });
         Self { generation, group: Arc::default(), unflushed_frames }
     }
 

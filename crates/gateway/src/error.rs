@@ -89,6 +89,10 @@ impl IntoResponse for ApiError {
             // OpenAI's clients retry every 409 and 429 unless this header forbids it.
             headers.insert("x-should-retry", HeaderValue::from_static("false"));
         }
+        if self.code == "rate_limit_exceeded" {
+            // An idle connection of a refused client would keep another account out.
+            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
         match self.status {
             StatusCode::UNAUTHORIZED => {
                 headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

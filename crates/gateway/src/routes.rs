@@ -1,7 +1,8 @@
 //! The routes, and the handlers of the OpenAI API.
 
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use axum::body::Body;
@@ -11,12 +12,13 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::answer::Answer;
 use crate::backend::{AccountStatus, Backend, GenerationRequest, ReadConsistency, Refusal, ServedModel};
-use crate::body::BodyReader;
+use crate::body::{BodyReader, get_keyed_semaphore};
 use crate::cors::allow_api_origins;
 use crate::deadline::{Deadline, enforce_deadline};
 use crate::delivery::{Delivery, UnflushedFrames};
@@ -34,12 +36,30 @@ const MAX_CONCURRENT_TOKENIZATIONS: usize = 2;
 struct ApiState {
     backend: Arc<dyn Backend>,
     metrics: Arc<Metrics>,
+    config: GatewayConfig,
+    /// By account ID. Each open request holds one of `Semaphore::MAX_PERMITS`.
+    open_requests: Mutex<HashMap<String, Weak<Semaphore>>>,
     body_reader: BodyReader,
     start_time: u64,
     next_generation_id: AtomicU64,
     tokenization_permits: Arc<Semaphore>,
     grammar_compiler: GrammarCompiler,
     is_server_aborting: Arc<AtomicBool>,
+}
+
+impl ApiState {
+    /// Counts a request toward its account's share of the connections, until the result is dropped.
+    fn open_request(&self, api_key: &str) -> Result<OwnedSemaphorePermit, ApiError> {
+        let account_id = self.backend.find_account_id(api_key).ok_or(Refusal::InvalidApiKey)?;
+        let semaphore = get_keyed_semaphore(&self.open_requests, &account_id, Semaphore::MAX_PERMITS);
+        let request_count = Semaphore::MAX_PERMITS - semaphore.available_permits();
+        if request_count >= self.config.compute_account_limit(self.backend.get_memory_fraction()) {
+            let message =
+                format!("the account has {request_count} open requests, which is its share of the connections");
+            return Err(Refusal::RateLimited(message).into());
+        }
+        semaphore.try_acquire_owned().map_err(ApiError::from_internal)
+    }
 }
 
 type SharedState = State<Arc<ApiState>>;
@@ -54,6 +74,8 @@ pub(crate) fn create_router(
     let state = ApiState {
         backend: Arc::clone(&backend),
         metrics: Arc::clone(&metrics),
+        config,
+        open_requests: Mutex::default(),
         body_reader: BodyReader::new(config),
         start_time: get_unix_time(),
         next_generation_id: AtomicU64::new(0),
@@ -167,6 +189,7 @@ async fn create_completion(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
+    let request_permit = Arc::new(state.open_request(&api_key)?);
     let read_body = state.body_reader.read_body(body, &api_key, state.backend.get_memory_fraction());
     let body = deadline.suspend_during(read_body).await?;
     let model_name = read_model_name(body.get_bytes());
@@ -212,7 +235,13 @@ async fn create_completion(
     let generations: Vec<_> = request.choices.iter().enumerate().map(create_generation).collect();
     let create_delivery = |generation: &GenerationRequest| {
         let (backend, is_server_aborting) = (Arc::clone(&state.backend), Arc::clone(&state.is_server_aborting));
-        Delivery::new(backend, generation.generation_id, unflushed_frames.clone(), is_server_aborting)
+        Delivery::new(
+            backend,
+            generation.generation_id,
+            unflushed_frames.clone(),
+            is_server_aborting,
+            Arc::clone(&request_permit),
+        )
     };
     let deliveries: Vec<_> = generations.iter().map(create_delivery).collect();
     let create_answer = |(choice_index, (delivery, source))| {

@@ -31,6 +31,8 @@ use crate::routes;
 
 /// Connections over a limit get a 503 response. Beyond this many at once, only if their request has already arrived.
 const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
+/// One account leaves the others this many of an address's connections, or a quarter of a lower limit.
+const MAX_SPARE_CONNECTION_COUNT: usize = 64;
 /// The file descriptors that HTTP connections leave to the rest of the node, or half of a lower limit.
 const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
 /// Bounds a request's headers, the read-ahead of a waiting body, and the response bytes buffered for a slow client.
@@ -65,6 +67,17 @@ impl GatewayConfig {
         let available_count = descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
         let connection_count = available_count.saturating_sub(MAX_REFUSED_CONNECTION_COUNT).max(available_count / 2);
         self.max_connection_count.min(connection_count)
+    }
+
+    /// Like [`Self::compute_connection_limit`], within `memory_fraction` of `max_connection_count`.
+    fn compute_scaled_limit(&self, memory_fraction: f64) -> usize {
+        self.compute_connection_limit().min((self.max_connection_count as f64 * memory_fraction) as usize)
+    }
+
+    /// Returns how many requests one account may have open. Behind a proxy, all accounts share one address's connections.
+    pub(crate) fn compute_account_limit(&self, memory_fraction: f64) -> usize {
+        let address_limit = self.compute_scaled_limit(memory_fraction).div_ceil(2);
+        address_limit - MAX_SPARE_CONNECTION_COUNT.min(address_limit / 4)
     }
 }
 
@@ -134,8 +147,7 @@ async fn accept_connections(
         }
         while refusals.try_join_next().is_some() {}
         let address_count = addresses.values().filter(|&&other| other == address).count();
-        let memory_limit = (config.max_connection_count as f64 * backend.get_memory_fraction()) as usize;
-        let max_connection_count = config.compute_connection_limit().min(memory_limit);
+        let max_connection_count = config.compute_scaled_limit(backend.get_memory_fraction());
         if connections.len() < max_connection_count && address_count < max_connection_count.div_ceil(2) {
             let task = connections.spawn(serve_connection(
                 stream,

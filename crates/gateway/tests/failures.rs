@@ -131,6 +131,23 @@ async fn answer_that_completes_just_after_the_disconnect_is_not_counted() {
 }
 
 #[tokio::test]
+async fn one_account_leaves_connections_of_its_address_to_the_others() {
+    let config = GatewayConfig { max_connection_count: 16, ..Default::default() };
+    let server = Server::start_gateway(create_stalled_backend("a"), config).await;
+    let body = json!({"prompt": "a", "max_tokens": 2}).to_string();
+    let requests = (0..6).map(|_| server.send_request("POST /v1/completions", AUTHORIZATION, &body));
+    let _open_requests = futures_util::future::join_all(requests).await;
+    while server.backend.requests.lock().unwrap().len() < 6 {
+        tokio::task::yield_now().await;
+    }
+    let body = json!({"prompt": "a", "max_tokens": 1});
+    assert_eq!(server.post_json("/v1/completions", body.clone()).await.status, 429);
+    let other_request =
+        server.send_request("POST /v1/completions", "Authorization: Bearer key2\r\n", &body.to_string()).await;
+    assert_eq!(read_response(other_request).await.status, 200);
+}
+
+#[tokio::test]
 async fn burst_beyond_the_refused_connections_gets_responses() {
     let config = GatewayConfig { max_connection_count: 4, ..Default::default() };
     let server = Server::start_gateway(ScriptedBackend::default(), config).await;
