@@ -214,10 +214,11 @@ Three tests relied on a plain recovery from two of three first voters, which was
 `rival_histories::rival_restarts_reveal_different_draw_secrets` read the secrets from the validators' direct messages, which a prompt draw no longer sends.
 It reads them from the proposed entries, with the same assertions. That has had no independent check.
 
-Four tests changed with the fixes of [overload](overload.md). They have had no independent check.
+Five tests changed with the fixes of [overload](overload.md). They have had no independent check.
 
 | Test | Change |
 | --- | --- |
 | `first_slow_append_does_not_block_the_api` | Required another thread for the append. It now requires that 99 later answers are delivered during it |
 | `append_on_the_calling_thread_only_until_an_append_is_slow` | Replaced by a test that each append precedes the next answer, on the same thread |
+| `test_full_gateway_stays_within_max_memory` | Requires 48 answers instead of 64, because one account's share at that budget is now 54 requests |
 | `disk_check_covers_a_large_ledger`, `memory_check_covers_a_large_ledger` | Pass the ledger's size, and also require that a small ledger is accepted |

@@ -66,7 +66,7 @@ largest peak was a quarter of its default budget.
 | 200 clients at 2 Mbit/s: a healthy replica without work | 98 to 498 s, as reported | None in four runs |
 | 1,500 requests at once at 10 Mbit/s | Up to 97% failed, as reported | None failed in four runs, of 154 to 165 s |
 | One stage at 2 Mbit/s, with steps of 4 s: longest step during a validation | 41 s | 10 s (one run each) |
-| 1,500 clients with a budget of 155 MB | 258 MB | 140 MB (one run each) |
+| 1,500 clients with a budget of 155 MB | 258 MB | 140 and 133 MB |
 
 **Cost.** That burst took 81 s when it did not collapse. It now takes twice as long, while training keeps about its rate. The window was not measured with 32 stages.
 
