@@ -44,3 +44,6 @@ Each column is one deterministic run of 16 s.
 
 A save takes nine hops from a lead's report to a replica, six of them in consensus, and on average waits for half of the block in progress.
 Signatures are most of a proposal and of a quorum, and only an aggregating scheme would shrink them.
+
+With 256 validators (`--stage-count 6 --replica-count 64 --seconds 6`), the coordinator sends 16.9 Mbit/s instead of 29.4, and receives 2,700 messages a
+second. That short pipeline saves in every entry, and its two builds also differ in other changes.

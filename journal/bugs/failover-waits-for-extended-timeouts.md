@@ -1,6 +1,6 @@
 # A failover waits for timeouts that slow disks have extended
 
-- **Found by:** a tester, who measured 24 to 39 s after slow disks.
+- **Found by:** earlier measurements of 24 to 39 s after slow disks.
 - **Cause:** A validator waited as long for a crashed proposer as for a slow one, and the [extension](../adaptive-timeouts.md) outlasts an overload by minutes.
 - **Fix:** A slow proposer still acknowledges packets. While the timeouts are extended, a validator probes a late one, and keeps only an eighth of the
   extension if the transport reports that it has become unreachable. In the test, a failover takes 4.2 s instead of 17.8. It has not run on real processes.
