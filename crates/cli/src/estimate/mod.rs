@@ -1,5 +1,8 @@
 //! Predicts a run's resources and speed from admission's memory model and the planner's cost model.
 
+mod lane;
+mod lane_costs;
+
 use std::time::Duration;
 
 use serde::Serialize;
@@ -13,8 +16,8 @@ use crate::token_value::{ShareFactor, list_share_factors};
 
 /// The payload's share of an uplink.
 const LINK_EFFICIENCY: f64 = 0.95;
-/// The usable share of a downlink with overlapped steps, whose senders collide there (`journal/full-links.md`).
-const SHARED_DOWNLINK_EFFICIENCY: f64 = 0.73;
+/// The share of its rate that a downlink delivers while two senders' tensors arrive, from a trace (`journal/fresh-cycle.md`).
+const SHARED_DOWNLINK_EFFICIENCY: f64 = 0.76;
 /// The rate of a link that the scenario leaves unshaped.
 const UNSHAPED_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// Assumed for the wake-ups and the encryption of a message, at both ends together.
@@ -81,42 +84,61 @@ fn count_stage_upload_bytes(config: &RunConfig, stage_index: usize) -> f64 {
     tensor_bytes + 2.0 * (replica_count - 1) as f64 * sizes.gradient_bytes
 }
 
+fn get_region_index(profile: &NodeProfile) -> usize {
+    profile.link.as_ref().map_or(0, |link| link.region.into())
+}
+
+/// Returns the bytes a second that the uplink and the downlink carry.
+fn get_payload_rates(profile: &NodeProfile) -> [f64; 2] {
+    let link = profile.link.clone().unwrap_or_default();
+    [link.uplink_bits_per_second, link.downlink_bits_per_second]
+        .map(|rate| LINK_EFFICIENCY * rate.unwrap_or(UNSHAPED_BITS_PER_SECOND) as f64 / 8.0)
+}
+
+/// Returns the time of `operation_count` operations of a pass on all threads of the CPU.
+fn estimate_cpu_seconds(profile: &NodeProfile, operation_count: f64) -> f64 {
+    profile.compute_slowdown * operation_count / (1e9 * profile.gigaflops * get_thread_count(profile) as f64)
+}
+
+/// Returns the mean times of a microbatch's forward pass, backward pass and weight gradient.
+fn estimate_pass_seconds(config: &RunConfig, stage_index: usize, profile: &NodeProfile) -> [f64; 3] {
+    let (model, microbatch_tokens) = (&config.model, config.get_microbatch_tokens());
+    let StageSizes { forward_operations, backward_operations, weight_gradient_operations, .. } =
+        StageSizes::new(model, stage_index, microbatch_tokens);
+    let Some(gpu) = profile.gpu else {
+        return [forward_operations, backward_operations, weight_gradient_operations]
+            .map(|count| estimate_cpu_seconds(profile, count));
+    };
+    // The forward passes of a step run before most of its backward passes. The last stage keeps no tapes.
+    let tape_count = gpu.count_fitting_tapes(DeviceWorkload { model, stage_index, microbatch_tokens, step_count: 2 });
+    let taped_share = (tape_count as f64 / count_replica_microbatches(config, stage_index).ceil()).min(1.0);
+    let repeated_operations = f64::from(stage_index + 1 < model.stage_count) * (1.0 - taped_share) * forward_operations;
+    [forward_operations, backward_operations + repeated_operations, weight_gradient_operations]
+        .map(|count| gpu.estimate_pass_seconds(count))
+}
+
+fn estimate_muon_seconds(config: &RunConfig, stage_index: usize, profile: &NodeProfile) -> f64 {
+    let count = StageSizes::new(&config.model, stage_index, config.get_microbatch_tokens()).muon_operations;
+    profile.gpu.map_or_else(|| estimate_cpu_seconds(profile, count), |gpu| gpu.estimate_muon_seconds(count))
+}
+
 fn estimate_speed(
     config: &RunConfig,
     stage_index: usize,
     profile: &NodeProfile,
     downlink_efficiency: f64,
 ) -> MachineSpeed {
-    let (model, microbatch_tokens) = (&config.model, config.get_microbatch_tokens());
-    let sizes = StageSizes::new(model, stage_index, microbatch_tokens);
-    let microbatch_count = count_replica_microbatches(config, stage_index).ceil();
-    let pass_operations = sizes.forward_operations + sizes.backward_operations + sizes.weight_gradient_operations;
-    let update_operations = sizes.muon_operations / microbatch_count;
-    let microbatch_seconds = match profile.gpu {
-        Some(gpu) => {
-            // The forward passes of a step run before most of its backward passes. The last stage keeps no tapes.
-            let tape_count =
-                gpu.count_fitting_tapes(DeviceWorkload { model, stage_index, microbatch_tokens, step_count: 2 });
-            let has_tapes = stage_index + 1 < model.stage_count;
-            let recomputed_share = f64::from(has_tapes) * (1.0 - tape_count as f64 / microbatch_count).max(0.0);
-            gpu.estimate_pass_seconds(pass_operations + recomputed_share * sizes.forward_operations)
-                + gpu.estimate_muon_seconds(update_operations)
-        }
-        None => {
-            let operations_per_second = 1e9 * profile.gigaflops * get_thread_count(profile) as f64;
-            profile.compute_slowdown * (pass_operations + update_operations) / operations_per_second
-        }
-    };
-    let link = profile.link.clone().unwrap_or_default();
-    let [uplink_rate, downlink_rate] = [link.uplink_bits_per_second, link.downlink_bits_per_second]
-        .map(|rate| rate.unwrap_or(UNSHAPED_BITS_PER_SECOND) as f64);
+    let sizes = StageSizes::new(&config.model, stage_index, config.get_microbatch_tokens());
+    let microbatch_seconds = estimate_pass_seconds(config, stage_index, profile).iter().sum::<f64>()
+        + estimate_muon_seconds(config, stage_index, profile) / count_replica_microbatches(config, stage_index).ceil();
+    let [uplink_rate, downlink_rate] = get_payload_rates(profile);
     // A replica receives about as much as it sends.
-    let bits_per_second = uplink_rate.min(downlink_efficiency * downlink_rate);
+    let uplink_bytes_per_second = uplink_rate.min(downlink_efficiency * downlink_rate);
     MachineSpeed {
         microbatch_seconds,
         update_seconds: SERIAL_SECONDS_PER_PARAMETER * sizes.trainable_count as f64,
-        uplink_bytes_per_second: LINK_EFFICIENCY * bits_per_second / 8.0,
-        region_index: link.region.into(),
+        uplink_bytes_per_second,
+        region_index: get_region_index(profile),
     }
 }
 
@@ -192,18 +214,24 @@ pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> anyhow::Result<R
     let host_durations = Vec::from_iter(stages.iter().flatten().map(|profile| estimate_host_seconds(config, profile)));
     let host_seconds = host_durations.iter().sum::<f64>() / host_durations.len() as f64;
     let add_latency = |time: &Duration| (*time + 2 * MESSAGE_LATENCY).as_secs_f64() + host_seconds;
-    let round_trips = Vec::from_iter(round_trips.iter().map(|row| row.iter().map(add_latency).collect()));
+    let round_trip_seconds = Vec::from_iter(round_trips.iter().map(|row| row.iter().map(add_latency).collect()));
     let project_seconds = |config: &RunConfig, downlink_efficiency| {
         let speeds = Vec::from_iter(stages.iter().enumerate().map(|(stage_index, profiles)| {
             profiles.iter().map(|profile| estimate_speed(config, stage_index, profile, downlink_efficiency)).collect()
         }));
-        project_step_seconds(config, &speeds, &round_trips)
+        project_step_seconds(config, &speeds, &round_trip_seconds)
     };
-    let mut step_seconds = project_seconds(config, 1.0);
+    let mut step_seconds = match config.training.stale_microbatch_fraction {
+        Some(_) if config.get_max_lag(0) > 0 => lane_costs::simulate_step_seconds(config, &stages, &round_trips),
+        _ => project_seconds(config, 1.0),
+    };
     if config.training.overlap_steps {
-        // The cycle of fresh microbatches already allows for collisions at downlinks, so their bound omits it.
+        // The links also carry the reductions, and they bound a step in which no microbatch waits for an update.
         let mut all_stale_config = config.clone();
-        all_stale_config.training.stale_microbatch_fraction = None;
+        if all_stale_config.training.stale_microbatch_fraction.take().is_some() {
+            // The simulation covers the cycles of the stages without a lag.
+            all_stale_config.training.stale_stage_fraction = 1.0;
+        }
         step_seconds = step_seconds.max(project_seconds(&all_stale_config, SHARED_DOWNLINK_EFFICIENCY));
     }
     let link_durations = stages.iter().enumerate().map(|(index, profiles)| {
