@@ -106,6 +106,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [Why symmetric links idle](full-links.md)
 - [The slowest replica, and the limit of whole sequences](step-skew.md)
+- [The cycle of fresh microbatches at the real size](fresh-cycle.md)
 - [Congestion control and priorities](congestion-control.md)
 - [When an uplink's estimate counts as its capacity](uplink-evidence.md)
 - [Why single transfers took seconds](path-windows.md)
