@@ -7,8 +7,8 @@ gives 39 s. No run at that size had a trace of single hops, so the other 25 s we
 
 ## Where the time went
 
-One run of 877040ed on 99 other three-core machines, with emulated passes and a [trace](patches/step-trace.patch). Steps took 55.7, 57.9, 57.1 and
-54.7 s, which is 57%. The table follows the last gradient to return to stage 0, as means of three steps.
+One run of 877040ed on 99 other three-core machines, with emulated passes and a [trace](patches/step-trace.patch). Steps 2 to 5 took 55.6, 59.2, 55.6 and
+54.9 s, which is 57%. The table follows the last gradient to return to stage 0, as means of three steps.
 
 | Part | Measured, s | Without queues, s | Why it is longer |
 | --- | --- | --- | --- |
@@ -65,6 +65,32 @@ GCIDE, `reference --emulate-cluster` ends at these losses:
 | 0.66, 31 stages | 1.393 | 1.398 | 1.395 | 1.403 | 1.400 |
 | **0.75, 27 stages** | 1.392 | 1.391 | 1.389 | 1.397 | 1.391 |
 
+## With all changes
+
+One run on 99 further machines, none of which had AVX-512. **Steps 2 to 6 took 56.8, 57.9, 57.0, 56.2 and 57.6 s, which is 56%. The required 65% is not reached,**
+and the two runs show no gain. Their machines differed, so they also do not measure one.
+
+| Part, as means of four steps | Before, s | After, s |
+| --- | --- | --- |
+| From stage 0's update to its last fresh pass | 7.7 | 1.8 |
+| 31 activations in transit | 17.5 | 17.5 |
+| 31 forward passes | 6.4 | 12.7, of which 6.3 at stage 2 |
+| 31 gradients in transit | 10.0 | 10.1 |
+| 31 backward passes | 7.0 | 6.2 |
+| Stage 0's reduction and update | 7.9 | 8.7 |
+| The same in the mean stage | 10.1 | 9.5 |
+| Encoding and decoding a tensor | 0.091 | 0.097 |
+
+**One machine in stage 2 set the pace.** Its codec took 168 ms, where its peers' took 72, and it encoded its contribution in 12.5 s instead of 4. Stage 2 therefore had each version
+14 to 17 s after its last pass, and the fresh microbatches waited there for 5 to 7.5 s in every step. Its lane also finished 4 to 8 s after the others. Without that wait a step would
+take about 51 s, or 63%, which is arithmetic.
+
+A smaller share would not help, because the reduction's work does not depend on it. What remains, by expected gain:
+
+1. No share at all for a replica whose encoding delays its stage by more than its share saves. The planner does not measure that time.
+2. The products of the reduction's codec, a third of the host's work, and the row codec on the GPU.
+3. Slices of a sequence, which reached [87% in a model](step-skew.md#the-limit-of-whole-sequences).
+
 ## What did not gain in the models
 
 Single runs of two temporary models of one lane, against steps of 44 to 53 s.
@@ -85,3 +111,12 @@ the paths' windows, first-in first-out downlinks that delay acknowledgements, an
 
 With downlinks at their full rate, the simulation was 10% too fast for the 12 stages above. It has no loss, and its one lane never waits for a slower one.
 It therefore takes one figure from the trace: a downlink delivered 76% of its rate while two senders' tensors overlapped. No constant is fitted to a step time.
+
+| Run | Measured step, s | Estimate, s | With the processors' measured speed, s |
+| --- | --- | --- | --- |
+| The real size, before the changes | 56.3 | 50.8 | 54.2 |
+| The real size, with all changes | 57.1 | 48.8 | 51.9 |
+| The 12 stages above, with the backlog of 20 ms | 14.1 | 15.5 | |
+
+The third column has three threads of the default 100 GFLOP/s. The last has `gigaflops = 42`, at which the row codec takes its traced time. **So the rate of the last real run is
+overestimated by 17%, or by 10% with that speed, where 10% is required.** Neither scenario has its slow machine. The scaled rehearsals were not repeated.
