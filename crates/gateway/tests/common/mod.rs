@@ -50,7 +50,13 @@ impl Backend for ScriptedBackend {
     fn list_models(&self) -> Result<Vec<ServedModel>, Refusal> {
         let context_length = self.context_length.unwrap_or(64);
         let tokenizer = self.tokenizer.clone().unwrap_or_else(|| Arc::new(Tokenizer::for_bytes()));
-        Ok(vec![ServedModel { name: "org/model".into(), is_published: false, context_length, tokenizer }])
+        Ok(vec![ServedModel {
+            name: "org/model".into(),
+            is_published: false,
+            template_digest: None,
+            context_length,
+            tokenizer,
+        }])
     }
 
     fn find_model<'a>(&'a self, _: Option<&'a str>) -> shapeshift_gateway::ModelLookup<'a> {

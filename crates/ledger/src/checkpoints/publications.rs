@@ -49,6 +49,15 @@ pub struct Publication {
     pub chat_template: Option<ChatTemplate>,
 }
 
+impl Publication {
+    pub fn compute_template_digest(&self) -> Option<[u8; 32]> {
+        Some(match self.chat_template.as_ref()? {
+            ChatTemplate::Setting(text) => Digest::from_content(text.as_bytes()).0,
+            ChatTemplate::Dataset(digest) => digest.0,
+        })
+    }
+}
+
 /// A request names a model that the run does not serve.
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
 #[error("the model {name:?} does not exist; this run serves {names:?}")]

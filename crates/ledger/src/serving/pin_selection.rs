@@ -18,16 +18,16 @@ const MAX_PIN_COUNT: usize = 3 * MAX_ACTIVE_PIN_COUNT;
 pub enum PinClass {
     Answers,
     PrefixCaches,
-    Scoring,
     /// It is lost, abandoned or diverged, and only finishes its requests.
     Retired,
+    Scoring,
 }
 
 impl RunConfig {
-    /// Returns how many superseded versions a replica must be able to keep so that no answer loses its version: those
-    /// of the answers in progress, the served one, and its candidate unless that is always the saved one.
+    /// Returns how many superseded versions a replica must be able to keep for answers: the active pins, as many
+    /// for cache hits or retired pins, the served one, and its candidate unless that is always the saved one.
     pub fn count_required_serving_versions(&self) -> usize {
-        MAX_ACTIVE_PIN_COUNT + 1 + usize::from(self.get_max_depth() > 1)
+        2 * MAX_ACTIVE_PIN_COUNT + 1 + usize::from(self.get_max_depth() > 1)
     }
 }
 

@@ -16,8 +16,8 @@ const MAX_SCRATCH_BYTES: usize = 128 << 20;
 /// More tapes in a step, or more weight tapes, need an explicit `--max-memory`.
 const DEFAULT_TAPE_BYTES: usize = 1 << 30;
 const MAX_DEFERRED_BYTES: usize = 512 << 20;
-/// Answers and scoring each pin up to two versions, besides the served one and its candidate.
-const MAX_PINNED_VERSION_COUNT: usize = 6;
+/// Answers, cache hits and scoring each pin up to two versions, besides the served one and its candidate.
+const MAX_PINNED_VERSION_COUNT: usize = 8;
 /// Verification keeps at least one closed step, and further ones up to these limits.
 const MAX_CLOSED_STEP_COUNT: usize = 16;
 const MAX_CLOSED_STEP_BYTES: usize = 24 << 20;

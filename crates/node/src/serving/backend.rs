@@ -150,6 +150,7 @@ pub(super) fn convert_requests(
         payer: Some(payer),
         uses_prefix_cache: true,
         model: request.model_name,
+        template_digest: request.template_digest,
         prompt: request.prompt,
         max_token_count: request.max_token_count,
         stop_tokens: request.stop_tokens,

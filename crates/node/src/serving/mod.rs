@@ -216,6 +216,7 @@ impl Inference {
         Ok(ServedModel {
             name: publication.and(name).unwrap_or(DEFAULT_MODEL_NAME).to_owned(),
             is_published: publication.is_some(),
+            template_digest: publication.and_then(|it| it.compute_template_digest()),
             context_length: publication
                 .map_or_else(|| *run.sequence_length.lock(), |it| it.context_length.min(*self.max_cache_length.lock())),
             tokenizer: self.tokenizers.lock().get_tokenizer(publication.and_then(|it| it.chat_template.as_ref()))?,

@@ -19,6 +19,7 @@ use crate::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use crate::version::Position;
 
 /// A request. The caller numbers its requests from zero, and never reuses a number within a process.
+#[allow(clippy::large_enum_variant, reason = "a request is moved only once")]
 pub enum ServingRequest {
     /// Scores fixed inputs, at a node of any stage. Answered by one `Scores` or `Failed`.
     Probe,
@@ -158,6 +159,8 @@ pub(crate) fn compute_mean_loss(log_probabilities: &[f32]) -> f64 {
 pub struct GenerationRequest {
     /// The name of a published model. `None` selects the default one.
     pub model: Option<String>,
+    /// Identifies the chat template that `model` had when the prompt was rendered. The name may have moved since.
+    pub template_digest: Option<[u8; 32]>,
     pub prompt: Vec<u32>,
     pub max_token_count: usize,
     /// Tokens that end the answer, of which they are part.

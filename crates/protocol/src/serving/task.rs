@@ -84,6 +84,12 @@ impl Task {
     pub fn from_generation(mut request: GenerationRequest, ledger: &Ledger) -> Result<Self, ServingError> {
         let (config, publication) =
             (ledger.get_config(), ledger.checkpoints.publications.resolve_name(request.model.as_deref())?);
+        let chat_template = publication.and_then(|publication| publication.chat_template.clone());
+        if request.template_digest.is_some()
+            && request.template_digest != publication.and_then(|it| it.compute_template_digest())
+        {
+            return Err(ServingError::ModelChanged);
+        }
         let context_length = publication.map_or(config.model.sequence_length, |it| it.context_length);
         let GenerationRequest { prompt, max_token_count, sampling, .. } = &request;
         let token_count = prompt.len().saturating_add(*max_token_count);
@@ -123,7 +129,7 @@ impl Task {
             streams,
             kind: TaskKind::Generation(request),
             checkpoint,
-            chat_template: publication.and_then(|publication| publication.chat_template.clone()),
+            chat_template,
             draft_jobs,
             funded_token_count,
             cached_token_count: 0,

@@ -65,6 +65,7 @@ impl World {
                 draft_model: None,
                 options: Default::default(),
                 uses_prefix_cache: false,
+                template_digest: None,
                 grammar: None,
                 payer: None,
             })

@@ -100,12 +100,12 @@ proptest! {
             prop_assert!(ledger.serving.lost_versions.is_subset(&versions));
             prop_assert!(lost_versions.iter().all(|version| !ledger.accepts_prefix_cache(*version) || !versions.contains(version)));
             prop_assert!(purposes.iter().all(|purpose| pins.iter().filter(|pin| pin.0 == *purpose).count() <= 6));
-            // The required memory of a replica covers the versions that it keeps first.
+            // The required memory of a replica covers the versions that it keeps first, and two more.
             let answered = versions.iter().filter(|it| it.checkpoint.is_none() && ledger.find_pin_class(**it) == Some(PinClass::Answers));
             let serving = ledger.list_serving_versions(0).map(|version| version.position);
             let mut positions = BTreeSet::from_iter(answered.map(|version| version.position).chain(serving));
             positions.remove(&ledger.get_saved_position().unwrap());
-            prop_assert!(positions.len() <= ledger.get_config().count_required_serving_versions());
+            prop_assert!(positions.len() + 2 <= ledger.get_config().count_required_serving_versions());
         }
     }
 }

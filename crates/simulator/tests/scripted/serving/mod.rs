@@ -51,6 +51,7 @@ pub fn create_generation(max_token_count: usize) -> GenerationRequest {
         draft_model: None,
         options: AnswerOptions::default(),
         uses_prefix_cache: false,
+        template_digest: None,
         grammar: None,
         payer: None,
     }

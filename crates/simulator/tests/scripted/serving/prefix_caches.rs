@@ -218,6 +218,26 @@ fn detect_a_replica_that_turns_wrong_between_two_turns() {
 }
 
 #[test]
+fn finish_a_hit_beside_two_later_answers_with_the_required_memory() {
+    let mut cluster = create_cluster(ServingConfig::default());
+    // Here the served version is always the saved one, and does not use its part of the limit.
+    let pinned_version_count = cluster.ledger.get_config().count_required_serving_versions() - 1;
+    for machine_index in cluster.list_replicas(1) {
+        let limits = MemoryLimits { pinned_version_count, ..MemoryLimits::UNLIMITED };
+        cluster.handle_input(machine_index, shapeshift_protocol::Input::MemoryLimits(limits));
+    }
+    let first = cluster.run_turn("alice", &create_prompt(0, 160));
+    let request =
+        GenerationRequest { max_token_count: 60, max_draft_tokens: Some(0), ..create_turn("alice", &first.tokens) };
+    let hit_id = cluster.submit_request(0, ServingRequest::Generate(request));
+    cluster.run_until(|cluster| !cluster.responses[&hit_id].is_empty());
+    let later_ids = [1, 2].map(|gateway_index| (cluster.save_version(), cluster.start_answer(gateway_index)).1);
+    cluster.save_version();
+    assert_eq!(cluster.wait_for_answer(hit_id).0, first.position);
+    assert_eq!(later_ids.map(|request_id| cluster.verify_answer(request_id).step), [1, 2]);
+}
+
+#[test]
 fn finish_a_turn_after_a_restart_and_a_pause_in_one_stage() {
     let mut cluster = create_cluster(ServingConfig::default());
     cluster.rotate_boundaries();

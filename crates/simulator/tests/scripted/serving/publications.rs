@@ -187,6 +187,21 @@ fn waiting_request_follows_its_name_unless_the_chat_template_changes() {
 }
 
 #[test]
+fn refuse_a_prompt_that_was_rendered_before_its_name_moved_to_another_template() {
+    let (mut cluster, checkpoint) = create_publishing_cluster();
+    let publication = cluster.ledger.checkpoints.publications.resolve_name(Some("first")).unwrap().unwrap();
+    let (model, template_digest) = (Some("first".into()), publication.compute_template_digest());
+    let request = GenerationRequest { model, template_digest, ..create_generation(1) };
+    let request_id = cluster.submit_request(0, ServingRequest::Generate(request.clone()));
+    cluster.wait_for_answer(request_id);
+    cluster.execute_action(0, FounderAction::Configure([("serving.chat_template".into(), "other".into())].into()));
+    cluster.move_name("first", checkpoint);
+    cluster.run_for(Duration::from_secs(1));
+    let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
+    assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(ServingError::ModelChanged));
+}
+
+#[test]
 fn every_replica_prepares_a_pinned_version_once_and_before_its_first_chunk() {
     let (mut cluster, _) = create_publishing_cluster();
     let count_passes = |cluster: &Cluster| {
