@@ -111,7 +111,8 @@ impl Ledger {
             .filter(|index| self.count_answering_replicas(*index, &has_answered) < self.get_quorum_size(*index));
         let replicas = stages.flat_map(|stage_index| self.get_quorum_replicas(stage_index));
         replicas.filter(|id| !has_answered(*id)).for_each(|id| first.deactivate_lost_replica(id));
-        first.reset_validators(self, has_answered);
+        first.reset_validators(self, &has_answered);
+        first.deactivate_silent_validators(has_answered);
         if proposal.accepts_loss() {
             first.history.keys_before_loss =
                 Vec::from_iter(self.metering.get_keys().keys().map(|it| it.0.into())).into();
@@ -150,6 +151,15 @@ impl Ledger {
             } else {
                 self.deactivate_lost_replica(member_id);
             }
+        }
+    }
+
+    /// Deactivates the validators that fail `has_answered`, unless the others are a supermajority. The first voters ratify
+    /// this committee, which could otherwise ratify neither a newcomer nor the eviction of its silent validators.
+    fn deactivate_silent_validators(&mut self, has_answered: impl Fn(MemberId) -> bool) {
+        let (answered_ids, silent_ids): (Vec<_>, Vec<_>) = self.list_validators().partition(|id| has_answered(*id));
+        if answered_ids.len() < self.get_committee().get_supermajority() {
+            silent_ids.into_iter().for_each(|member_id| self.deactivate_lost_replica(member_id));
         }
     }
 

@@ -117,6 +117,23 @@ fn recovery_makes_a_learner_of_stage_0_a_voter() {
 }
 
 #[test]
+fn newcomer_is_ratified_after_a_recovery_that_a_third_of_the_remaining_validators_has_not_answered() {
+    let mut cluster = create_paused_cluster(2, 5);
+    let [voters, replicas] = [0, 1].map(|stage_index| cluster.list_replicas(stage_index));
+    // Stage 1 keeps its majority, but 4 of the 6 remaining validators are no supermajority.
+    voters[1..].iter().chain(&replicas[3..]).for_each(|index| cluster.stop_node(*index));
+    recover_accepting_loss(&mut cluster, voters[0]);
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(newcomer));
+    cluster.execute_action(voters[0], FounderAction::Resume);
+    cluster.wait_for_steps(2);
+
+    cluster.restart_node(replicas[4]);
+    let returned_id = cluster.get_member_id(replicas[4]).unwrap();
+    cluster.wait_until(|cluster| cluster.ledger.is_validator(returned_id) && cluster.is_serving(replicas[4]));
+}
+
+#[test]
 fn stage_whose_ledger_names_only_lost_voters_finds_the_recovered_run() {
     let (mut cluster, learner) = create_cluster_without_voters();
     let replicas: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
