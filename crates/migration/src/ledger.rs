@@ -109,9 +109,7 @@ fn replay_entry(
     &Entry { index, ref bytes, .. }: &Entry,
     ReleasedEntry { commands, voter_signatures, .. }: ReleasedEntry,
 ) -> Result<(), MigrationError> {
-    let lacks_reservation =
-        |command: &Command| matches!(command, Command::Lease(lease) if ledger.serving.lacks_charged_reservation(lease));
-    let check = ReplayCheck::new(ledger, index, &commands, lacks_reservation);
+    let check = ReplayCheck::new(ledger, index, &commands);
     // The release's rules aborted at other times.
     ledger.attempt = commands.iter().find_map(|command| check.get_attempt(command)).unwrap_or(ledger.attempt);
     // Releases up to 0.4.0 served the saved version without a check.

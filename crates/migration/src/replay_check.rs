@@ -1,46 +1,27 @@
 //! Detects a replay that drops a save or a charge which the earlier release has accepted.
 
-use std::collections::BTreeSet;
-
-use shapeshift_protocol::ledger::serving::{LeaseCommand, Settlement};
-use shapeshift_protocol::ledger::{Command, Ledger, MemberId, Refusal};
+use shapeshift_protocol::ledger::{Command, Ledger, Refusal};
 
 use crate::MigrationError;
 
-/// The requests to which a replay has granted no reservation, each as its gateway, incarnation and request ID.
+/// The whole check of an entry of release 0.5.0, whose rules the replay keeps. `results` are those of the entry with `index`.
 ///
-/// In release 0.5.0, a gateway and its peers may both submit a charge, so only that of such a request was dropped.
-#[derive(Default)]
-pub(crate) struct RefusedReservations(BTreeSet<(MemberId, u64, u64)>);
-
-impl RefusedReservations {
-    /// `ledger` is the state after the entry with `results`.
-    pub fn record_results(&mut self, ledger: &Ledger, results: &[(Command, Result<(), Refusal>)]) {
-        for result in results {
-            let (Command::Lease(LeaseCommand { gateway, update: Some(update), .. }), Ok(())) = result else { continue };
-            let lease = ledger.serving.leases.get(gateway);
-            for &(request_id, _) in &update.reservations {
-                if !lease.is_some_and(|lease| lease.has_unsettled_reservation(update.incarnation, request_id)) {
-                    self.0.insert((*gateway, update.incarnation, request_id));
-                }
-            }
+/// Its coordinator has built a leading save on the state at `previous_index`, so the release has accepted that save. Any
+/// other command may have had no effect in the release too.
+pub(crate) fn check_leading_save(
+    previous_index: u64,
+    index: u64,
+    results: &[(Command, Result<(), Refusal>)],
+) -> Result<(), MigrationError> {
+    match results.first() {
+        Some((Command::Save(save), Err(refusal))) if save.ledger_index == previous_index => {
+            Err(MigrationError::UnreplayableEntry { index, reason: refusal.to_string() })
         }
-    }
-
-    pub fn is_charged_by(&self, command: &Command) -> bool {
-        let (gateway, incarnation, settlements) = match command {
-            Command::Lease(LeaseCommand { gateway, update: Some(it), .. }) => {
-                (*gateway, it.incarnation, &it.settlements)
-            }
-            Command::SettleFinalCharges(charges) => (charges.gateway, charges.incarnation, &charges.settlements),
-            _ => return false,
-        };
-        let is_refused = |it: &Settlement| self.0.contains(&(gateway, incarnation, it.request_id));
-        settlements.iter().any(|settlement| settlement.completion_tokens.is_some() && is_refused(settlement))
+        _ => Ok(()),
     }
 }
 
-/// What the check of one entry needs of the state before it.
+/// What the check of one entry of a release up to 0.4.0 needs of the state before it.
 pub(crate) struct ReplayCheck {
     index: u64,
     previous_index: u64,
@@ -48,14 +29,9 @@ pub(crate) struct ReplayCheck {
 }
 
 impl ReplayCheck {
-    /// `commands` are those of the entry with `index`, which follows `ledger`. `lacks_reservation` says whether the replay
-    /// drops a charge of a command.
-    pub fn new(
-        ledger: &Ledger,
-        index: u64,
-        commands: &[Command],
-        lacks_reservation: impl Fn(&Command) -> bool,
-    ) -> Self {
+    /// `commands` are those of the entry with `index`, which follows `ledger`.
+    pub fn new(ledger: &Ledger, index: u64, commands: &[Command]) -> Self {
+        let lacks_reservation = |command: &Command| matches!(command, Command::Lease(lease) if ledger.serving.lacks_charged_reservation(lease));
         Self { index, previous_index: ledger.index, unreserved_flags: commands.iter().map(lacks_reservation).collect() }
     }
 

@@ -273,7 +273,7 @@ fn replay_that_would_drop_a_charge_is_refused() {
 }
 
 #[test]
-fn replay_of_version_38_fails_only_for_a_charge_whose_reservation_it_has_refused() {
+fn replay_of_version_38_accepts_a_charge_whose_reservation_is_settled_or_refused() {
     let mut case_counts = [0, 0];
     for (name, node_index) in
         ["v38/finished", "v38/crashed"].into_iter().flat_map(|name| (0..6).map(move |it| (name, it)))
@@ -308,9 +308,8 @@ fn replay_of_version_38_fails_only_for_a_charge_whose_reservation_it_has_refused
             if has_reservation || !ledger.metering.get_sealed_names().is_empty() {
                 let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
                 let error = migrate_endorsed_ledger(&snapshot, later).err().map(|error| error.to_string());
-                assert!(!has_reservation || error.is_none(), "{name}: {error:?}");
-                let is_refused = error.is_some_and(|error| error.contains("a charge has no reservation"));
-                case_counts[usize::from(has_reservation)] += usize::from(has_reservation || is_refused);
+                assert_eq!(error, None, "{name}");
+                case_counts[usize::from(has_reservation)] += 1;
             }
         }
     }
