@@ -58,8 +58,8 @@ impl AccountEffect {
 }
 
 impl Ledger {
-    pub(crate) fn append_execution(&mut self, proposal: &Proposal) {
-        let effect = match &proposal.terms.action {
+    fn compute_account_effect(&self, proposal: &Proposal) -> Option<AccountEffect> {
+        match &proposal.terms.action {
             FounderAction::TopUp { account_id, amount, .. } => {
                 Some(AccountEffect(Some(account_id.clone()), *amount, false, None))
             }
@@ -77,7 +77,11 @@ impl Ledger {
                 TreasuryCommand::AddLabel { .. } => None,
             },
             _ => None,
-        };
+        }
+    }
+
+    pub(crate) fn append_execution(&mut self, proposal: &Proposal) {
+        let effect = self.compute_account_effect(proposal);
         self.history.executions.push((proposal.terms.id.into(), effect));
         self.record_revocation(proposal);
     }
@@ -87,14 +91,22 @@ impl Ledger {
         LostProposal(**id, self.find_top_up_reference(id), effect.clone(), revocation)
     }
 
+    /// Returns the founders' revocations that this ledger has only repeated, so that they are not among its executions.
+    fn list_repeated_revocations(&self) -> impl Iterator<Item = LostProposal> {
+        let repeated = self.history.revocations.iter().filter(|(_, proposal)| !self.has_executed_proposal(proposal));
+        repeated.map(|(id, proposal)| self.create_lost_proposal(&(*id, self.compute_account_effect(proposal))))
+    }
+
     /// Returns the proposals that `successor` lacks, in commit order, except restarts, which are not to be repeated.
-    /// Those of releases up to 0.5.0 have no recorded order, and come first.
+    /// Those of releases up to 0.5.0 have no recorded order, and come first. Repeated revocations come last.
     pub fn list_lost_proposals(&self, successor: &Self) -> Vec<LostProposal> {
         let mut references = BTreeMap::from_iter(self.list_proposals_missing_from(successor));
         self.admission.list_recoveries().for_each(|restart| _ = references.remove(&restart.terms.id));
         let take_lost = |it: &Execution| references.remove(&*it.0).map(|_| self.create_lost_proposal(it));
         let ordered = Vec::from_iter(self.history.executions.iter().filter_map(take_lost));
-        references.into_iter().map(|(id, reference)| LostProposal(id, reference, None, None)).chain(ordered).collect()
+        let unordered = references.into_iter().map(|(id, reference)| LostProposal(id, reference, None, None));
+        let repeated = self.list_repeated_revocations().filter(|it| !successor.history.revocations.contains_key(&it.0));
+        unordered.chain(ordered).chain(repeated).collect()
     }
 
     /// Returns the length and the digest of each prefix of the executed proposals, shortest first.
@@ -124,12 +136,13 @@ impl Ledger {
     }
 
     /// Returns, in commit order, the proposals after the longest prefix that `other` confirms. That includes every
-    /// recorded proposal which the history of `other` lacks.
+    /// recorded proposal which the history of `other` lacks. The repeated revocations follow, because `other` confirms none.
     pub(super) fn list_unconfirmed_proposals(&self, other: &ExecutionDigests) -> Vec<LostProposal> {
         let common = self.list_prefix_digests().filter(|(length, digest)| other.0.get(length) == Some(digest)).last();
         let executions = self.history.executions.iter().skip(common.map_or(0, |(length, _)| length));
         let is_restart = |id: &[u8; 16]| self.admission.list_recoveries().any(|restart| restart.terms.id == *id);
-        executions.filter(|(id, _)| !is_restart(id)).map(|it| self.create_lost_proposal(it)).collect()
+        let unconfirmed = executions.filter(|(id, _)| !is_restart(id)).map(|it| self.create_lost_proposal(it));
+        unconfirmed.chain(self.list_repeated_revocations()).collect()
     }
 
     /// A treasurer repeats a command under a new ID, so its effect identifies it.

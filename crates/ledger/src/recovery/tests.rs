@@ -225,6 +225,14 @@ fn repeated_revocation_takes_only_the_accounts_earlier_keys_and_applies_once() {
     let unsigned = Proposal::new(&base.genesis, revocation.terms.clone());
     assert!(!ledger.lacks_revocation(&unsigned) && !restart_ledger(&base, 4, false).lacks_revocation(&revocation));
 
+    let mut repeated = ledger.clone();
+    repeated.repeat_revocation(&revocation);
+    let second = restart_ledger(&ledger, 8, true);
+    let expected = lost.list_lost_proposals(&ledger);
+    assert_eq!(repeated.list_lost_proposals(&second), expected);
+    assert_eq!(repeated.list_unconfirmed_proposals(&ledger.compute_execution_digests()), expected);
+    assert_eq!(repeated.list_lost_proposals(&restart_ledger(&repeated, 9, true)), []);
+
     for restart_id in [6, 7] {
         ledger.repeat_revocation(&revocation);
         let find_balance = |key| ledger.metering.find_account(&KeyHash::from_api_key(key)).map(|it| it.balance);
@@ -233,8 +241,8 @@ fn repeated_revocation_takes_only_the_accounts_earlier_keys_and_applies_once() {
     }
 }
 
-#[test]
-fn only_the_treasurers_lost_revocation_is_repeated() {
+/// With `ends_appointment`, the founders remove the treasurer between the accepted loss and the repetition.
+fn assert_treasurers_revocation_is_repeated(ends_appointment: bool) {
     let (mut base, key, key_hash) = (create_ledger(), create_key(MemberId(101)), KeyHash::from_api_key("alice"));
     let (genesis, treasurer) = (base.genesis.clone(), key.get_public_key());
     let sealer = DelegatedSealer::new(&genesis, &create_key(FOUNDER), &treasurer).unwrap();
@@ -246,10 +254,25 @@ fn only_the_treasurers_lost_revocation_is_repeated() {
         .map(|key| Proposal::create_treasury_command(&genesis, key, TreasuryCommand::RevokeKey(key_hash), [2; 16], 1));
     let (mut ledger, mut lost) = (restart_ledger(&base, 2, true), base);
     lost.execute_proposal(&revocation, 0).unwrap();
+    if ends_appointment {
+        ledger.execute_proposal(&sign_action(&ledger, 3, FounderAction::AppointTreasurer(None)), 0).unwrap();
+    }
     let [listed] = lost.list_lost_proposals(&ledger).try_into().unwrap();
 
     ledger.repeat_revocation(&foreign);
     assert!(ledger.metering.find_account(&key_hash).is_some());
     ledger.repeat_revocation(listed.3.as_ref().unwrap());
-    assert!(ledger.metering.find_account(&key_hash).is_none() && ledger.has_repeated_proposal(&listed));
+    assert!(ledger.metering.find_account(&key_hash).is_none(), "the revoked key is valid");
+    assert!(ledger.has_repeated_proposal(&listed));
+}
+
+#[test]
+fn only_the_treasurers_lost_revocation_is_repeated() {
+    assert_treasurers_revocation_is_repeated(false);
+}
+
+#[test]
+#[should_panic(expected = "the revoked key is valid")]
+fn known_issue_lost_revocation_of_a_replaced_signer_is_repeated() {
+    assert_treasurers_revocation_is_repeated(true);
 }
