@@ -125,10 +125,11 @@ impl StartedNode {
         let deadline =
             node.get_ledger().and_then(|it| it.genesis.find_passed_start_deadline(get_unix_seconds() as u64));
         // A supervisor creates the genesis itself, and keeps each key with the node's files.
-        node.set_formation(match (contact_files.has_run_begun() || deadline.is_some(), &settings.supervision) {
+        let formation_time = Instant::now() + settings.supervision.as_ref().map_or(FORMATION_DELAY, |_| Duration::ZERO);
+        node.set_formation(match (contact_files.has_run_begun(), deadline) {
             (true, _) => Formation::Never,
-            (false, Some(_)) => Formation::NotBefore(Instant::now()),
-            (false, None) => Formation::NotBefore(Instant::now() + FORMATION_DELAY),
+            (false, Some(_)) => Formation::PastDeadline(formation_time),
+            (false, None) => Formation::NotBefore(formation_time),
         });
         if node.get_ledger().is_some_and(|ledger| contact_files.exposes_old_committee(ledger)) {
             node.record_old_disk();

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use rustix::process::Signal;
 
-use crate::harness::{Workspace, copy_directory, is_running, send_signal, wait_until};
+use crate::harness::{Process, Workspace, copy_directory, is_running, send_signal, wait_until};
 
 const LONG_RUN: &str = "--steps 1000000 --link 100mbit,40ms";
 
@@ -93,16 +93,22 @@ fn sigterm_directly_after_the_last_step_is_a_success_with_a_report() {
     assert_eq!(workspace.read_json("report.json")["saved_step"], 2);
 }
 
-#[test]
-fn nodes_follow_a_wall_clock_that_is_corrected_after_their_start() {
-    let workspace = Workspace::new();
+/// Starts `shapeshift` with a clock that is 30 days ahead, until the file `offset` changes.
+pub fn spawn_with_clock_offset(workspace: &Workspace, arguments: &str) -> Process {
     let library = std::process::Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output();
     workspace.write_file("offset", "+30d");
-    let mut command = workspace.build_command(&format!("local --data-dir cluster --config config.toml {LONG_RUN}"));
+    let mut command = workspace.build_command(arguments);
     command.env("LD_PRELOAD", String::from_utf8(library.unwrap().stdout).unwrap().trim());
     command.env("FAKETIME_TIMESTAMP_FILE", workspace.get_path("offset"));
     command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
-    let mut local = workspace.spawn_command(command);
+    workspace.spawn_command(command)
+}
+
+#[test]
+fn nodes_follow_a_wall_clock_that_is_corrected_after_their_start() {
+    let workspace = Workspace::new();
+    let mut local =
+        spawn_with_clock_offset(&workspace, &format!("local --data-dir cluster --config config.toml {LONG_RUN}"));
     local.wait_for_step(1);
     let unix_seconds = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
     assert!(workspace.read_histories().iter().all(|records| records[0].time > unix_seconds + 29.0 * 86_400.0));

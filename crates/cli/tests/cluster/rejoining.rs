@@ -7,6 +7,7 @@ use shapeshift_protocol::ledger::admission::InvitationToken;
 
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
 use crate::harness::{Process, Workspace, copy_directory, send_signal, wait_until};
+use crate::lifecycle::spawn_with_clock_offset;
 
 /// Writes the genesis of a run with two stages, and returns the first voters' command lines.
 fn create_run(workspace: &Workspace, init_options: &str) -> [String; 3] {
@@ -185,6 +186,20 @@ fn first_voters_start_no_history_after_the_deadline_of_the_genesis() {
         let status = workspace.wait_for_status(name, |status| status["is_registered"] == true || is_waiting(status));
         assert_eq!(status["is_registered"], false, "{name} has started a history: {status}");
     }
+}
+
+#[test]
+fn first_voter_forms_the_run_once_its_clock_is_corrected_to_before_the_deadline() {
+    let workspace = Workspace::new();
+    let [first, second, third] = create_run(&workspace, "");
+    let _voters = [
+        workspace.spawn_process(&first),
+        workspace.spawn_process(&second),
+        spawn_with_clock_offset(&workspace, &third),
+    ];
+    workspace.wait_for_status("voter-2", |status| status["wait_reasons"].to_string().contains("shapeshift init"));
+    workspace.write_file("offset", "+0");
+    workspace.wait_for_status("voter-2", |status| status["is_registered"] == true);
 }
 
 #[test]

@@ -12,7 +12,6 @@ use crate::ledger::recovery::{AcceptedLoss, Ancestry};
 use crate::message::{LedgerReport, RecoveryMessage, Snapshot, SnapshotKind};
 use crate::recovery::{CoordinatorContact, RecoveryOutcome};
 use crate::status::LedgerQueryResult;
-use crate::validator::Formation;
 
 /// An election takes less time than this.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,7 +63,7 @@ impl Participant {
                 report.is_halted |= self.fork.is_some();
                 // A first voter at the genesis has no votes either, but knows only beside its key that it has had any.
                 report.has_lost_votes = match context.ledger.index {
-                    0 => matches!(self.validator.formation, Formation::Never),
+                    0 => self.validator.formation.find_start_time(context.environment, context.ledger).is_none(),
                     _ => context.environment.has_lost_votes,
                 };
                 context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));

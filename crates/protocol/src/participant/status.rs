@@ -8,7 +8,6 @@ use crate::control::{
 };
 use crate::ledger::metering::format_unix_time;
 use crate::status::Status;
-use crate::validator::Formation;
 
 impl Participant {
     pub fn get_status(&self, environment: &Environment) -> Status {
@@ -95,12 +94,12 @@ impl Participant {
         }
         status.wait_reasons.extend(self.validator.describe_wait(ledger));
         if ledger.index == 0
-            && matches!(self.validator.formation, Formation::Never)
+            && self.validator.formation.find_start_time(environment, ledger).is_none()
             && let Some(deadline) = ledger.genesis.find_passed_start_deadline(environment.get_unix_time().as_secs())
         {
             let reason = format!(
                 "the genesis could start its run until {}, so this node waits for a running member; if the run has never \
-                 started, the founders must repeat `shapeshift init`",
+                 started and this machine's clock is right, the founders must repeat `shapeshift init`",
                 format_unix_time(deadline)
             );
             status.wait_reasons.insert(0, reason);

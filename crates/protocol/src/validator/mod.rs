@@ -49,6 +49,21 @@ pub enum Formation {
     NotBefore(Instant),
     /// The node knows that the run has begun.
     Never,
+    /// The node has started after the start deadline of the genesis. Like `NotBefore` if its clock is corrected to an earlier
+    /// time, and otherwise like `Never`.
+    PastDeadline(Instant),
+}
+
+impl Formation {
+    /// Returns `None` if the node may not help at the present Unix time of `environment`.
+    pub(crate) fn find_start_time(self, environment: &Environment, ledger: &Ledger) -> Option<Instant> {
+        let find_deadline = || ledger.genesis.find_passed_start_deadline(environment.get_unix_time().as_secs());
+        match self {
+            Self::NotBefore(time) => Some(time),
+            Self::Never => None,
+            Self::PastDeadline(time) => find_deadline().is_none().then_some(time),
+        }
+    }
 }
 
 pub(crate) struct Validator {
@@ -361,7 +376,8 @@ impl Validator {
             if engine.get_tip().committee.find_index(own_id).is_some() {
                 return;
             }
-        } else if ledger.index == 0 && !matches!(self.formation, Formation::NotBefore(time) if environment.now >= time)
+        } else if ledger.index == 0
+            && self.formation.find_start_time(environment, ledger).is_none_or(|time| environment.now < time)
         {
             return;
         }
