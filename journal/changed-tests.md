@@ -219,6 +219,9 @@ Five tests changed with the fixes of [overload](overload.md). They have had no i
 | Test | Change |
 | --- | --- |
 | `first_slow_append_does_not_block_the_api` | Required another thread for the append. It now requires that 99 later answers are delivered during it |
-| `append_on_the_calling_thread_only_until_an_append_is_slow` | Replaced by a test that each append precedes the next answer, on the same thread |
+| `append_on_the_calling_thread_only_until_an_append_is_slow` | Replaced by a test that each append precedes the next answer, on the same thread. `appends_after_a_finished_slow_one_run_in_the_background` has its original assertions |
 | `test_full_gateway_stays_within_max_memory` | Requires 48 answers instead of 64, because one account's share at that budget is now 54 requests |
 | `disk_check_covers_a_large_ledger`, `memory_check_covers_a_large_ledger` | Pass the ledger's size, and also require that a small ledger is accepted |
+
+`replay_of_version_38_fails_only_for_a_charge_whose_reservation_it_has_refused` required an error that was [the bug](bugs/repeated-charge-blocks-upgrade.md).
+Its replacement requires that the same ledgers open. It has had no independent check.

@@ -1,6 +1,7 @@
 //! Mid-run changes that the nodes cannot follow, and their correction.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use shapeshift_data::DatasetManifest;
@@ -301,5 +302,7 @@ fn gateway_without_any_dataset_serves_while_the_first_and_the_present_one_are_mi
         workspace.run_command(&format!("generate --data-dir {} abc --max-tokens 4", voter.data_dir)).status.success()
     };
     wait_until("an answer of another gateway", || can_generate(&voters[1]));
-    wait_until("an answer of the restarted gateway", || can_generate(&voters[0]));
+    let deadline = Instant::now() + Duration::from_secs(20);
+    wait_until("an answer or the deadline", || can_generate(&voters[0]) || Instant::now() >= deadline);
+    assert!(can_generate(&voters[0]), "the restarted gateway has not answered within 20 s");
 }

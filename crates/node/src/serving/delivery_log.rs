@@ -236,6 +236,25 @@ mod tests {
     }
 
     #[test]
+    fn appends_after_a_finished_slow_one_run_in_the_background() {
+        let (sender, written_records) = mpsc::channel();
+        let append_records = move |records: &[Vec<u8>]| {
+            std::thread::sleep(2 * MAX_FAST_APPEND_DURATION);
+            records.iter().for_each(|record| _ = sender.send((record[0], std::thread::current().id())));
+            Ok(())
+        };
+        let writer = DeliveryWriter::start_thread(Box::new(append_records)).unwrap();
+        for index in 0..100 {
+            writer.append_record(vec![index]);
+            writer.write_due_records();
+        }
+        for expected_index in 0..100 {
+            let (index, thread_id) = written_records.recv().unwrap();
+            assert_eq!((index, thread_id == std::thread::current().id()), (expected_index, expected_index == 0));
+        }
+    }
+
+    #[test]
     fn keep_a_bounded_number_of_the_newest_records_across_restarts() {
         let (directory, mut end_index) = (tempfile::tempdir().unwrap(), 0_usize);
         for record_count in [3, SEGMENT_RECORD_COUNT - 4, SEGMENT_RECORD_COUNT - 5, 9, 2 * SEGMENT_RECORD_COUNT, 0] {
