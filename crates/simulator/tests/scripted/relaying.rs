@@ -187,6 +187,31 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
 }
 
 #[test]
+fn newcomer_restores_a_stage_whose_only_running_replica_withholds_the_ledger() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let lead = find_lead(&cluster, 1);
+    cluster.list_replicas(1).into_iter().filter(|index| *index != lead).for_each(|index| cluster.stop_node(index));
+    let voters = Vec::from_iter(cluster.nodes[..3].iter().map(|node| node.identity));
+    cluster.execute_action(0, FounderAction::create_recovery(1, voters, true));
+    cluster.interceptor = Box::new(move |sender, recipient, message| match message {
+        _ if sender != lead || recipient < 3 => true,
+        Message::Control(ControlMessage::Heartbeat(heartbeat)) => {
+            heartbeat.ledger_index = 1 << 30;
+            true
+        }
+        _ => !matches!(
+            message,
+            Message::Feed(FeedMessage::Entries(_) | FeedMessage::Snapshot(_))
+                | Message::Control(ControlMessage::Announcement(_))
+                | Message::Admission(AdmissionMessage::Ledger(_))
+        ),
+    });
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.nodes[newcomer].stage_index == Some(1) && cluster.is_serving(newcomer));
+    cluster.wait_for_steps(2);
+}
+
+#[test]
 fn learner_leaves_a_withholding_lead_that_keeps_raising_its_demotion_count() {
     let mut cluster = TestCluster::form(create_config(2, 3));
     let (lead, mut demotion_count) = (find_lead(&cluster, 1), 0);
