@@ -44,5 +44,5 @@ Of 48 identical replicas on two cores, 2 had under a third of a share in one run
 
 - A false confirmation remains possible on an overloaded machine. Two of eight 100 Mbit/s nodes were confirmed at about 40 Mbit/s in one run.
 - A link that is never busy for 200 ms counts as fast, so it can lengthen a step by about that much.
-- `local` used to declare its emulated rates, which hid false estimates. Now only a link class with `declares_uplink` does. Two cluster tests set it, because they test the claims that follow from `--uplink`.
+- `local` used to declare its emulated rates, which hid false estimates. Now only a link class with `declares_uplink` does. The cluster tests of placement, planning and bottlenecks set it, which keeps their conditions.
 - [Runs on separate machines](limits-on-many-machines.md) have the shares of 640 nodes.

@@ -9,13 +9,18 @@ const CONFIG: &str = "
 model = { stage_count = 3, width = 64, ffn_width = 64, head_count = 2, sequence_length = 64 }
 training = { batch_tokens = 3072, microbatch_sequences = 4, steps = 1000000 }
 ";
+const SCENARIO: &str = "
+links = [{ uplink = '100mbit', downlink = '100mbit', declares_uplink = true }]
+regions = { round_trip_within = '40ms' }
+";
 /// Far above any resource's time without the slowdown.
 const MIN_MILLISECONDS: u64 = 400;
 
 /// Starts a run, and restarts the replicas of stage 1 with `value` at the JSON `pointers` of their settings.
 fn start_slow_run(workspace: &Workspace, pointers: &[&str], value: Value) -> Vec<Process> {
     workspace.write_file("config.toml", CONFIG);
-    let mut local = workspace.spawn_local("--link 100mbit,40ms");
+    workspace.write_file("scenario.toml", SCENARIO);
+    let mut local = workspace.spawn_local("--scenario scenario.toml");
     local.wait_for_step(1);
     let restart_node = |node: &crate::harness::NodeEntry| {
         node.kill_process();

@@ -15,9 +15,9 @@ pub(crate) fn send_batch(context: &mut Context, batch: &EntryBatch, recipients: 
     recipients.into_iter().for_each(|recipient| context.send(recipient, create_message()));
 }
 
-/// Sends `batch` to `followers`, which are sorted.
+/// Sends `batch` to `followers`, which are sorted. The members of stage 0 have no relaying lead, and forward nothing.
 pub(crate) fn distribute_batch(context: &mut Context, batch: &EntryBatch, followers: Vec<MemberId>) {
-    match followers.len() > MAX_DIRECT_RECIPIENT_COUNT {
+    match followers.len() > MAX_DIRECT_RECIPIENT_COUNT && context.stage_index != 0 {
         true => send_through_relays(context, batch, followers),
         false => send_batch(context, batch, followers),
     }

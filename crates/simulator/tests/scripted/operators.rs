@@ -10,6 +10,7 @@ use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::{
     AdmissionCommand, Appointment, Candidate, FounderAction, InvitationError, InvitationToken, Proposal, Vetting,
 };
+use shapeshift_protocol::message::{FeedMessage, Message};
 use shapeshift_protocol::{Input, PublicKey, SecretKey};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
 
@@ -134,6 +135,24 @@ fn has_stall_during_surge(messages_per_tick: usize) -> bool {
         cluster.ledger.get_saved_step()
     }));
     saved_steps.chunk_by(u64::eq).any(|ticks| TICK_INTERVAL * ticks.len() as u32 > Duration::from_secs(2))
+}
+
+#[test]
+fn many_machines_in_stage_0_receive_each_entry_without_a_request() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let operator_index = cluster.list_replicas(0)[0];
+    for _ in 0..36 {
+        let invitation = invite_sibling(&mut cluster, operator_index);
+        start_machine(&mut cluster, invitation);
+    }
+    cluster.wait_until(|cluster| cluster.ledger.get_available_replicas(0).count() == 39);
+    cluster.interceptor = Box::new(|_, _, message| {
+        !matches!(message, Message::Feed(FeedMessage::Request { .. } | FeedMessage::SnapshotRequest))
+    });
+    let index = cluster.ledger.index + 5;
+    cluster.wait_until(|it| {
+        (0..it.nodes.len()).all(|node| it.get_process(node).unwrap().get_ledger().unwrap().index >= index)
+    });
 }
 
 #[test]
