@@ -33,6 +33,7 @@ mod holders;
 mod idle_replicas;
 mod joining;
 mod known_issues;
+mod lagging_ledgers;
 mod large_ledgers;
 mod ledger_driver;
 mod lost_revocations;

@@ -81,12 +81,21 @@ pub(in crate::replica) fn check_message(
 ) -> Verdict {
     match find_mismatch(context, sender, &message, open_tag).map_or_else(|| find_author(context, sender, &message), Err)
     {
+        Ok(_) if awaits_open_step(context, &message) => Verdict::Defer(message),
         Ok(sender) => Verdict::Accept(CheckedMessage { sender, message }),
         Err(_) if message.ledger_index > context.ledger.index => Verdict::Defer(message),
         Err(_) if message.get_payload().is_none() => Verdict::Discard,
         Err(Mismatch::Step { step, saved_step }) if step <= saved_step => Verdict::Discard,
         Err(mismatch) => Verdict::Reject(mismatch),
     }
+}
+
+/// Whether `message` is a gradient part of a step that only the sender's newer ledger has opened. This node has no
+/// reduction for that step yet, and would drop the part.
+fn awaits_open_step(Context { ledger, .. }: &Context, message: &StepMessage) -> bool {
+    matches!(message.body, StepBody::Contribution(_) | StepBody::Shard(_))
+        && message.tag.position.step > *ledger.get_open_steps().end()
+        && message.ledger_index > ledger.index
 }
 
 /// Returns the owner of a delegated sum, and otherwise `sender`.
