@@ -45,6 +45,7 @@ use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::memory_limits::MemoryLimits;
 use crate::message::{Message, PublicMessage, Resource};
+use crate::planning::PassDelays;
 use crate::protocol_version::{UnsupportedProtocolVersion, check_protocol_version};
 
 /// Assumed for a peer whose round trip is not measured yet.
@@ -114,6 +115,7 @@ pub(crate) struct Environment {
     pub promised_generation: Option<u64>,
     /// The unfinished jobs for which a step may wait, oldest first.
     pub job_submission_times: BTreeMap<u64, Instant>,
+    pub pass_delays: PassDelays,
     next_request_id: u64,
     pub finished_request_id: u64,
     /// By log name.
@@ -157,6 +159,7 @@ impl Environment {
             ledger_log: LedgerLogState::default(),
             promised_generation: None,
             job_submission_times: BTreeMap::new(),
+            pass_delays: PassDelays::default(),
             next_request_id: 0,
             finished_request_id: 0,
             record_writes: BTreeMap::new(),

@@ -182,6 +182,9 @@ pub struct Performance {
     /// Of the newest long step to which the member has contributed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass_lag: Option<PassLag>,
+    /// The mean time from the submission of a recent pass to its result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass_delay_milliseconds: Option<u32>,
 }
 
 /// The time from the arrival of a replica's last tensor of a step to the end of its last pass.

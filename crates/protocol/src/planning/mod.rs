@@ -12,6 +12,7 @@ mod groups;
 mod link_survey;
 mod long_steps;
 mod measurements;
+mod pass_delays;
 mod period_search;
 mod projection;
 mod regional_routes;
@@ -35,6 +36,7 @@ use self::depth::{DepthSelector, find_sufficient_depth, list_lags};
 pub(crate) use self::link_survey::LinkSurvey;
 use self::long_steps::{Slowdowns, choose_round_count, has_long_steps};
 use self::measurements::{MeasurementHistory, Performances};
+pub(crate) use self::pass_delays::PassDelays;
 pub use self::projection::{MachineSpeed, project_step_seconds};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use self::steady_state::PeriodBounds;
@@ -161,6 +163,8 @@ impl Planner {
         model.has_frequent_departures = self.departures.as_ref().is_some_and(|rate| rate.is_frequent);
         if has_long_steps(&model) {
             self.slowdowns.apply_lags(&mut model, performances);
+        } else {
+            pass_delays::apply_pass_delays(&mut model, performances);
         }
         model
     }

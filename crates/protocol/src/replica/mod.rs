@@ -368,6 +368,7 @@ impl Replica {
                     .map(|time| time.as_secs_f32()),
                 uplink_bytes_per_second: context.environment.uplink_bytes_per_second.map(|rate| rate as f32),
                 pass_lag: self.trainer.pass_lag.filter(|_| is_measured),
+                pass_delay_milliseconds: context.environment.pass_delays.compute_mean_milliseconds(context.now),
                 is_advancing: self.trainer.is_advancing(context.now),
                 awaited_result: self.trainer.find_awaited_result(context),
                 withholding_members: self.trainer.verifier.list_withholding_members(),

@@ -147,6 +147,7 @@ fn many_machines_in_stage_0_receive_each_entry_without_a_request() {
     }
     cluster.wait_until(|cluster| cluster.ledger.get_available_replicas(0).count() == 39);
     cluster.interceptor = Box::new(|_, _, message| {
+        assert!(!matches!(message, Message::Feed(FeedMessage::Relay { .. })), "no member of stage 0 forwards entries");
         !matches!(message, Message::Feed(FeedMessage::Request { .. } | FeedMessage::SnapshotRequest))
     });
     let index = cluster.ledger.index + 5;

@@ -163,6 +163,20 @@ fn abort_for_more_replicas_only_if_the_stage_slows_the_step() {
 }
 
 #[test]
+fn move_work_only_from_a_replica_whose_passes_wait_far_longer_than_its_peers() {
+    let count_first_share = |replica_count: usize, typical_milliseconds, first_milliseconds| {
+        let mut model = create_model([8, replica_count, 50 * replica_count], |_| (None, 100.0, 1.0));
+        let reports = [first_milliseconds, typical_milliseconds]
+            .map(|milliseconds| Performance { pass_delay_milliseconds: Some(milliseconds), ..Default::default() });
+        let performances = (0..replica_count).map(|index| (MemberId(index as u32), &reports[index.min(1)]));
+        pass_delays::apply_pass_delays(&mut model, &performances.collect());
+        count_microbatches(replica_count, &choose_routes(&model, Routing::Measured).assignment[3])[0]
+    };
+    assert!(count_first_share(20, 3, 100) <= 8);
+    assert_eq!([count_first_share(20, 3, 20), count_first_share(20, 40, 100), count_first_share(4, 3, 100)], [50; 3]);
+}
+
+#[test]
 fn halve_the_step_time_of_random_routes_on_uneven_links() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for _ in 0..10 {

@@ -54,6 +54,8 @@ struct Microbatch {
     /// Those of the tensors in `received`.
     checksums: [Option<VersionChecksums>; 3],
     progress: Progress,
+    /// When the running pass was submitted.
+    submission_time: Option<Instant>,
     loss: LossSum,
 }
 
@@ -339,7 +341,7 @@ impl Pipeline {
                 StepJobOutput::Pipeline(PipelineJobOutput::Forward(index, Box::new(result)))
             });
         }
-        batch.progress = Progress::Running;
+        (batch.progress, batch.submission_time) = (Progress::Running, Some(context.now));
         self.running_pass_count += 1;
         self.weight_tapes.add_tapes(context, usize::from(is_backward));
     }
@@ -401,6 +403,9 @@ impl Pipeline {
 
     fn finish_pass(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: Result<(), JobError>) {
         self.running_pass_count -= 1;
+        if let Some(time) = self.microbatches.get_mut(&index).and_then(|batch| batch.submission_time.take()) {
+            context.environment.pass_delays.record_pass(time, context.now);
+        }
         if let Err(error) = result {
             self.handle_pass_error(context, scope, index, &error);
         }
