@@ -7,6 +7,7 @@
 mod commit_pace;
 mod gate;
 mod outbox;
+mod pass_delays;
 mod presence;
 mod record_writes;
 mod send_credit;
@@ -28,6 +29,7 @@ use shapeshift_model::compute::{Job, JobError};
 pub(crate) use self::commit_pace::CommitPace;
 use self::gate::Gate;
 use self::outbox::Outbox;
+use self::pass_delays::PassDelays;
 pub(crate) use self::presence::SurveyStart;
 use self::record_writes::RecordWrite;
 use self::unavailability_log::UnavailabilityLog;
@@ -45,7 +47,6 @@ use crate::ledger::evidence::Submission;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::memory_limits::MemoryLimits;
 use crate::message::{Message, PublicMessage, Resource};
-use crate::planning::PassDelays;
 use crate::protocol_version::{UnsupportedProtocolVersion, check_protocol_version};
 
 /// Assumed for a peer whose round trip is not measured yet.

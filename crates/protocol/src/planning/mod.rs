@@ -36,7 +36,6 @@ use self::depth::{DepthSelector, find_sufficient_depth, list_lags};
 pub(crate) use self::link_survey::LinkSurvey;
 use self::long_steps::{Slowdowns, choose_round_count, has_long_steps};
 use self::measurements::{MeasurementHistory, Performances};
-pub(crate) use self::pass_delays::PassDelays;
 pub use self::projection::{MachineSpeed, project_step_seconds};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use self::steady_state::PeriodBounds;
