@@ -11,6 +11,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [Benchmark runs, goals and misses](benchmark-runs.md)
 - [Where the time goes on 640 nodes](time-profile-640-nodes.md)
+- [The main job and the limits of consensus on separate machines](limits-on-many-machines.md)
 - [Runs on separate machines](separate-machines.md)
 - [Power losses under Tendermint](power-losses.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
@@ -109,6 +110,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [The cycle of fresh microbatches at the real size](fresh-cycle.md)
 - [Congestion control and priorities](congestion-control.md)
 - [When an uplink's estimate counts as its capacity](uplink-evidence.md)
+- [Moving work away from a machine that stalls](pass-delays.md)
 - [Why single transfers took seconds](path-windows.md)
 - [Retransmissions on lossy links](double-parity.md)
 - [Send credits and chunked tensors](send-credits.md)

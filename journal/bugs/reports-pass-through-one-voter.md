@@ -7,3 +7,4 @@
 - **Open.** No fix was tried. Voters could complain about their own broken link to the coordinator, but that must not change it without end if every
   voter is cut off from most others.
 - **Test:** `known_issue_stage_stays_available_if_its_voters_do_not_reach_the_coordinator`.
+  Seed 941 of the default simulation draws the same links, and is an expected failure too.
