@@ -189,7 +189,7 @@ Independent testers read each of these changes. The table has those that they fo
 | The planted bug `LostLock` | The harness prevotes in the engine's place | That the engine itself can lose a lock |
 | `test_a_name_moves_and_is_withdrawn` | Names the checkpoint's epoch | Moving a name without `--epoch` |
 
-These changes have had no independent check:
+An independent reader found these changes at least as strict, without running them:
 
 - The proposals of `HistoryRun` expire in the order of their signing.
 - A ledger test of rollbacks required that a new answer waits while two diverged or abandoned versions are pinned. It now requires the served version at once.
@@ -201,9 +201,9 @@ These changes have had no independent check:
 
 `rival_returns::removal_that_is_signed_after_a_recovery_ends_its_members` asserted that the old history silently ends a recovered one, which was
 [the bug](bugs/lost-removals-end-recovered-history.md). Its replacement requires a halt first, and the same removals once the founders have chosen that history.
-It has had no independent check.
+An independent reader found it as strict.
 
-Three tests relied on a plain recovery from two of three first voters, which was [a bug](bugs/restored-voters-recover-forming-run.md). They have had no independent check.
+Three tests relied on a plain recovery from two of three first voters, which was [a bug](bugs/restored-voters-recover-forming-run.md). An independent reader found them at least as strict.
 
 | Test | Change |
 | --- | --- |
@@ -212,7 +212,7 @@ Three tests relied on a plain recovery from two of three first voters, which was
 | `rival_histories::recovery_from_the_genesis_replaces_no_history` | Requires a refusal and a continuing run, where it accepted a halt |
 
 `rival_histories::rival_restarts_reveal_different_draw_secrets` read the secrets from the validators' direct messages, which a prompt draw no longer sends.
-It reads them from the proposed entries, with the same assertions. That has had no independent check.
+It reads them from the proposed entries, with the same assertions. An independent reader found it as strict.
 
 Five tests changed with the fixes of [overload](overload.md). An independent reader found one of them weaker, whose assertions were then restored. It did not judge `test_full_gateway_stays_within_max_memory`.
 
