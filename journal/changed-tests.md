@@ -226,5 +226,4 @@ Five tests changed with the fixes of [overload](overload.md). An independent rea
 `replay_of_version_38_fails_only_for_a_charge_whose_reservation_it_has_refused` required an error that was [the bug](bugs/repeated-charge-blocks-upgrade.md).
 Its replacement requires that the same ledgers open. It has had no independent check.
 
-`keep_every_promise_on_a_thousand_seeds` leaves seed 941 to a strict expected failure. A late change of timing made that seed draw the cut links of an open bug, in which a stage is two voters
-away from the coordinator. That is weaker, and has had no independent check.
+`keep_every_promise_on_a_thousand_seeds` left seed 941 to a strict expected failure for a while. [That bug](bugs/reports-pass-through-one-voter.md) is fixed, and the test runs every seed again.

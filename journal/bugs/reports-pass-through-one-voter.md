@@ -1,10 +1,12 @@
-# A stage that is two voters away from the coordinator stops the run
+# A stage that was two voters away from the coordinator stopped the run
 
 - **Found by:** the simulation, in one seed of 700.
 - **Symptom:** Lasting cut links left the coordinator with one other voter, and stage 1 reached neither. The ledger committed, but no step was saved.
-- **Cause:** A voter relays a lead's report only directly to the coordinator. The other voters did not complain about the coordinator, because the one
+- **Cause:** A voter relayed a lead's report only directly to the coordinator. The other voters did not complain about the coordinator, because the one
   that reached it was their lead.
-- **Open.** No fix was tried. Voters could complain about their own broken link to the coordinator, but that must not change it without end if every
-  voter is cut off from most others.
-- **Test:** `known_issue_stage_stays_available_if_its_voters_do_not_reach_the_coordinator`.
-  Seed 941 of the default simulation draws the same links, and is an expected failure too.
+- **Fix:** A voter whose relayed reports get no direct answer also sends them, and relayed proposals, along the path of its own reports: to stage 0's lead, and from there to that lead's relay.
+  The message lists the voters that it has passed, at most three, and the answer returns through them. So a stage needs one link to any live voter.
+- **Rejected by reading:** Complaints of voters about their own link, or a transfer of the role. Either changes the coordinator without end if every voter is cut off from most others.
+- **Cost:** One more copy of a relayed report until the first direct answer, and none while stage 0's lead has no contact either, as during a failover.
+- **Test:** `stage_stays_available_if_its_voters_do_not_reach_the_coordinator` and `stage_stays_available_while_any_chain_of_voters_leads_to_the_coordinator`.
+  Seed 941 of the default simulation, which had drawn such links, passes again.

@@ -73,7 +73,7 @@ are present. The coordinator does the same before it evicts a leaving validator 
 
 | Cut off from each other | Response |
 | --- | --- |
-| The coordinator and a lead, or a whole stage | After 800 ms the lead also reports to other voters, two at a time. One that reaches the coordinator **relays** the reports, and the entries back. Proposals take such a detour too |
+| The coordinator and a lead, or a whole stage | After 800 ms the lead also reports to other voters, two at a time. Any live one **relays** the reports, if necessary through up to two more, and the entries back. Proposals take such a detour too |
 | The coordinator and most of stage 0 | After 5 s, the validators [replace](consensus.md#objections) it |
 | Two validators | The others relay their votes |
 | A lead and part of its stage | Each part has a lead. After every 8 s without a save, a lead ranks itself lower, until a replica that hears both parts leads |

@@ -29,8 +29,8 @@ use self::voter_search::VoterSearch;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BottleneckRelay, BrokenLinks, CloneDetector, Coordinator, DelayMonitor, MetricsPoller, ProposalRouter,
-    ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, notify_validators,
+    BottleneckRelay, BrokenLinks, CloneDetector, Coordinator, CoordinatorRelay, DelayMonitor, MetricsPoller,
+    ProposalRouter, ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, notify_validators,
 };
 use crate::event::Event;
 use crate::feed::{EndorsedLedger, LedgerFeed};
@@ -84,6 +84,7 @@ pub(crate) struct Participant {
     standby_links: StandbyLinks,
     coordinator: Option<Coordinator>,
     subscribers: Subscribers,
+    coordinator_relay: CoordinatorRelay,
     standby_reports: StandbyReports,
     is_registered: bool,
     registration: Option<Registration>,
@@ -145,6 +146,7 @@ impl Participant {
             standby_links: StandbyLinks::default(),
             coordinator: None,
             subscribers: Subscribers::default(),
+            coordinator_relay: CoordinatorRelay::default(),
             standby_reports: StandbyReports::default(),
             is_registered: false,
             registration: None,

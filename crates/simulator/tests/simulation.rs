@@ -2,21 +2,9 @@
 
 use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_byzantine_member, simulate_seed, simulate_seeds};
 
-/// Its lasting cut links leave stage 1 two voters away from the coordinator.
-const DISTANT_STAGE_SEED: u64 = 941;
-
-#[test]
-#[should_panic(expected = "known issue: a report passes through only one voter")]
-fn known_issue_seed_with_a_stage_two_voters_from_the_coordinator_progresses() {
-    let (_, failures) = simulate_seeds(DISTANT_STAGE_SEED..DISTANT_STAGE_SEED + 1, Options::default());
-    assert!(failures.iter().all(|(_, violation)| violation.promise == Promise::Progress), "{failures:?}");
-    assert!(failures.is_empty(), "known issue: a report passes through only one voter");
-}
-
 #[test]
 fn keep_every_promise_on_a_thousand_seeds() {
-    let (totals, mut failures) = simulate_seeds(0..2100, Options::default());
-    failures.retain(|(seed, _)| *seed != DISTANT_STAGE_SEED);
+    let (totals, failures) = simulate_seeds(0..2100, Options::default());
     assert_eq!(
         failures,
         [],

@@ -107,7 +107,7 @@ pub(crate) fn relay_bulk_commands(
 ) {
     submissions.retain(|submission| is_bulk_command(&submission.command));
     if let Some(announcement) = group.announcements.get_announcement().filter(|_| !submissions.is_empty()) {
-        let message = ControlMessage::RelayedProposals { proposer, submissions };
+        let message = ControlMessage::RelayedProposals { proposer, submissions, relay_ids: Vec::new() };
         context.send(announcement.member_id, Message::Control(message));
     }
 }

@@ -18,7 +18,7 @@ use crate::version::Version;
 /// A new lead first waits for a better one to show itself.
 const SETTLING_TIME: Duration = Duration::from_millis(100);
 /// Without a reply for this long, reports also go to other voters, who name the coordinator or relay to it.
-const CONTACT_TIMEOUT: Duration = Duration::from_millis(800);
+pub(super) const CONTACT_TIMEOUT: Duration = Duration::from_millis(800);
 /// Without a reply, or in a split stage without a save, for this long, the lead lets another replica try.
 const DEMOTION_TIMEOUT: Duration = Duration::from_secs(8);
 const CERTIFICATE_RESEND_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ pub(super) struct Lead {
     start_time: Instant,
     contact_time: Option<Instant>,
     /// The voter that relays this lead's reports while the coordinator's own replies are missing.
-    relay_id: Option<MemberId>,
+    pub relay_id: Option<MemberId>,
     /// Since when the stage has had a second lead and saved nothing.
     split_time: Option<Instant>,
     coordinator_link: LinkMonitor,

@@ -50,7 +50,7 @@ pub(crate) use self::outage::{
     describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
     describe_silent_stages,
 };
-pub(crate) use self::relay::{StandbyReports, relay_message};
+pub(crate) use self::relay::{CoordinatorRelay, MAX_RELAY_COUNT, StandbyReports};
 pub(crate) use self::removals::{describe_recorded_shortage, describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;

@@ -123,6 +123,11 @@ impl StageGroup {
             || self.own_reporter.as_ref().is_some_and(|reporter| reporter.has_coordinator_contact(now))
     }
 
+    /// The member through which this node's reports reach the coordinator, unless they go there directly or not at all.
+    pub fn get_next_hop(&self, now: Instant) -> Option<MemberId> {
+        self.lead.as_ref().map_or(self.lead_id, |lead| lead.relay_id).filter(|_| self.has_coordinator_contact(now))
+    }
+
     /// The lead through which this node reaches the coordinator. Stage 0 is connected to the coordinator anyway.
     pub fn get_relaying_lead(&self, context: &Context) -> Option<MemberId> {
         self.lead_id.filter(|_| context.stage_index != 0 && !self.is_lead())

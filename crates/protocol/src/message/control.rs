@@ -30,11 +30,12 @@ pub enum ControlMessage {
     /// Commands for the coordinator to propose.
     Proposals(Vec<Submission>),
     /// From a voter to the coordinator: the report of a lead that does not reach the coordinator itself.
-    RelayedReport { lead_id: MemberId, report: Box<StageReport> },
-    /// The coordinator's answer to a `RelayedReport` that it has accepted.
-    RelayedReply { lead_id: MemberId },
+    /// `relay_ids` lists the voters that it has passed, in order.
+    RelayedReport { lead_id: MemberId, report: Box<StageReport>, relay_ids: Vec<MemberId> },
+    /// The coordinator's answer to a `RelayedReport` that it has accepted. It returns through `relay_ids`, from the last.
+    RelayedReply { lead_id: MemberId, relay_ids: Vec<MemberId> },
     /// To the coordinator, from a voter or from the proposer's lead.
-    RelayedProposals { proposer: MemberId, submissions: Vec<Submission> },
+    RelayedProposals { proposer: MemberId, submissions: Vec<Submission>, relay_ids: Vec<MemberId> },
     /// From a node that needs metrics to its lead, and from there or from stage 0 to the coordinator.
     MetricsRequest,
     /// The answer, by stage.

@@ -2,7 +2,7 @@
 
 use super::Participant;
 use crate::context::Environment;
-use crate::control::{is_bulk_command, relay_bulk_commands, relay_message};
+use crate::control::{MAX_RELAY_COUNT, is_bulk_command, relay_bulk_commands};
 use crate::identity::PublicKey;
 use crate::ledger::MemberId;
 use crate::ledger::evidence::{EvidenceError, Submission};
@@ -79,32 +79,46 @@ impl Participant {
                 }
             }
             ControlMessage::Proposals(submissions) if self.coordinator.is_none() => {
-                let message = ControlMessage::RelayedProposals { proposer: sender, submissions };
-                relay_message(context, self.group.announcements.get_announcement(), message);
+                self.relay_proposals(environment, sender, submissions, Vec::new());
             }
             ControlMessage::Proposals(submissions) => self.queue_proposals(environment, [sender; 2], submissions),
-            ControlMessage::RelayedProposals { proposer, submissions } if sender_stage == 0 => {
-                if may_relay(proposer) {
+            ControlMessage::RelayedProposals { proposer, .. } if sender_stage == 0 && !may_relay(proposer) => {}
+            ControlMessage::RelayedProposals { proposer, submissions, relay_ids } if sender_stage == 0 => {
+                if self.coordinator.is_some() {
                     self.queue_proposals(environment, [proposer; 2], submissions);
+                } else {
+                    self.relay_proposals(environment, proposer, submissions, relay_ids);
                 }
             }
-            ControlMessage::RelayedProposals { proposer, mut submissions }
+            ControlMessage::RelayedProposals { proposer, mut submissions, .. }
                 if ledger.is_quorum_member(sender) && ledger.get_member_stage(proposer) == Some(sender_stage) =>
             {
                 submissions.retain(|submission| is_bulk_command(&submission.command));
                 self.queue_proposals(environment, [proposer, sender], submissions);
             }
-            ControlMessage::RelayedReport { lead_id, report } if sender_stage == 0 => {
-                let Some(coordinator) = self.coordinator.as_mut().filter(|_| may_relay(lead_id)) else { return };
+            ControlMessage::RelayedReport { lead_id, .. } | ControlMessage::RelayedReply { lead_id, .. }
+                if sender_stage == 0 && !may_relay(lead_id) => {}
+            ControlMessage::RelayedReport { lead_id, report, mut relay_ids } if sender_stage == 0 => {
+                let Some(coordinator) = &mut self.coordinator else {
+                    return self.relay_report(environment, lead_id, report, relay_ids);
+                };
                 self.group.announcements.answer_version(context, sender, report.announcement_version);
                 if !coordinator.is_commit_overdue() {
-                    context.send(sender, Message::Control(ControlMessage::RelayedReply { lead_id }));
+                    relay_ids.pop();
+                    context.send(sender, Message::Control(ControlMessage::RelayedReply { lead_id, relay_ids }));
                 }
                 coordinator.handle_report(context, lead_id, *report);
                 self.advance_coordinator(environment);
             }
-            ControlMessage::RelayedReply { lead_id } if sender_stage == 0 && context.stage_index == 0 => {
-                if may_relay(lead_id) {
+            ControlMessage::RelayedReply { lead_id, mut relay_ids }
+                if sender_stage == 0 && context.stage_index == 0 =>
+            {
+                self.coordinator_relay.record_reply(context, &self.group, sender);
+                if let Some(relay_id) = relay_ids.pop() {
+                    if ledger.is_voter(relay_id) && relay_ids.len() < MAX_RELAY_COUNT {
+                        context.send(relay_id, Message::Control(ControlMessage::RelayedReply { lead_id, relay_ids }));
+                    }
+                } else {
                     self.subscribers.renew_subscription(context, lead_id);
                     self.send_report_reply(environment, lead_id, true);
                 }
@@ -158,10 +172,33 @@ impl Participant {
             }
         } else {
             self.standby_reports.insert_report(context, lead_id, report.clone());
-            let message = ControlMessage::RelayedReport { lead_id, report: Box::new(report) };
-            relay_message(context, self.group.announcements.get_announcement(), message);
+            self.relay_report(environment, lead_id, Box::new(report), Vec::new());
         }
         self.send_report_reply(environment, lead_id, is_accepted);
+    }
+
+    fn relay_report(
+        &self,
+        environment: &mut Environment,
+        lead_id: MemberId,
+        report: Box<StageReport>,
+        relay_ids: Vec<MemberId>,
+    ) {
+        let context = &mut self.process.get_context(environment);
+        let create_message = |relay_ids| ControlMessage::RelayedReport { lead_id, report, relay_ids };
+        self.coordinator_relay.relay_message(context, &self.group, lead_id, relay_ids, create_message);
+    }
+
+    fn relay_proposals(
+        &self,
+        environment: &mut Environment,
+        proposer: MemberId,
+        submissions: Vec<Submission>,
+        relay_ids: Vec<MemberId>,
+    ) {
+        let context = &mut self.process.get_context(environment);
+        let create_message = |relay_ids| ControlMessage::RelayedProposals { proposer, submissions, relay_ids };
+        self.coordinator_relay.relay_message(context, &self.group, proposer, relay_ids, create_message);
     }
 
     fn send_report_reply(&self, environment: &mut Environment, lead_id: MemberId, is_accepted: bool) {
