@@ -8,5 +8,5 @@
   The message lists the voters that it has passed, at most three, and the answer returns through them. So a stage needs one link to any live voter.
 - **Rejected by reading:** Complaints of voters about their own link, or a transfer of the role. Either changes the coordinator without end if every voter is cut off from most others.
 - **Cost:** One more copy of a relayed report until the first direct answer, and none while stage 0's lead has no contact either, as during a failover.
-- **Test:** `stage_stays_available_if_its_voters_do_not_reach_the_coordinator` and `stage_stays_available_while_any_chain_of_voters_leads_to_the_coordinator`.
+- **Test:** `stage_stays_available_if_its_voters_do_not_reach_the_coordinator`, which fails with one relay. A test in which the stage reached only one voter passed with one relay too, and was dropped.
   Seed 941 of the default simulation, which had drawn such links, passes again.

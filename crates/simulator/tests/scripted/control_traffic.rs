@@ -2,9 +2,6 @@
 
 use std::time::Duration;
 
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use shapeshift_protocol::Message;
 use shapeshift_protocol::message::FeedMessage;
 use shapeshift_simulator::scripted::{ClientLoad, TestCluster, TrafficTable, create_config};
@@ -84,32 +81,4 @@ fn stage_stays_available_if_its_voters_do_not_reach_the_coordinator() {
     cluster.run_for(Duration::from_secs(90));
     let is_reported = cluster.ledger.get_available_replicas(1).count() > 0;
     assert!(is_reported, "no report of stage 1 has reached the coordinator");
-}
-
-#[test]
-fn stage_stays_available_while_any_chain_of_voters_leads_to_the_coordinator() {
-    for seed in 0..12 {
-        let mut config = create_config(3, 5);
-        config.membership.eviction_timeout = Duration::from_secs(600);
-        let mut cluster = TestCluster::form(config);
-        cluster.wait_for_steps(2);
-        let (coordinator, mut chain, stage) =
-            (cluster.leader.unwrap(), cluster.list_replicas(0), cluster.list_replicas(1));
-        chain.retain(|index| *index != coordinator);
-        chain.shuffle(&mut StdRng::seed_from_u64(seed));
-        // The coordinator reaches only the first other voter, and stage 1 only the last.
-        let (first_voter, last_voter) = (chain[0], chain[3]);
-        let is_cut = move |first, second| {
-            (first == coordinator && second != first_voter && chain.contains(&second))
-                || (stage.contains(&first)
-                    && second != last_voter
-                    && (second == coordinator || chain.contains(&second)))
-        };
-        cluster.interceptor =
-            Box::new(move |sender, recipient, _| !is_cut(sender, recipient) && !is_cut(recipient, sender));
-        cluster.run_for(Duration::from_secs(60));
-        let first_index = cluster.ledger.index;
-        cluster.wait_until(|cluster| cluster.ledger.index > first_index);
-        assert!(cluster.ledger.get_available_replicas(1).count() > 0, "seed={seed}");
-    }
 }
