@@ -37,7 +37,7 @@ state: the hash chain of all entries, the digest of the ledger, and the next com
 
 | Quantity | Rule |
 | --- | --- |
-| Extension of all timeouts | From `e` to `2e + 0.5 s` after a timer has expired in a failed round 0, or in a later round whose votes were slow too. More than `n - q` prompt nil prevotes end a round without that. Two consecutive blocks that have required more raise it by up to three further such steps. The inverse after every 8 heights, but not below what the last 60 to 120 s and 32 to 64 entries have required, or the last 10 to 20 minutes of an idle run |
+| Extension of all timeouts | From `e` to `2e + 0.5 s` after a timer has expired in a failed round 0, or in a later round whose votes were slow too. Beyond 3.5 s, the proposer of round 0 must have shown that it runs. More than `n - q` prompt nil prevotes end a round without that. Two consecutive blocks that have required more raise it by up to three further such steps. The inverse after every 8 heights, but not below what the last 60 to 120 s and 32 to 64 entries have required, or the last 10 to 20 minutes of an idle run |
 | The waits for a proposer that has become unreachable | An eighth of the extension. From an extension of 2 s on, a validator probes the proposer every 2 s without a commit |
 | Extension of the wait for a relayed quorum | The same after each broadcast of votes for lack of one, up to 4 s |
 | The coordinator's wait for its entry | 3 s, plus three times the larger of the extension and a block's duration beyond 0.5 s |

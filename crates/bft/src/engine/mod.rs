@@ -152,6 +152,9 @@ impl<A: Application> Engine<A> {
         if limiter.is_limited(sender, now.monotonic) {
             return Err(Error::RateLimited(sender));
         }
+        if self.tip.committee.find_index(sender).is_some() {
+            self.timeouts.recent_senders.insert(sender);
+        }
         let result = self.restore_certificate(sender, message).map_or(Ok(()), |it| self.dispatch_message(sender, it));
         match (request_cost, &result) {
             (Some(cost), _) => self.request_limiter.add_cost(sender, cost, now.monotonic),
@@ -305,6 +308,7 @@ impl<A: Application> Engine<A> {
     fn start_height(&mut self) {
         self.height_reports
             .retain(|node_id, _| *node_id == self.node_id || self.tip.committee.find_index(*node_id).is_some());
+        self.timeouts.recent_senders.retain(|node_id| self.tip.committee.find_index(*node_id).is_some());
         let own_index = self.tip.committee.find_index(self.node_id).filter(|_| self.application.has_private_state());
         self.state = own_index.map(|index| HeightState::new(&self.tip, index, self.now.monotonic));
         (self.aggregation, self.decision_deadline) = (Aggregation::default(), None);

@@ -3,15 +3,19 @@
 //! Tendermint's timeouts grow only within a height. An application whose later rounds carry no commands needs more: a
 //! round 0 that is long enough for any constant delay.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Engine;
 use crate::backoff::Backoff;
 use crate::config::scale_timeout;
-use crate::{Application, Input, Proposal, Step, VoteKind};
+use crate::{Application, Input, NodeId, Proposal, Step, VoteKind};
 
 /// Only bounds the arithmetic. A delay of an hour is an outage.
 const MAX_ROUND_EXTENSION: Duration = Duration::from_secs(3600);
+/// The limit for expiries whose proposer has sent nothing. It may have crashed, and an outage of all eligible proposers
+/// would otherwise delay the first block afterward by as long as it has lasted.
+const MAX_SILENT_PROPOSER_EXTENSION: Duration = Duration::from_millis(3500);
 /// A proposer that withholds quorums keeps its role, and delays each block by this much. Longer delays make the
 /// validators broadcast their votes.
 const MAX_AGGREGATION_EXTENSION: Duration = Duration::from_secs(4);
@@ -33,8 +37,10 @@ pub(super) struct Timeouts {
     block_duration: Duration,
     /// The recent peak of the proposals' sizes.
     proposal_byte_count: usize,
-    /// The round of the present height in which a timer has expired, and when.
-    expiry: Option<(u32, Duration)>,
+    /// The round of the present height in which a timer has expired, when, and that round's proposer.
+    expiry: Option<(u32, Duration, NodeId)>,
+    /// The validators that have sent a message since a delay last raised the extension.
+    pub recent_senders: BTreeSet<NodeId>,
     /// When the proposal of the present height's round 0 arrived, and how long after it was due.
     proposal_arrival: Option<(Duration, Duration)>,
 }
@@ -102,7 +108,7 @@ impl<A: Application> Engine<A> {
         let is_refused = self.state.as_ref().is_some_and(|state| state.is_round_refused(round))
             && self.now.monotonic < self.get_block_due_time() + self.config.propose_timeout;
         if step == Step::Propose || (step == Step::Prevote && !is_refused) {
-            self.timeouts.expiry.get_or_insert((round, self.now.monotonic));
+            self.timeouts.expiry.get_or_insert((round, self.now.monotonic, self.tip.get_proposer(round)));
         }
         self.record_input(Input::Timeout { round, step });
     }
@@ -111,10 +117,17 @@ impl<A: Application> Engine<A> {
     /// proposer is absent, so it counts only if its votes were slow too.
     pub(super) fn record_failed_rounds(&mut self, round: u32) {
         let timeout = self.config.propose_timeout + self.get_timeout_extension();
-        if let Some((failed_round, expired_at)) = self.timeouts.expiry.take_if(|(expired, _)| *expired < round)
-            && (failed_round == 0 || self.now.monotonic > expired_at + timeout)
-        {
-            self.timeouts.round_backoff.record_expiry(MAX_ROUND_EXTENSION);
+        let Timeouts { expiry, recent_senders, proposal_arrival, round_backoff, .. } = &mut self.timeouts;
+        let Some((failed_round, expired_at, proposer)) = expiry.take_if(|(expired, ..)| *expired < round) else {
+            return;
+        };
+        let is_proposer_running =
+            proposer == self.node_id || proposal_arrival.is_some() || recent_senders.contains(&proposer);
+        if self.now.monotonic > expired_at + timeout || (failed_round == 0 && is_proposer_running) {
+            recent_senders.clear();
+            round_backoff.record_expiry(MAX_ROUND_EXTENSION);
+        } else if failed_round == 0 && round_backoff.get_extension() < MAX_SILENT_PROPOSER_EXTENSION {
+            round_backoff.record_expiry(MAX_SILENT_PROPOSER_EXTENSION);
         }
     }
 

@@ -157,3 +157,17 @@ fn failover_after_slow_disks_does_not_wait_for_the_extended_timeouts() {
         }
     }
 }
+
+#[test]
+fn wait_for_a_returned_majority_of_stage_0_does_not_grow_with_its_outage() {
+    for (outage_seconds, absent_index) in (0..3).flat_map(|index| [(160, index), (330, index)]) {
+        let mut cluster = form_cluster(4, 3);
+        let mut voters = cluster.list_replicas(0);
+        voters.iter().for_each(|index| cluster.stop_node(*index));
+        cluster.run_for(Duration::from_secs(outage_seconds));
+        voters.remove(absent_index);
+        voters.iter().for_each(|index| cluster.restart_node(*index));
+        let (step_count, _) = count_progress(&mut cluster, 20, run_tick);
+        assert!(step_count > 0, "outage_seconds={outage_seconds} absent_index={absent_index}");
+    }
+}
