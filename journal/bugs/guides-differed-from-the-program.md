@@ -5,9 +5,7 @@
   A refusal was rejected, because volunteers read their own row that way.
 - **Stop strings** are billed, as in other APIs, and the guides now say so. In 12 requests to a local cluster, streamed or not, the
   ledger charged exactly the tokens up to the stop string's end.
-- **`doctor`** counts an invitation's signatures instead of verifying them. An introduction carries the original genesis, against which a
-  replacement founder's signature would fail. No message reveals a spent token without an attempt to join.
-- **Mistyped keys** have no checksum, but only one string in 16 is a point of the prime-order subgroup, which `init` now requires.
+- **[`doctor`](doctor-passes-unusable-tokens.md)** and **[mistyped keys](mistyped-key-is-accepted.md)** were fixed only in part at first.
 - **`treasury --id`** was rejected. The ID is a hash of a nonce that the ledger does not keep, so a repetition cannot clear the notice
   of a lost command. The messages now say so.
 - **Documented only:** the minimum reservation of 256 tokens, reading the accounts only beside a node, the failure messages in a node's

@@ -1,7 +1,11 @@
-# `init` accepts some mistyped public keys (open)
+# `init` accepted some mistyped public keys
 
 - **Found by:** the project itself.
-- **Symptom:** Of 64 variants of one key with one wrong digit, 6 pass the check, and a genesis cannot be edited.
-- **Cause:** The text of a key has no checksum, and about one string in 16 is a point of the prime-order subgroup.
-- **Not fixed:** No fix was tried.
-- **Test:** the expected failure `known_issue_public_key_with_one_wrong_digit_is_refused`.
+- **Symptom:** Of 64 variants of one key with one wrong digit, 6 passed the check, and a genesis cannot be edited.
+- **Cause:** The text of a key had no checksum, and about one string in 16 is a point of the prime-order subgroup.
+- **Fix:** `keygen` adds a hyphen and a checksum of 32 bits, which the parser of every command verifies. Programs compare its output with `status --json`,
+  so a pipe still gets the 64 digits, and the checksummed key goes to standard error.
+- **Rejected,** on paper: letter case as the checksum, which typing in lowercase removes. Keys that are generated until their hash checks them, because a
+  mistyped one is indistinguishable from an earlier key: at 16 bits, about one earlier key in 1,000 would be refused.
+- **Limit:** Every point of the subgroup may be a key of 0.5.0, so none can be refused without its checksum (`known_issue_public_key_with_one_wrong_digit_is_refused`).
+- **Tests:** `user_files::init_refuses_every_wrong_digit_of_a_checksummed_key` and `checksummed_key_with_one_wrong_or_missing_character_is_refused`.

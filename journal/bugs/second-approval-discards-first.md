@@ -9,7 +9,7 @@
 **Fix.** The command fails and names the options with which it would sign. A queue refuses a partly signed invitation that adds no signature to its own,
 so one of two simultaneous approvals fails and asks to be repeated.
 
-**Not fixed.** The tester also saw once that a vetter's approvals beyond its quota return to `pending`, without a founder's earlier signature.
+A [vetter's approval](vetter-discards-founders-signature.md) had the same effect.
 
 **Cost.** A partly signed invitation with wrong terms cannot be replaced by `approve`. `invite --vetted` still works.
 

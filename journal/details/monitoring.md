@@ -4,14 +4,14 @@ The exact rules and measurements behind [monitoring](../../docs/reference/monito
 
 A node that runs with `--http ADDR` serves the dashboard at `/`, its data at `/overview.json`, and Prometheus metrics
 at `/metrics`. They need no API key, and show no network addresses, account names, prompts or secrets. Identities are
-pseudonyms that start with `~` and change when the node restarts. To see public keys, enter an API key in the prompt form,
+pseudonyms that start with `~` and change when the node restarts. To see public keys or to search for one, enter an API key,
 or send it to `/overview.json` as a bearer token. The page is built into the binary and loads nothing from other hosts.
 
 The manual's screenshot is of `shapeshift local` with 32 stages of 20 replicas, at width 32 on the built-in sample.
 
 | Panel | Shows |
 | --- | --- |
-| Header | Forming, Training, Serving, Paused, Waiting, Paused and waiting, or Disconnected, with every reason for a wait. A rollback is announced for an hour. |
+| Header | Forming, Training, Serving, Paused, Waiting, Paused and waiting, or Disconnected, with every reason for a wait. A rollback or its undoing is announced for an hour, with its age. |
 | Curves | Training loss, periodic validation loss and saved tokens per second, by step, in at most 512 points. Steps that this node has missed are a gap. A validation on other tokens, such as the final one of `local`, is a separate circle. The node writes new points to `curves.json` in its directory every 2 s, so they survive a restart. |
 | Tokens per second | A 10-second average that includes stalls, and starts again after a pause, a change of the batch or a wait in which it fell to zero. The time estimate is to the last step or, on the page of `local --http`, to an earlier `--time-limit`. |
 | Stages and replicas | One column a stage, one cell a member, and the number of available replicas. An outlined cell is an open member, which has no vote. A column's tooltip has its votes and gradient norm. A red column has too few votes for a save. An amber one has no spare replica. Without a coordinator no failure is recorded, so every state is unknown, as in `shapeshift status`. |

@@ -108,6 +108,7 @@ member of stage 0 shows a notice while a dataset is missing. From its first step
 | `Nothing new was applied`, with the earlier action and its time | 0, or 1 if that is over a day old | An equal proposal committed after its outcome was unknown. A later one may have reverted it. Repeat `propose` only to apply the action again. |
 | `cannot ...`, with the reason | 1 | It has not taken effect, for example because it has expired or another action has used its ID. |
 | `already executed` | 1 | It took effect earlier. In a file of proposals it is skipped, and the others decide the exit code. |
+| `is recorded, but has not taken effect yet`, with the cause | 1 | The ledger has executed a pin, a rollback or a publication, whose checkpoint was not ready within 30 s. A publication that only awaits the losses of later steps has no timeout while the run trains. |
 | `the outcome ... is unknown`, with the cause | 1 | It was submitted, no commit was seen within 30 s (58 s for a recovery), and it may still commit. Or a node without a coordinator refuses a proposal that an earlier attempt may have committed; the message includes that refusal. |
 
 After an unknown outcome or an interruption, repeat the command with the same `--data-dir`. `DIR/pending-proposals` remembers

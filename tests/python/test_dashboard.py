@@ -8,6 +8,7 @@ import threading
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -134,8 +135,33 @@ def test_remaining_time_follows_the_remaining_tokens(page: Page, overview: Any) 
 
 
 def test_rollback_is_announced(page: Page, overview: Any) -> None:
-    overview["history"]["recent_rollback"] = {"from_step": 1200, "to_step": 1000}
-    expect(page.locator("#warnings")).to_contain_text("from step 1,200 to the checkpoint of step 1,000")
+    overview["history"]["recent_rollback"] = {"from_step": 1200, "to_step": 1000, "is_undo": False, "age_seconds": 5}
+    expect(page.locator("#warnings")).to_contain_text("back from step 1,200 to the checkpoint of step 1,000")
+    overview["history"]["recent_rollback"] = {"from_step": 163, "to_step": 417, "is_undo": True, "age_seconds": 5}
+    expect(page.locator("#warnings")).to_contain_text("5 s ago, the founders undid a rollback")
+
+
+def test_search_for_a_public_key_explains_the_pseudonyms(page: Page, cluster: LocalCluster) -> None:
+    identity = json.loads((cluster.directory / "nodes.json").read_text())[4]["identity"]
+    page.get_by_label("Find an identity").fill(f"{identity}-01234567")
+    expect(page.locator("#identity-detail")).to_contain_text("Enter an API key")
+    expect(page.locator("#contributors")).to_have_text("Finding a public key needs an API key")
+    page.get_by_label("API key").fill(cluster.read_api_key())
+    expect(page.locator("#identity-key")).to_have_text(identity)
+
+
+def test_refused_key_has_a_reason_and_an_accepted_one_keeps_the_selection(page: Page, cluster: LocalCluster) -> None:
+    page.locator("#stages .stage").nth(2).locator(".member").first.click()
+    expect(page.locator("#identity-key")).to_contain_text("~")
+    page.get_by_label("API key").fill("wrong")
+    expect(page.locator("#api-key-error")).to_contain_text("API key is unknown")
+    # The same key is refused until its account exists.
+    page.route("**/overview.json", lambda route: route.fulfill(status=401, body="{}"), times=1)
+    with page.expect_response(lambda response: response.status == HTTPStatus.UNAUTHORIZED):
+        page.get_by_label("API key").fill(cluster.read_api_key())
+    expect(page.locator("#identity-key")).to_have_text(re.compile("^[0-9a-f]{64}$"))
+    expect(page.locator("#identity-detail")).to_contain_text("Stage 2")
+    expect(page.locator("#api-key-error")).to_be_empty()
 
 
 def test_offline_machine_shows_its_operator(page: Page, overview: Any) -> None:
@@ -228,6 +254,7 @@ def test_prompt_form_needs_a_serving_node(page: Page, overview: Any) -> None:
     overview["context_length"] = None
     expect(page.locator("#prompt-limit")).to_contain_text("cannot answer")
     expect(page.locator("#prompt-form")).to_be_hidden()
+    expect(page.get_by_label("API key")).to_be_visible()
 
 
 def test_prompt_errors_are_readable(page: Page) -> None:

@@ -55,7 +55,9 @@ def test_volunteer_loses_its_network_and_returns(volunteer: Volunteer, browser: 
         expect(own_page.locator("#wait-reasons li").first).to_contain_text("check its network connection")
         expect(own_page.locator("#bottleneck")).not_to_contain_text("stage 0")
         expect(own_page.locator("#stages .member.available")).to_have_count(0)
-        expect(detail).to_contain_text("Stage 1, offline. It can return to this stage")
+        expect(detail).to_contain_text(
+            'Stage 1, offline or paused. It can return to this stage: run "shapeshift resume"'
+        )
         expect(gateway_page.locator("#run-state")).to_have_text("Training")
         gap_step = volunteer.fetch_history()["training_loss"][-1][0] + 1
         cluster.wait_until("missed steps", lambda: cluster.fetch_overview()["saved_step"] > gap_step + 3)

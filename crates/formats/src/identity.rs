@@ -25,10 +25,14 @@ pub struct Signer(SigningKey);
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(pub [[u8; 32]; 2]);
 
-/// A string that is not the hexadecimal form of a key.
+/// A string that is not the text of a key.
 #[derive(Debug, thiserror::Error)]
-#[error("invalid public key {0:?}: expected 64 hexadecimal digits")]
-pub struct ParseKeyError(String);
+pub enum ParseKeyError {
+    #[error("invalid public key {0:?}: expected 64 hexadecimal digits")]
+    Malformed(String),
+    #[error("public key {0} is mistyped, because its checksum does not match; compare it with `keygen --show FILE`")]
+    WrongChecksum(String),
+}
 
 /// Returns the BLAKE3 digest of `value`'s postcard encoding, separated by `domain`.
 pub fn compute_digest<T: Serialize + ?Sized>(domain: &str, value: &T) -> [u8; 32] {
@@ -86,6 +90,15 @@ impl PublicKey {
 
     fn decode_point(&self) -> Option<VerifyingKey> {
         VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
+    }
+
+    /// Returns the text for people to pass on: the 64 digits, a hyphen and a checksum. Parsing verifies the checksum.
+    pub fn to_checksummed_string(&self) -> String {
+        format!("{self}-{}", self.compute_checksum())
+    }
+
+    fn compute_checksum(&self) -> String {
+        hex::encode(&compute_digest("shapeshift public key checksum v1", &self.0)[..4])
     }
 
     /// Returns the first eight hexadecimal digits, for logs and tables.
@@ -184,9 +197,14 @@ impl FromStr for PublicKey {
     type Err = ParseKeyError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut bytes = [0; 32];
-        hex::decode_to_slice(text, &mut bytes).map_err(|_| ParseKeyError(text.to_owned()))?;
-        Ok(Self(bytes))
+        let (digits, checksum) = text.split_once('-').map_or((text, None), |(digits, it)| (digits, Some(it)));
+        let key = Self(hex::FromHex::from_hex(digits).map_err(|_| ParseKeyError::Malformed(text.to_owned()))?);
+        match checksum {
+            Some(checksum) if !checksum.eq_ignore_ascii_case(&key.compute_checksum()) => {
+                Err(ParseKeyError::WrongChecksum(text.escape_debug().to_string()))
+            }
+            _ => Ok(key),
+        }
     }
 }
 
@@ -232,5 +250,21 @@ mod tests {
         let public_key = SecretKey::from_bytes([3; 32]).get_public_key();
         assert_eq!(public_key.to_string().parse::<PublicKey>().unwrap(), public_key);
         assert!("abcd".parse::<PublicKey>().is_err());
+    }
+
+    #[test]
+    fn checksummed_key_with_one_wrong_or_missing_character_is_refused() {
+        for byte in 1..=8 {
+            let public_key = SecretKey::from_bytes([byte; 32]).get_public_key();
+            let text = public_key.to_checksummed_string();
+            assert_eq!(text.parse::<PublicKey>().unwrap(), public_key);
+            assert_eq!(text.to_uppercase().parse::<PublicKey>().unwrap(), public_key);
+            for index in 0..text.len() {
+                for replacement in "0123456789abcdef-".split("") {
+                    let variant = format!("{}{replacement}{}", &text[..index], &text[index + 1..]);
+                    assert_eq!(variant.parse::<PublicKey>().is_ok(), variant == text, "{variant}");
+                }
+            }
+        }
     }
 }

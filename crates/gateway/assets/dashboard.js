@@ -4,8 +4,8 @@ import { drawChart, splitCurve } from "./chart.js";
 import { createElement, getElement, updateChildren, updateText } from "./dom.js";
 import { updateTabStops } from "./focus.js";
 import { formatCompact, formatDuration, formatInteger, formatPercent } from "./format.js";
-import { getIdentityFilter, renderIdentity } from "./identity.js";
-import { renderPromptForm } from "./prompt.js";
+import { getIdentityFilter, needsApiKey, renderIdentity, resolvePseudonym } from "./identity.js";
+import { readErrorMessage, renderPromptForm } from "./prompt.js";
 import { renderStages } from "./stages.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
@@ -14,8 +14,10 @@ const MAX_CONTRIBUTOR_ROW_COUNT = 100;
 const IDENTITY_PREFIX_LENGTH = 8;
 const VISIBLE_NOTICE_COUNT = 3;
 const UNKNOWN_TEXT = "unknown until this node is admitted";
+// A refused API key is sent again after this long, because its account may be created meanwhile.
+const API_KEY_RETRY_MILLISECONDS = 10000;
 
-let refusedApiKey = "";
+let refusal = { apiKey: "", reason: "", retryTime: 0 };
 
 function renderNotices(id, notices) {
   const items = notices.map((notice) => createElement("li", {}, notice));
@@ -98,7 +100,8 @@ function renderTable(id, rows, emptyText) {
   updateChildren(getElement(id), rows.length > 0 ? rows.map(createRow) : [emptyRow]);
 }
 
-function renderTables({ join_queue: joiners, contributors, is_joining: isJoining }) {
+function renderTables(overview) {
+  const { join_queue: joiners, contributors, is_joining: isJoining } = overview;
   const joinerRows = joiners.map((joiner, index) => [index + 1, joiner.identity, joiner.stage_index ?? "drawing"]);
   renderTable("join-queue", joinerRows, isJoining ? UNKNOWN_TEXT : "Nobody is waiting");
   const filter = getIdentityFilter();
@@ -110,7 +113,8 @@ function renderTables({ join_queue: joiners, contributors, is_joining: isJoining
     formatPercent(contributor.share),
   ]);
   const matchingRows = rows.filter(([, identity]) => identity.startsWith(filter)).slice(0, MAX_CONTRIBUTOR_ROW_COUNT);
-  const emptyText = filter ? "No credit is listed for this key" : "No credit yet";
+  const filteredText = needsApiKey(overview) ? "Finding a public key needs an API key" : "No credit is listed for this key";
+  const emptyText = filter ? filteredText : "No credit yet";
   renderTable("contributors", matchingRows, isJoining ? UNKNOWN_TEXT : emptyText);
   updateTabStops();
 }
@@ -128,10 +132,13 @@ function renderCharts({ history }) {
 function describeRollback({ recent_rollback: rollback }) {
   if (!rollback) return [];
   const [fromStep, toStep] = [rollback.from_step, rollback.to_step].map(formatInteger);
-  return [`The founders have rolled the run back from step ${fromStep} to the checkpoint of step ${toStep}.`];
+  const action = rollback.is_undo ? "undid a rollback, which returned the run" : "rolled the run back";
+  const age = formatDuration(rollback.age_seconds);
+  return [`${age} ago, the founders ${action} from step ${fromStep} to the checkpoint of step ${toStep}.`];
 }
 
 function renderOverview(overview) {
+  resolvePseudonym(overview);
   renderState(describeState(overview), overview.wait_reasons);
   getElement("activity").textContent = overview.activity && `This node: ${overview.activity}`;
   renderNotices("warnings", [...describeRollback(overview.history), ...overview.warnings]);
@@ -152,11 +159,22 @@ async function fetchOverview() {
   const sendRequest = (headers) =>
     fetch("overview.json", { headers, signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLISECONDS) });
   const apiKey = getElement("api-key").value.trim();
-  if (apiKey && apiKey !== refusedApiKey) {
-    const response = await sendRequest({ Authorization: `Bearer ${apiKey}` }).catch(() => null);
-    if (response?.ok) return response;
-    if (response?.status === 401) refusedApiKey = apiKey;
+  if (apiKey !== refusal.apiKey || performance.now() >= refusal.retryTime) {
+    refusal = { apiKey, reason: "", retryTime: 0 };
+    if (/^[!-~]+$/.test(apiKey)) {
+      const selection = /^~[0-9a-f]+$/.test(getIdentityFilter()) ? { "X-Selected-Pseudonym": getIdentityFilter() } : {};
+      const response = await sendRequest({ Authorization: `Bearer ${apiKey}`, ...selection }).catch(() => null);
+      if (response?.ok) {
+        updateText("api-key-error", "");
+        return response;
+      }
+      refusal.reason = response ? await readErrorMessage(response) : "the node did not answer";
+      if (response?.status === 401) refusal.retryTime = performance.now() + API_KEY_RETRY_MILLISECONDS;
+    } else if (apiKey) {
+      refusal.reason = "it must be one word of ASCII characters";
+    }
   }
+  updateText("api-key-error", refusal.reason && `The API key was not accepted: ${refusal.reason}`);
   return sendRequest({});
 }
 

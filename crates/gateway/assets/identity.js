@@ -5,7 +5,18 @@ import { formatCompact, formatPercent } from "./format.js";
 
 const filterInput = getElement("identity-filter");
 
-export const getIdentityFilter = () => filterInput.value.trim().toLowerCase();
+// A public key may end with the checksum that `keygen` prints.
+export const getIdentityFilter = () => filterInput.value.trim().toLowerCase().split("-")[0];
+
+const hasPseudonyms = (overview) => overview.identity.startsWith("~");
+
+// Whether the filter is a public key, which no pseudonym can match.
+export const needsApiKey = (overview) => hasPseudonyms(overview) && /^[^~]/.test(getIdentityFilter());
+
+// Keeps the selected member when an accepted API key replaces the pseudonyms.
+export function resolvePseudonym({ selected_identity: identity }) {
+  if (identity && getIdentityFilter().startsWith("~")) filterInput.value = identity;
+}
 
 function describeWork(member, overview) {
   if (overview.is_availability_unknown) return "state unknown. No work: no coordinator is reachable";
@@ -26,7 +37,11 @@ function describeWork(member, overview) {
 function describeFormerMember({ stage_index: stageIndex, is_removed: isRemoved, suspension_end_epoch: endEpoch }) {
   if (isRemoved) return `Removed from stage ${stageIndex}. This identity cannot return.`;
   if (endEpoch !== null) return `Stage ${stageIndex}, suspended for invalid results. It can return in epoch ${endEpoch}.`;
-  return `Stage ${stageIndex}, offline. It can return to this stage: start its node with the same data directory.`;
+  // The ledger records a pause as a departure.
+  return (
+    `Stage ${stageIndex}, offline or paused. It can return to this stage: run "shapeshift resume" if it is paused, ` +
+    "or else start its node with the same data directory."
+  );
 }
 
 function describeMembership(identity, overview) {
@@ -41,7 +56,7 @@ function describeMembership(identity, overview) {
   if (queueIndex >= 0) return `Position ${queueIndex + 1} in the join queue. No work until it is admitted.`;
   const isOfflineMachine = (member) => member.operator === identity && !member.is_removed;
   const offlineMachine = overview.former_members.find(isOfflineMachine);
-  if (offlineMachine) return `An operator of stage ${offlineMachine.stage_index}. Its machines are offline.`;
+  if (offlineMachine) return `An operator of stage ${offlineMachine.stage_index}. Its machines are offline or paused.`;
   const formerMember = overview.former_members.find((member) => member.identity === identity);
   return formerMember ? describeFormerMember(formerMember) : "No work: no stage lists a machine of this identity.";
 }
@@ -63,6 +78,14 @@ function findIdentities(prefix, overview) {
 }
 
 export function renderIdentity(overview) {
+  if (needsApiKey(overview)) {
+    updateText("identity-key", "");
+    return updateText(
+      "identity-detail",
+      "Identities are pseudonyms without an API key, so that nobody can look up a volunteer's stage. Enter an API key, " +
+        'clear this field on the dashboard of your own node, or run "shapeshift status" and "shapeshift usage" beside it.',
+    );
+  }
   const matches = findIdentities(getIdentityFilter() || overview.identity, overview);
   const identity = matches.length === 1 ? matches[0] : "";
   const label = identity === overview.identity ? "This node. " : "";
@@ -70,7 +93,7 @@ export function renderIdentity(overview) {
     ? `${label}${describeMembership(identity, overview)} ${describeCredit(identity, overview)}`
     : `${matches.length} identities match.`;
   updateText("identity-key", identity);
-  const note = overview.identity.startsWith("~") ? " Identities are pseudonyms without an API key." : "";
+  const note = hasPseudonyms(overview) ? " Identities are pseudonyms without an API key." : "";
   updateText("identity-detail", description + note);
 }
 

@@ -11,6 +11,10 @@ let abortController = null;
 
 export function renderPromptForm({ context_length: contextLength }) {
   getElement("prompt-form").hidden = contextLength === null;
+  // The key also reveals the identities, so its field stays visible without the form.
+  const keyField = getElement("api-key");
+  const successor = contextLength === null ? answer : fields["max-tokens"].parentElement;
+  if (keyField.nextElementSibling !== successor) successor.before(keyField);
   const limit = `The prompt and the answer can have ${contextLength} tokens in total.`;
   const refusal = "This node cannot answer prompts. Use a replica of stage 0 that has fetched the dataset.";
   updateText("prompt-limit", contextLength === null ? refusal : limit);
@@ -24,7 +28,7 @@ function appendAnswer(text) {
 }
 
 // A reverse proxy's error response is not JSON.
-async function readErrorMessage(response) {
+export async function readErrorMessage(response) {
   const body = await response.json().catch(() => null);
   return body?.error?.message ?? `the server returned HTTP status ${response.status}`;
 }

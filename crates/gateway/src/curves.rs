@@ -1,10 +1,11 @@
 //! The loss and throughput curves, which have a bounded size and survive a restart.
 
 #[cfg(test)]
-mod known_issues;
+mod rollback_tests;
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,17 @@ use crate::overview::{Timeline, Validation};
 
 const MAX_POINT_COUNT: usize = 512;
 const MAX_GAP_COUNT: usize = 64;
+/// The number of rollbacks across which an undo restores the curves.
+const MAX_ABANDONED_COUNT: usize = 32;
+
+/// How a new timeline relates to the previous one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum TimelineChange {
+    /// It begins at an ancestor.
+    Rollback,
+    /// It begins at a checkpoint that an earlier rollback had abandoned.
+    Undo,
+}
 
 /// Points of `(step, value)`. When it is full, every second point is dropped and later points are spaced as widely.
 #[derive(Clone, Default, Serialize)]
@@ -69,9 +81,9 @@ pub(crate) struct Curves {
     /// That of the points. Files of earlier releases have none.
     #[serde(default)]
     timeline: Option<Timeline>,
-    /// The curves before the last rollback, which an undo restores.
+    /// The curves before the last rollback, which in turn have those before the previous one. An undo restores them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    abandoned: Option<Box<Curves>>,
+    abandoned: Option<Arc<Curves>>,
 }
 
 impl Curves {
@@ -98,30 +110,52 @@ impl Curves {
         true
     }
 
-    /// Adopts `timeline`, and returns true if a rollback has begun it. Only the points up to the last checkpoint that
-    /// both timelines share remain, and a gap covers the steps from there to `saved_step`.
-    pub(crate) fn follow_timeline(&mut self, timeline: &Timeline, saved_step: u64) -> bool {
+    /// Adopts `timeline`, and returns the change if a rollback has begun it. Only the points up to the last checkpoint
+    /// that it shares with an observed timeline remain, and a gap covers the steps from there to `saved_step`.
+    pub(crate) fn follow_timeline(&mut self, timeline: &Timeline, saved_step: u64) -> Option<TimelineChange> {
         let Some(previous) = self.timeline.clone().filter(|previous| previous.first_epoch != timeline.first_epoch)
         else {
             self.timeline = Some(timeline.clone());
-            return false;
+            return None;
         };
         let mut shared_step = previous.find_shared_step(timeline).unwrap_or(saved_step);
-        let (abandoned, replaced) = (self.abandoned.take(), Box::new(self.clone()));
-        // An undo returns to a version from before the previous rollback.
-        if let Some(abandoned) = abandoned
-            && let Some(abandoned_timeline) = &abandoned.timeline
-            && let Some(&(step, epoch)) = timeline.checkpoints.iter().filter(|it| it.1 < timeline.first_epoch).max()
-            && (abandoned_timeline.first_epoch..previous.first_epoch).contains(&epoch)
+        let (mut change, mut replaced) = (TimelineChange::Rollback, self.clone());
+        // A checkpoint from before the previous rollback is in the curves of the timeline that has saved it.
+        if let Some(&(step, epoch)) = timeline.checkpoints.iter().filter(|it| it.1 < timeline.first_epoch).max()
+            && epoch < previous.first_epoch
         {
-            (*self, shared_step) = (*abandoned, step);
+            if !previous.checkpoints.contains(&(step, epoch)) {
+                change = TimelineChange::Undo;
+            }
+            let has_epoch = |curves: &&Self| curves.timeline.as_ref().is_some_and(|it| it.first_epoch <= epoch);
+            if let Some(restored) = replaced.list_timeline_curves().find(has_epoch) {
+                (*self, shared_step) = (restored.clone(), step);
+            }
         }
-        (self.timeline, self.abandoned) = (Some(timeline.clone()), Some(replaced));
+        replaced.limit_abandoned_count(MAX_ABANDONED_COUNT - 1);
+        (self.timeline, self.abandoned) = (Some(timeline.clone()), Some(Arc::new(replaced)));
         self.truncate_after(shared_step.min(saved_step));
         if shared_step < saved_step {
             self.mark_gap_before(saved_step);
         }
-        true
+        Some(change)
+    }
+
+    /// Returns these curves and the abandoned ones, newest first.
+    fn list_timeline_curves(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |curves| curves.abandoned.as_deref())
+    }
+
+    fn limit_abandoned_count(&mut self, max_count: usize) {
+        match (&mut self.abandoned, max_count.checked_sub(1)) {
+            (Some(abandoned), Some(count)) => Arc::make_mut(abandoned).limit_abandoned_count(count),
+            (abandoned, _) => *abandoned = None,
+        }
+    }
+
+    /// Omits the abandoned curves, which only the file needs.
+    pub(crate) fn serialize_present<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self { abandoned: None, ..self.clone() }.serialize(serializer)
     }
 
     pub(crate) fn get_last_step(&self) -> Option<u64> {

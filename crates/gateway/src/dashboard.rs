@@ -22,6 +22,8 @@ use crate::pseudonyms::Pseudonyms;
 use crate::routes::get_bearer_token;
 
 const CURVES_WRITE_INTERVAL: Duration = Duration::from_secs(2);
+/// A request with an API key can name a pseudonym in this header, and gets its identity as `selected_identity`.
+const PSEUDONYM_HEADER: &str = "x-selected-pseudonym";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, content type and contents of each file of the dashboard.
 const ASSETS: [(&str, &str, &str); 10] = [
@@ -52,6 +54,8 @@ struct DashboardData<'a> {
     #[serde(flatten)]
     overview: &'a Overview,
     history: &'a History,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    selected_identity: Option<&'a str>,
 }
 
 impl Dashboard {
@@ -121,11 +125,18 @@ async fn get_overview(State(dashboard): State<Arc<Dashboard>>, headers: HeaderMa
         dashboard.backend.authenticate(api_key).await?;
     }
     let overview = dashboard.overview.borrow().clone();
+    let create_pseudonyms = || Pseudonyms::new(&overview, &dashboard.pseudonym_secret);
+    let pseudonym = api_key.and(headers.get(PSEUDONYM_HEADER)).and_then(|value| value.to_str().ok());
+    let selected_identity = pseudonym.and_then(|pseudonym| create_pseudonyms().find_identity(pseudonym));
     // Unlike `to_value`, text keeps the shortest decimal form of an f32.
-    let text = serde_json::to_string(&DashboardData { overview: &overview, history: &dashboard.lock_history() });
+    let text = serde_json::to_string(&DashboardData {
+        overview: &overview,
+        history: &dashboard.lock_history(),
+        selected_identity,
+    });
     let mut data = text.and_then(|text| serde_json::from_str(&text)).map_err(ApiError::from_internal)?;
     if api_key.is_none() {
-        Pseudonyms::new(&overview, &dashboard.pseudonym_secret).replace_identities(&mut data);
+        create_pseudonyms().replace_identities(&mut data);
     }
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(data)).into_response())
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 
-use crate::curves::Curves;
+use crate::curves::{Curves, TimelineChange};
 use crate::overview::Overview;
 
 /// Throughput is averaged over at least this long, so that it does not depend on when overviews arrive.
@@ -20,6 +20,9 @@ const ROLLBACK_NOTICE_SECONDS: f64 = 3600.0;
 struct Rollback {
     from_step: u64,
     to_step: u64,
+    /// Whether `to_step` is a checkpoint that an earlier rollback had abandoned.
+    is_undo: bool,
+    age_seconds: f64,
     #[serde(skip)]
     time: f64,
 }
@@ -27,7 +30,7 @@ struct Rollback {
 /// What this node has observed.
 #[derive(Default, Serialize)]
 pub(crate) struct History {
-    #[serde(flatten)]
+    #[serde(flatten, serialize_with = "Curves::serialize_present")]
     pub(crate) curves: Curves,
     /// The current rate. It falls to zero while no step is saved.
     pub(crate) tokens_per_second: f64,
@@ -66,15 +69,23 @@ impl History {
             self.epoch_start = (overview.epoch, now);
         }
         self.epoch_age_seconds = overview.epoch_age_seconds.unwrap_or(now - self.epoch_start.1);
-        self.recent_rollback.take_if(|rollback| now - rollback.time > ROLLBACK_NOTICE_SECONDS);
+        self.recent_rollback.iter_mut().for_each(|rollback| rollback.age_seconds = now - rollback.time);
+        self.recent_rollback.take_if(|rollback| rollback.age_seconds > ROLLBACK_NOTICE_SECONDS);
         // The rate of another batch size does not predict this one's.
         if std::mem::replace(&mut self.batch_tokens, overview.batch_tokens) != overview.batch_tokens {
             self.recent_saves.clear();
         }
         let last_step = self.curves.get_last_step();
-        if self.curves.follow_timeline(&overview.timeline, overview.saved_step) {
+        if let Some(change) = self.curves.follow_timeline(&overview.timeline, overview.saved_step) {
             let to_step = overview.timeline.find_first_step().unwrap_or(overview.saved_step);
-            self.recent_rollback = last_step.map(|from_step| Rollback { from_step, to_step, time: now });
+            let (from_step, is_undo) = (last_step.unwrap_or(0), change == TimelineChange::Undo);
+            self.recent_rollback = (last_step.is_some() || is_undo).then_some(Rollback {
+                from_step,
+                to_step,
+                is_undo,
+                age_seconds: 0.0,
+                time: now,
+            });
             self.recent_saves.clear();
             self.saved_tokens = None;
         }

@@ -36,6 +36,10 @@ impl<'a> Pseudonyms<'a> {
         Self(pseudonyms)
     }
 
+    pub(crate) fn find_identity(&self, pseudonym: &str) -> Option<&'a str> {
+        self.0.iter().find(|(_, other)| *other == pseudonym).map(|(identity, _)| *identity)
+    }
+
     /// Covers every string in `value`, including messages.
     pub(crate) fn replace_identities(&self, value: &mut Value) {
         match value {

@@ -8,10 +8,12 @@ use serde::Serialize;
 use shapeshift_network::{Incoming, Network, NetworkConfig, Priority, is_public_address, is_relay_url};
 use shapeshift_protocol::Genesis;
 use shapeshift_protocol::admission::IntroductionDetails;
+use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::message::{AdmissionMessage, Message};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::applications::query_token_refusal;
 use crate::contact_client::{ANSWER_TIMEOUT, ContactClient};
 use crate::error::NodeError;
 use crate::machine_claim::{
@@ -45,12 +47,15 @@ pub struct RunInspection {
     pub round_trip_times: Vec<Duration>,
     /// Why a contact has refused the connection.
     pub incompatibility: Option<String>,
+    /// Whether a contact's ledger would accept the token, if one has answered.
+    pub token_verdict: Option<Result<(), String>>,
     pub addresses: Vec<String>,
     pub reachability: Reachability,
 }
 
-/// Asks the contacts for an introduction, from a temporary identity.
-pub async fn inspect_run(options: &StartOptions) -> Result<RunInspection, NodeError> {
+/// Asks the contacts for an introduction and about the token, from a temporary identity. `node_identity` is that of the
+/// node in the data directory, if there is one.
+pub async fn inspect_run(options: &StartOptions, node_identity: Option<PublicKey>) -> Result<RunInspection, NodeError> {
     let (config, (run_id, contacts)) = (options.build_network_config()?, options.get_run_contacts()?);
     let mut client = ContactClient::bind(options).await?;
     let decode_introduction = |bytes: &Bytes| match Message::decode(bytes) {
@@ -61,6 +66,8 @@ pub async fn inspect_run(options: &StartOptions) -> Result<RunInspection, NodeEr
     };
     let request = Message::Admission(AdmissionMessage::IntroductionRequest).encode();
     let introductions = client.query_contacts(request, RETRY_INTERVAL, decode_introduction).await;
+    let token_verdict =
+        if introductions.is_empty() { None } else { query_token_refusal(&mut client, options, node_identity).await };
     let ContactClient { network, mut incoming, .. } = client;
     let links = network.get_link_statistics();
     let answered_links = links.iter().filter(|(peer, _)| introductions.contains_key(peer));
@@ -88,6 +95,7 @@ pub async fn inspect_run(options: &StartOptions) -> Result<RunInspection, NodeEr
         contact_count: contacts.len(),
         round_trip_times,
         incompatibility,
+        token_verdict,
         addresses,
         reachability,
     })

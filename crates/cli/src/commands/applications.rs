@@ -130,7 +130,7 @@ fn sign_approval(
     (generation, validity): (u64, Duration),
 ) -> anyhow::Result<InvitationToken> {
     if let (InvitationSigner::Founders(founders), ApplicationState::PartlySigned { invitation, .. }) =
-        (signer, &application.state)
+        (signer, &application.founder_state)
         && let Ok(mut token) = invitation.parse::<InvitationToken>()
         && let terms = token.get_terms()
         && let expected_terms = InvitationTerms::new(application.identity, true, terms.expires_at)

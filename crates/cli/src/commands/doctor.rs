@@ -17,7 +17,7 @@ use crate::address::parse_relay_url;
 use crate::device::DeviceOption;
 use crate::estimate::{StageEstimate, estimate_run};
 use crate::exit_code::InvalidOption;
-use crate::founder::{generate_random_bytes, read_genesis};
+use crate::founder::{generate_random_bytes, read_genesis, read_key};
 use crate::limit_options::LimitOptions;
 use crate::progress::print_line;
 
@@ -27,7 +27,7 @@ const DEFAULT_ROUND_TRIP_SECONDS: f64 = 0.08;
 const DAYS_PER_MONTH: f64 = 30.0;
 
 /// Pass the options with which the node would run. The command spends no invitation and writes no file. It exits with 1
-/// if it finds a problem. Only a join shows whether the token was already used or revoked.
+/// if it finds a problem, such as a token that was already used or revoked.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The invitation or the application token. [default: describe only the machine]
@@ -152,6 +152,14 @@ impl Report {
         });
     }
 
+    fn add_token_verdict(&mut self, invitation: &InvitationToken, verdict: Option<Result<(), String>>) {
+        let verdict = verdict.unwrap_or_else(|| {
+            self.warnings.push("no contact has verified the token's signatures, or that it is unused".into());
+            invitation.get_terms().check_expiry(get_unix_seconds() as u64).map_err(|error| error.to_string())
+        });
+        self.problems.extend(verdict.err());
+    }
+
     fn add_run(
         &mut self,
         options: &StartOptions,
@@ -160,14 +168,6 @@ impl Report {
     ) -> anyhow::Result<()> {
         let (config, settings, stage_indices) = (&genesis.config, &options.settings, &assessment.stage_indices);
         self.problems.extend(assessment.errors.iter().map(ToString::to_string));
-        if let Some(invitation) = &options.invitation {
-            let expiry = invitation.get_terms().check_expiry(get_unix_seconds() as u64);
-            self.problems.extend(expiry.err().map(|error| error.to_string()));
-            // The placeholder for an application has no signatures.
-            if settings.application_token.is_none() {
-                self.problems.extend(invitation.check_signature_count(genesis).err().map(|error| error.to_string()));
-            }
-        }
         if stage_indices.is_empty() {
             self.problems.push("the invitation is open, but every stage needs a vetted one".into());
             return Ok(());
@@ -271,8 +271,12 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ..Report::default()
     };
     if options.invitation.is_some() || options.genesis.is_some() {
-        let inspection = inspect_run(&options).await?;
+        let node_key = read_key(&NodeDirectory(arguments.data_dir.clone()).get_key_path()).ok();
+        let inspection = inspect_run(&options, node_key.map(|key| key.get_public_key())).await?;
         report.add_network(&inspection);
+        if let Some(invitation) = &options.invitation {
+            report.add_token_verdict(invitation, inspection.token_verdict.clone());
+        }
         if let Some(genesis) = &inspection.genesis {
             report.add_run(&options, genesis, assess_machine(&options, genesis, &inspection))?;
         }

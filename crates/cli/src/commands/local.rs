@@ -135,16 +135,24 @@ async fn upgrade_run(supervisor: &mut Supervisor) -> anyhow::Result<()> {
         return Ok(());
     }
     supervisor.display.show_message("Upgrading the run of an earlier release");
-    let create_action = move || {
-        let deadline = std::time::Instant::now() + UPGRADE_TIMEOUT;
-        loop {
-            match create_upgrade_action(&directory, None) {
-                Err(_) if std::time::Instant::now() < deadline => std::thread::sleep(UPGRADE_RETRY_INTERVAL),
-                result => return result,
-            }
+    let deadline = Instant::now() + UPGRADE_TIMEOUT;
+    loop {
+        let Err(error) = attempt_upgrade(supervisor).await else { return Ok(()) };
+        // The founders may have signed an upgrade of their own, which then refuses this one.
+        let ledger = supervisor.supervise_during(request_ledger(&directory)).await?;
+        if ledger.is_ok_and(|ledger| !ledger.awaits_upgrade()) {
+            return Ok(());
+        } else if Instant::now() >= deadline {
+            return Err(error);
         }
-    };
-    let action = supervisor.supervise_during(tokio::task::spawn_blocking(create_action)).await???;
+        supervisor.supervise_during(tokio::time::sleep(UPGRADE_RETRY_INTERVAL)).await?;
+    }
+}
+
+async fn attempt_upgrade(supervisor: &mut Supervisor) -> anyhow::Result<()> {
+    let directory = supervisor.cluster.directory.0.clone();
+    let task = tokio::task::spawn_blocking(move || create_upgrade_action(&directory, None));
+    let action = supervisor.supervise_during(task).await???;
     execute_action(supervisor, action).await
 }
 

@@ -93,6 +93,8 @@ pub fn create_upgrade_action(directory: &Path, id: Option<[u8; 16]>) -> anyhow::
         return Ok(FounderAction::Restart(Box::new(terms)));
     }
     let result = query_ledgers(directory)?;
+    // If another upgrade has committed during the query, these terms would start a further generation.
+    ensure!(super::fetch_ledger(directory)?.awaits_upgrade(), "the run in {} needs no upgrade", directory.display());
     // An attempt cannot continue without its voters, and an earlier release may have left the record of a finished one.
     let can_continue = |terms: &RestartTerms| {
         terms.generation > ledger.get_generation_number()

@@ -23,6 +23,8 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(58);
 /// How long a committed recovery waits for its first ratification, which an absent voter can prevent.
 const RATIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A wait without a deadline is explained after this long.
+const NOTICE_DELAY: Duration = Duration::from_secs(5);
 /// Polls start at this interval and back off, so that a file of proposals takes one commit's latency for each.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Polls at least this far apart submit the proposal again.
@@ -39,6 +41,16 @@ pub enum Execution {
     Confirmed { submitted_at: SystemTime },
     /// It had been executed, and no command was waiting for that.
     Replayed,
+}
+
+/// The ledger has executed a proposal that has not taken effect yet.
+#[derive(Debug)]
+struct PendingEffect(String);
+
+impl std::fmt::Display for PendingEffect {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
 }
 
 /// Signs `action` and submits it. Without `id`, it continues an equivalent proposal whose outcome is unknown, if that had
@@ -179,6 +191,12 @@ fn execute_proposal(
         record.remove()?;
         return Err(result.map(drop).unwrap_err().context(format!("cannot {description}")));
     }
+    if let Some(PendingEffect(cause)) = result.as_ref().err().and_then(|error| error.downcast_ref()) {
+        bail!(
+            "the proposal to {description} is recorded, but has not taken effect yet. Repeat this command with the same \
+             --data-dir to keep waiting; it applies nothing twice. The cause: {cause}"
+        );
+    }
     let ledger = result.with_context(|| {
         let retry = match proposal.terms.action {
             FounderAction::Treasury { .. } => "`treasury`".to_owned(),
@@ -228,12 +246,19 @@ fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str
     ledger.find_cancellation(proposal).map_or(Ok(()), |cancellation| bail!("{cancellation}"))
 }
 
+/// Whether every stage has written the checkpoint that the pending `proposal` publishes.
+fn awaits_only_check(ledger: &Ledger, proposal: &Proposal) -> bool {
+    let FounderAction::PublishModel { step, .. } = proposal.terms.action else { return false };
+    let mut checkpoints = ledger.checkpoints.retained.iter().filter(|it| !it.is_abandoned);
+    checkpoints.rfind(|it| it.saved.position.step == step).is_some_and(|it| it.is_complete && it.is_unchecked)
+}
+
 /// Returns a ledger that has executed the ID of `proposal`. In a local cluster it continues with another node
 /// if the selected one fails, as one does that `proposal` removes.
 async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<Ledger> {
     let max_duration = if proposal.get_recovery_voters().is_some() { RECOVERY_TIMEOUT } else { SUBMISSION_TIMEOUT };
     let deadline = std::cell::Cell::new(Instant::now() + max_duration);
-    let mut has_reported_replay = false;
+    let (start_time, mut has_reported_replay, mut has_reported_check) = (Instant::now(), false, false);
     let mut poll_interval = MIN_POLL_INTERVAL;
     let mut submission_time: Option<Instant> = None;
     let mut commit_time: Option<Instant> = None;
@@ -241,8 +266,21 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
         let ledger = ControlClient::get_ledger(node_directory).await?;
         if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
             let reasons = ControlClient::get_status(node_directory).await?.status.wait_reasons;
-            let timeout = format!("some stage has not prepared the checkpoint within {max_duration:?}");
-            ensure!(Instant::now() < deadline.get(), "{}", [vec![timeout], reasons].concat().join("; "));
+            let mut cause = "some stage has not prepared the checkpoint";
+            if awaits_only_check(&ledger, proposal) {
+                cause = "the checkpoint is written, but has not been checked for a divergence";
+                // The losses of later steps are the check, and a step can take minutes.
+                if ledger.is_training() && reasons.is_empty() {
+                    deadline.set(Instant::now() + max_duration);
+                    if start_time.elapsed() >= NOTICE_DELAY && !std::mem::replace(&mut has_reported_check, true) {
+                        crate::progress::print_error_line(
+                            "note: recorded; waiting for the losses of later steps, which check the checkpoint",
+                        );
+                    }
+                }
+            }
+            let timeout = format!("{cause} within {max_duration:?}");
+            ensure!(Instant::now() < deadline.get(), PendingEffect([vec![timeout], reasons].concat().join("; ")));
             tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
             return Ok(None);
         }

@@ -135,3 +135,29 @@ fn founders_and_a_vetter_decide_from_a_queue_that_marks_shared_networks() {
         (states.len() == 4 && states.iter().filter(|state| state.contains("joined")).count() == 3).then_some(())
     });
 }
+
+#[test]
+fn founders_signatures_outlast_a_vetters_approvals_beyond_its_quota() {
+    let workspace = Workspace::new();
+    let _voters = start_voters(&workspace, "--replicas 3 --steps 1000000", "");
+    let token = workspace.run_successfully(&format!("invite --applications {FIRST_FOUNDER}"));
+    let (vetter_key, vetter) = (generate_key(&workspace, "vetter"), "--genesis genesis.json --vetter-key vetter.key");
+    let appointment = sign_by_majority(&workspace, &format!("propose vetter {vetter_key} --quota 1 --stages 1"));
+    workspace.run_successfully(&format!("submit --data-dir voter-0 {appointment}"));
+    // Stopped applicants do not use their approvals.
+    let [alice, bob, carol] =
+        ["alice", "bob", "carol"].map(|it| spawn_applicant(&workspace, &token, it, "127.0.0.1").1);
+    workspace.run_successfully(&format!("applications approve {bob} {carol} {FIRST_FOUNDER}"));
+    workspace.run_successfully(&format!("applications approve {alice} {bob} {carol} {vetter}"));
+    workspace.run_successfully(&format!("applications approve {carol} {SECOND_FOUNDER}"));
+    let _alice = workspace.spawn_process("node --data-dir alice");
+    workspace.wait_for_status("alice", |status| status["is_registered"] == true);
+    let states = wait_for("the lapse of the vetter's other approvals", || {
+        let applications = list_applications(&workspace);
+        let get_state = |key| applications.iter().find(|it| it["identity"] == key).unwrap()["state"].clone();
+        Some([bob.as_str(), carol.as_str()].map(get_state)).filter(|states| states[0] != "approved")
+    });
+    assert_eq!(states, ["signed by 1 of 2 founders", "approved"]);
+    let _carol = workspace.spawn_process("node --data-dir carol");
+    workspace.wait_for_status("carol", |status| status["is_registered"] == true);
+}

@@ -176,3 +176,22 @@ fn replaced_rollback_is_reported_as_cancelled() {
     assert!(first.read_output().contains("cancelled by a later rollback to step 2"), "{}", first.read_output());
     workspace.wait_for_status("cluster", |status| get_saved_step(status) == 2);
 }
+
+/// The link makes a step take several seconds, so the eight steps that check the checkpoint exceed a submission's timeout.
+#[test]
+fn publication_of_the_saved_step_waits_for_long_steps() {
+    let workspace = Workspace::new();
+    let model = "stage_count = 2, width = 64, ffn_width = 64, head_count = 2, sequence_length = 64";
+    let training = "batch_tokens = 24576, microbatch_sequences = 8, overlap_steps = true, max_steps_in_flight = 8";
+    workspace.write_file("config.toml", &format!("model = {{ {model} }}\ntraining = {{ {training} }}"));
+    let _local = workspace.spawn_local("--steps 1000000 --rotation-interval 1s --link 1mbit,20ms");
+    let output = wait_for("a publication that names the saved step in time", || {
+        let status = workspace.wait_for_status("cluster", |status| {
+            status["rotation_count"].as_u64() > Some(0) && status["saved_step"].as_u64() > Some(0)
+        });
+        let output =
+            workspace.run_command(&format!("propose publish base --step {} --data-dir cluster", status["saved_step"]));
+        Some(String::from_utf8(output.stderr).unwrap()).filter(|output| !output.contains("cannot publish"))
+    });
+    assert!(output.contains("waiting for the losses of later steps") && output.contains("Committed"), "{output}");
+}

@@ -69,6 +69,39 @@ fn reports_a_missing_signature_and_an_expiry() {
 }
 
 #[test]
+fn reports_a_spent_a_revoked_and_a_wrongly_signed_token() {
+    let workspace = Workspace::new();
+    let (_voters, token) = start_voters(&workspace, "", "");
+    let list_problems = |options: &str| run_doctor(&workspace, &format!("--invite {options}"))["problems"].to_string();
+    let submit_proposal = |action: &str| {
+        let proposal = crate::founders::sign_by_majority(&workspace, &format!("propose {action}"));
+        workspace.run_successfully(&format!("submit --data-dir voter-0 {proposal}"));
+    };
+    let create_token = |options: &str| workspace.run_successfully(&format!("invite --genesis genesis.json {options}"));
+    assert_eq!(list_problems(&token), "[]");
+    let _node = workspace.spawn_process(&format!("node --data-dir volunteer --invite {token}"));
+    workspace.wait_for_status("volunteer", |status| status["stage_index"] == 1);
+    let problems = list_problems(&token);
+    assert!(problems.contains("already"), "{problems}");
+    assert_eq!(list_problems(&format!("{token} --data-dir volunteer")), "[]");
+
+    for token in ["--count 1", "--applications"].map(|it| create_token(&format!("--key founder-0.key {it}"))) {
+        submit_proposal(&format!("revoke {token}"));
+        let problems = list_problems(&token);
+        assert!(problems.contains("revoked"), "{problems}");
+    }
+
+    // The number of signatures is the same before and after the replacement.
+    let old_token = create_token("--key founder-2.key --count 1");
+    let old_key = workspace.run_successfully("keygen --show founder-2.key");
+    submit_proposal(&format!("replace-founder {old_key} {}", crate::founders::generate_key(&workspace, "successor")));
+    let problems = list_problems(&old_token);
+    assert!(problems.contains("0 valid signatures"), "{problems}");
+    let new_token = workspace.run_successfully("invite --data-dir voter-0 --key successor.key --count 1");
+    assert_eq!(list_problems(&new_token), "[]");
+}
+
+#[test]
 fn far_too_slow_machine_joins_only_with_the_explicit_option() {
     let workspace = Workspace::new();
     let model = "stage_count = 3\nwidth = 16\nffn_width = 65536\nhead_count = 2\nsequence_length = 256";

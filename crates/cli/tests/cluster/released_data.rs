@@ -251,3 +251,19 @@ fn file_of_an_unknown_version_is_refused_and_kept() {
         std::fs::write(&path, text).unwrap();
     }
 }
+
+#[test]
+fn local_continues_if_the_founders_upgrade_its_run_first() {
+    let (_lock, workspace) = extract_fixture("v38/finished");
+    let mut local = workspace.spawn_process("local --data-dir cluster --keep-running");
+    local.wait_for_output("Upgrading the run");
+    let nodes = workspace.read_nodes();
+    send_signal(local.get_id(), Signal::STOP);
+    wait_until("the founders' upgrade", || {
+        let output = workspace.run_command("propose upgrade --data-dir cluster");
+        output.status.success() || String::from_utf8_lossy(&output.stderr).contains("needs no upgrade")
+    });
+    nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    send_signal(local.get_id(), Signal::CONT);
+    local.wait_for_output("Rotating and serving");
+}

@@ -81,3 +81,22 @@ fn init_refuses_a_public_key_that_keygen_cannot_have_printed() {
         }
     }
 }
+
+#[test]
+fn init_refuses_every_wrong_digit_of_a_checksummed_key() {
+    let workspace = Workspace::new();
+    workspace.run_successfully("prepare --output dataset");
+    let (options, _) = crate::founders::generate_genesis_keys(&workspace);
+    let output = workspace.run_command("keygen --output extra.key");
+    let [plain_key, notice] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    let key = notice.split_whitespace().last().expect("keygen prints a checksummed key");
+    for index in 0..64 {
+        let digit = if key.as_bytes()[index] == b'0' { '1' } else { '0' };
+        let variant = format!("{}{digit}{}", &key[..index], &key[index + 1..]);
+        let option =
+            if index % 2 == 0 { format!("--founder {variant}") } else { format!("--voter {variant}@127.0.0.1:9") };
+        workspace.assert_failure(&format!("init --dataset dataset {options} {option}"), "checksum does not match");
+    }
+    workspace.run_successfully(&format!("init --dataset dataset {options} --founder {key}"));
+    assert!(workspace.read_json("genesis.json").to_string().contains(&format!("{:?}", plain_key.trim())));
+}

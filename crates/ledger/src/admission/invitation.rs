@@ -264,27 +264,20 @@ impl InvitationToken {
         self.get_terms().verify_signatures(genesis, &self.signatures, self.get_delegation_proof())
     }
 
-    /// Fails if the invitation has fewer founder signatures than it needs, valid or not. Unlike
-    /// [`Self::verify_signatures`], it is also correct for a `genesis` that lacks later replacements of founders.
-    pub fn check_signature_count(&self, genesis: &Genesis) -> Result<(), InvitationError> {
-        match self.verify_signatures(genesis) {
-            Err(error)
-                if self.get_delegation_proof().is_none() && self.signatures.get_count() < error.required_count =>
-            {
-                Err(InvitationError::MissingSignatures(error))
-            }
-            _ => Ok(()),
-        }
+    /// Returns the terms and their signatures without the bearer's, so that a recipient can verify them but spend nothing.
+    pub fn create_unbound_redemption(&self) -> Redemption {
+        let (terms, delegation_proof) = (self.get_terms(), self.get_delegation_proof().cloned().map(Box::new));
+        Redemption { terms, founder_signatures: self.signatures.clone(), bearer_signature: None, delegation_proof }
     }
 
     /// Binds the invitation to `identity`.
     pub fn redeem(&self, identity: PublicKey) -> Result<Redemption, InvitationError> {
         let bearer_signature = self.get_bearer_key().map(|key| key.sign(REDEMPTION_DOMAIN, &identity));
-        let (terms, delegation_proof) = (self.get_terms(), self.get_delegation_proof().cloned().map(Box::new));
+        let terms = self.get_terms();
         if bearer_signature.is_none() && terms.key != identity {
             return Err(InvitationError::IdentityMismatch { invitation: terms.key, identity });
         }
-        Ok(Redemption { terms, founder_signatures: self.signatures.clone(), bearer_signature, delegation_proof })
+        Ok(Redemption { bearer_signature, ..self.create_unbound_redemption() })
     }
 }
 
@@ -334,6 +327,11 @@ impl InvitationTerms {
 impl Redemption {
     /// Checks the signatures. Expiry, revocation and single use are checked against the ledger.
     pub fn verify(&self, genesis: &Genesis, identity: PublicKey) -> Result<(), InvitationError> {
+        self.verify_holder(identity)?;
+        self.verify_signatures(genesis)
+    }
+
+    pub(crate) fn verify_holder(&self, identity: PublicKey) -> Result<(), InvitationError> {
         let invitation = self.terms.key;
         let is_machine = self.delegation_proof.as_ref().is_some_and(|proof| proof.operator_signature.is_some());
         let is_holder = if self.terms.is_vetted && !is_machine {
@@ -341,9 +339,10 @@ impl Redemption {
         } else {
             self.bearer_signature.is_some_and(|signature| invitation.verify(REDEMPTION_DOMAIN, &identity, &signature))
         };
-        if !is_holder {
-            return Err(InvitationError::IdentityMismatch { invitation, identity });
-        }
+        is_holder.then_some(()).ok_or(InvitationError::IdentityMismatch { invitation, identity })
+    }
+
+    pub(crate) fn verify_signatures(&self, genesis: &Genesis) -> Result<(), InvitationError> {
         self.terms
             .verify_signatures(genesis, &self.founder_signatures, self.delegation_proof.as_deref())
             .map_err(InvitationError::MissingSignatures)

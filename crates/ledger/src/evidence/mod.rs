@@ -133,11 +133,17 @@ impl Ledger {
 
     /// Checks the signatures with which `identity` presents its invitation.
     pub fn verify_redemption(&self, identity: PublicKey, redemption: &Redemption) -> Result<(), InvitationError> {
+        redemption.verify_holder(identity)?;
+        self.verify_invitation_signatures(redemption)
+    }
+
+    /// The part of [`Self::verify_redemption`] that does not depend on the holder.
+    pub fn verify_invitation_signatures(&self, redemption: &Redemption) -> Result<(), InvitationError> {
         // A replaced founder's signature admits nobody new, but an admitted operator stays vetted.
         if redemption.terms.delegation.is_some_and(|delegation| self.has_vetted_machine(delegation.operator)) {
-            self.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, identity)).map(drop)
+            self.genesis.verify_with_any_founders(|genesis| redemption.verify_signatures(genesis)).map(drop)
         } else {
-            redemption.verify(&self.genesis, identity)
+            redemption.verify_signatures(&self.genesis)
         }
     }
 }

@@ -20,7 +20,7 @@ const POLL_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_se
 /// A long queue takes seconds to verify and to send, and a repeated request would repeat that.
 const RETRY_INTERVAL: Duration = Duration::from_secs(4);
 
-async fn send_request(client: &mut ContactClient, request: &Request) -> Vec<Reply> {
+pub(super) async fn send_request(client: &mut ContactClient, request: &Request) -> Vec<Reply> {
     let id = rand::random();
     let decode_reply = |bytes: &bytes::Bytes| decode_message(bytes).filter(|reply| reply.0 == id).map(|(_, it)| it);
     client.query_contacts(encode_message(id, request), RETRY_INTERVAL, decode_reply).await.into_values().collect()
@@ -63,7 +63,7 @@ async fn poll_application(
                 Reply::Application(state) => states.push(state),
                 Reply::Refused(reason) => refusals.push(reason),
                 Reply::Deferred(reason) => deferral = Some(reason),
-                Reply::Queue(_) | Reply::Decided(_) => {}
+                Reply::Queue(_) | Reply::Decided(_) | Reply::TokenChecked { .. } => {}
             }
         }
         let activity = match (states.into_iter().max(), deferral, refusals.pop()) {
@@ -133,6 +133,7 @@ impl ReviewSession {
                 merged.applied_at = merged.applied_at.min(other.applied_at);
                 merged.address = merged.address.or(other.address);
                 merged.state = other.state.max(merged.state.clone());
+                merged.founder_state = other.founder_state.max(merged.founder_state.clone());
                 merged.members = merged.members.max(other.members);
                 merged.applicants = merged.applicants.max(other.applicants);
             }

@@ -6,6 +6,7 @@
 mod client;
 mod queue;
 mod server;
+mod token_check;
 
 use std::net::IpAddr;
 
@@ -16,6 +17,7 @@ use shapeshift_protocol::identity::{PublicKey, Signature};
 
 pub use self::client::{ReviewSession, wait_for_approval};
 pub(crate) use self::server::serve_applications;
+pub(crate) use self::token_check::query_token_refusal;
 use crate::transport::APPLICATION_TAG;
 
 const REVIEW_DOMAIN: &str = "shapeshift application review v1";
@@ -42,6 +44,8 @@ enum Request {
     Apply { token: String, name: String, invitation: Option<String> },
     /// From a temporary identity, which a founder or a vetter has signed. Without decisions, it lists the queue.
     Review { reviewer: PublicKey, signature: Signature, decisions: Vec<(PublicKey, Decision)> },
+    /// From `doctor`, under a temporary identity.
+    CheckToken(token_check::TokenQuery),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,6 +57,11 @@ enum Reply {
     Queue(Vec<Application>),
     /// The decisions are stored, except those of the listed identities.
     Decided(Vec<(PublicKey, String)>),
+    /// Why the ledger with this index would refuse the token.
+    TokenChecked {
+        ledger_index: u64,
+        refusal: Option<String>,
+    },
 }
 
 /// A reviewer's decision about one applicant.
@@ -103,6 +112,8 @@ pub struct Application {
     /// Where its packets came from. `None` if all passed through a relay.
     pub address: Option<IpAddr>,
     pub state: ApplicationState,
+    /// The state without a vetter's approval, which can lapse.
+    pub founder_state: ApplicationState,
     pub members: Neighbors,
     pub applicants: Neighbors,
 }

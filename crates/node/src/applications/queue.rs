@@ -8,6 +8,7 @@ use shapeshift_protocol::Ledger;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::{ApplicationToken, InvitationError, InvitationToken, QuorumError};
 
+use super::token_check::check_admission;
 use super::{
     Application, ApplicationState, CONCURRENT_APPROVAL_ERROR, Decision, Neighbors, Reply, validate_applicant_name,
 };
@@ -39,7 +40,11 @@ struct Entry {
     /// In days since the Unix epoch, so that a poll rarely changes the file.
     last_poll_day: u64,
     address: Option<IpAddr>,
+    /// The founders' one. Files of release 0.5.0 may have a vetter's here.
     invitation: Option<String>,
+    /// It lapses once other applicants have used the vetter's quota, so it does not replace the founders' signatures.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    vetter_invitation: Option<String>,
     /// Whether the applicant has no further decision to wait for. An invitation that has lapsed clears it at the next poll.
     is_decided: bool,
 }
@@ -91,16 +96,9 @@ pub(super) fn check_invitation(
     if ledger.find_member_id(&identity).is_some_and(|id| ledger.admission.get_invitation(id) == Some(terms)) {
         return Ok(ApplicationState::Joined { invitation });
     }
-    let check_token = || {
-        terms.check_expiry(now)?;
-        // A candidate's invitation counts as spent during its draw.
-        if !ledger.admission.candidates.iter().any(|candidate| candidate.terms == terms) {
-            ledger.check_spendable(identity, &terms)?;
-            ledger.check_operator(identity, &terms, now)?;
-        }
-        ledger.verify_redemption(identity, &redemption)
-    };
-    match check_token() {
+    match check_admission(ledger, identity, &redemption, now)
+        .and_then(|()| ledger.verify_redemption(identity, &redemption))
+    {
         Ok(()) => Ok(ApplicationState::Approved { invitation }),
         Err(InvitationError::MissingSignatures(QuorumError { valid_count: signature_count @ 1.., required_count })) => {
             Ok(ApplicationState::PartlySigned { signature_count, required_count, invitation })
@@ -110,11 +108,25 @@ pub(super) fn check_invitation(
 }
 
 impl Entry {
-    fn get_state(&self, ledger: &Ledger, identity: PublicKey, now: u64) -> ApplicationState {
+    fn has_invitation(&self) -> bool {
+        self.invitation.is_some() || self.vetter_invitation.is_some()
+    }
+
+    fn get_founder_state(&self, ledger: &Ledger, identity: PublicKey, now: u64) -> ApplicationState {
         match &self.invitation {
             Some(text) => check_invitation(ledger, identity, text, now).unwrap_or(ApplicationState::Pending),
-            None if self.is_decided => ApplicationState::Rejected,
+            None if self.is_decided && !self.has_invitation() => ApplicationState::Rejected,
             None => ApplicationState::Pending,
+        }
+    }
+
+    /// The founders' approval is preferred, because it uses no quota.
+    fn get_state(&self, ledger: &Ledger, identity: PublicKey, now: u64) -> ApplicationState {
+        let founder_state = self.get_founder_state(ledger, identity, now);
+        match self.vetter_invitation.as_ref().map(|text| check_invitation(ledger, identity, text, now)) {
+            Some(Ok(state @ ApplicationState::Joined { .. })) => state,
+            Some(Ok(state @ ApplicationState::Approved { .. })) if founder_state.is_undecided() => state,
+            _ => founder_state,
         }
     }
 }
@@ -160,7 +172,7 @@ impl Queue {
         now: u64,
     ) -> Reply {
         // The first packets of a NAT traversal pass through the relay, which must not lift the limit of a subnet.
-        let lacks_address = |entry: &Entry| entry.address.is_none() && entry.invitation.is_none() && !entry.is_decided;
+        let lacks_address = |entry: &Entry| entry.address.is_none() && !entry.has_invitation() && !entry.is_decided;
         if address.is_some()
             && self.entries.get(&identity).is_some_and(lacks_address)
             && self.count_undecided_neighbors(address) >= MAX_SUBNET_COUNT
@@ -187,11 +199,13 @@ impl Queue {
         }
         if self.entries.len() >= MAX_ENTRY_COUNT {
             let decided_entries = self.entries.iter().filter(|(_, entry)| entry.is_decided);
-            let oldest = decided_entries.min_by_key(|(_, entry)| (entry.invitation.is_some(), entry.applied_at));
+            let oldest = decided_entries.min_by_key(|(_, entry)| (entry.has_invitation(), entry.applied_at));
             oldest.map(|(identity, _)| *identity).map(|identity| self.entries.remove(&identity));
         }
         let last_poll_day = now / SECONDS_PER_DAY;
-        let entry = Entry { name, applied_at: now, last_poll_day, address, invitation: None, is_decided: false };
+        let (invitation, vetter_invitation) = (None, None);
+        let entry =
+            Entry { name, applied_at: now, last_poll_day, address, invitation, vetter_invitation, is_decided: false };
         self.entries.insert(identity, entry);
         Reply::Application(ApplicationState::Pending)
     }
@@ -214,11 +228,21 @@ impl Queue {
             }
             (Decision::Reject, ApplicationState::Joined { .. }) => Err("it has joined; use `propose remove`".into()),
             (Decision::Reject, _) => {
-                (entry.invitation, entry.is_decided) = (None, true);
+                (entry.invitation, entry.vetter_invitation, entry.is_decided) = (None, None, true);
                 Ok(())
             }
-            (Decision::Approve(_), ApplicationState::Approved { .. } | ApplicationState::Joined { .. }) => Ok(()),
-            (Decision::Approve(text), stored_state) => {
+            (Decision::Approve(_), ApplicationState::Joined { .. }) => Ok(()),
+            (Decision::Approve(_), ApplicationState::Approved { .. }) if !is_founder => Ok(()),
+            (Decision::Approve(text), _) if !is_founder => {
+                let state = check_invitation(ledger, identity, &text, now)?;
+                (entry.is_decided, entry.vetter_invitation) = (!state.is_undecided(), Some(text));
+                Ok(())
+            }
+            (Decision::Approve(text), previous_state) => {
+                let stored_state = entry.get_founder_state(ledger, identity, now);
+                if matches!(stored_state, ApplicationState::Approved { .. }) {
+                    return Ok(());
+                }
                 let state = check_invitation(ledger, identity, &text, now)?;
                 if let ApplicationState::PartlySigned { signature_count: stored_count, .. } = stored_state
                     && matches!(state, ApplicationState::PartlySigned { signature_count, .. } if signature_count <= stored_count)
@@ -226,7 +250,8 @@ impl Queue {
                 {
                     return Err(CONCURRENT_APPROVAL_ERROR.into());
                 }
-                (entry.is_decided, entry.invitation) = (!state.is_undecided(), Some(text));
+                let is_decided = !state.is_undecided() || matches!(previous_state, ApplicationState::Approved { .. });
+                (entry.is_decided, entry.invitation) = (is_decided, Some(text));
                 Ok(())
             }
         }
@@ -250,6 +275,7 @@ impl Queue {
             applied_at: entry.applied_at,
             address: entry.address,
             state: entry.get_state(ledger, identity, now),
+            founder_state: entry.get_founder_state(ledger, identity, now),
             members: members.count_neighbors(identity, entry.address),
             applicants: applicants.count_neighbors(identity, entry.address),
         };

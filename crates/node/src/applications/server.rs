@@ -83,6 +83,7 @@ fn handle_request(queue: &mut Queue, ledger: &Ledger, sender: Sender, request: R
                 _ => queue.handle_application(ledger, sender, &token, name, now),
             };
         }
+        Request::CheckToken(query) => return super::token_check::answer_query(ledger, query, now),
         Request::Review { reviewer, signature, decisions } => (reviewer, signature, decisions),
     };
     let is_founder = ledger.genesis.founders.contains(&reviewer);

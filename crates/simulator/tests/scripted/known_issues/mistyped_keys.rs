@@ -1,4 +1,4 @@
-//! The text of a public key has no checksum.
+//! A public key is also accepted without its checksum, as release 0.5.0 has printed it.
 
 use shapeshift_protocol::{PublicKey, SecretKey};
 
