@@ -152,6 +152,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Verified answers](verified-answers.md)
 - [Verified work](verified-work.md)
 - [Withheld work and misreporting leads](withheld-work.md)
+- [Checking a coordinator's omissions and evictions](checked-coordinator.md)
 - [Replicas that compute NaN](faulty-serving-replicas.md)
 - [The same logits from any batch, chunking or draft tree](inference-bit-identity.md)
 - [Speculative decoding without weights](speculative-decoding.md)

@@ -63,6 +63,8 @@ refuse, and the coordinator proposes none that would fail.
 | The block | Without the objection, a coordinator could |
 | --- | --- |
 | Evicts a validator whose votes have arrived in the last 10 s, and that has not asked for it | Shrink the committee until its accomplices exceed `f` |
+| Evicts another voting replica without its request, or without an [unrefuted announcement](../checked-coordinator.md#evictions) | Leave a stage to accomplices that sign false saves |
+| Keeps a coordinator that has ignored four [reminders](../checked-coordinator.md#omissions) of a command, and twelve blocks | Omit admissions, removals and revocations |
 | Executes a proposal that has expired by the block's time, or begins an epoch in the future | Revive old proposals, or postpone rotations |
 | Keeps a coordinator that a majority of stage 0 has not reached for 5 s | Commit with the other stages while stage 0 gets no work |
 | Keeps a coordinator that has saved nothing for 12 minutes, plus the eviction timeout or four steps | Stall the run with empty entries |

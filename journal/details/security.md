@@ -136,9 +136,8 @@ the epochs of which it was allowed to receive that stage. For a vetted member th
 - **Two copies of a stage give the transforms between their epochs,** exactly, however much training lies between them.
 - **Neighbors see a boundary.** A member receives the activations, gradients and seeds of its two boundaries, including
   those next to a guarded stage. With `boundary_kind = "token_features"` it also receives the text.
-- **A Byzantine coordinator can disrupt.** While it saves steps, it can omit admissions, removals and revocations. Beyond the
-  first four stages it can evict reachable replicas, down to accomplices that then sign false saves, and so steer the next
-  joiner. None of this gives an identity a second stage or an open identity a guarded one.
+- **A Byzantine coordinator can disrupt.** While it saves steps, it can omit registrations and promotions, and withhold work. Its other
+  omissions and its evictions are [checked](../checked-coordinator.md). None of this gives an identity a second stage or an open identity a guarded one.
 - **Some commands have no proof.** A gateway's signature shows who has charged an account, not that a customer has asked, and
   one gateway's check decides whether a version is served.
 - **Former validators** can [mislead](../../docs/design/consensus.md#limits) a node whose ledger predates their departure. A node without a ledger

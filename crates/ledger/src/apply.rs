@@ -64,7 +64,7 @@ impl Ledger {
         results
     }
 
-    fn apply_command(&mut self, command: &Command, earlier_plans: Option<&[Plan]>) -> Result<(), Refusal> {
+    pub(super) fn apply_command(&mut self, command: &Command, earlier_plans: Option<&[Plan]>) -> Result<(), Refusal> {
         match command {
             Command::Register { member_id, registration_count, incarnation, addresses } => {
                 self.register_process(*member_id, *registration_count, *incarnation, addresses.as_deref())
@@ -76,6 +76,8 @@ impl Ledger {
                 self.set_replicas(*stage_index, replicas, *position, holders, *ledger_index)
             }
             Command::ShrinkStage(shrink) => self.shrink_stage(shrink),
+            Command::AnnounceEvictions { stage_index, member_ids } => self.announce_evictions(*stage_index, member_ids),
+            &Command::RequestEviction { member_id, incarnation } => self.request_eviction(member_id, incarnation),
             Command::SetPlan(plan) => self.set_plan(plan),
             Command::SetDepth(depth) => self.set_depth(*depth),
             Command::SetEpochStart { unix_seconds } => {
@@ -173,6 +175,7 @@ impl Ledger {
                 saved.stages[member.stage_index].holders.remove(&member_id);
             }
             self.checkpoints.rollback.iter_mut().for_each(|rollback| _ = rollback.prepared_members.remove(&member_id));
+            self.eviction_notices.remove(&member_id);
             self.set_availability(member_id, false);
         }
         Ok(())

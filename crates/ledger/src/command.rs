@@ -84,6 +84,17 @@ pub enum Command {
     SettleFinalCharges(FinalCharges),
     /// Replaces the replica set of a stage without an available quorum, and aborts the attempt.
     ShrinkStage(StageShrink),
+    /// Replaces the set of a stage's replicas that the coordinator expects to evict soon.
+    AnnounceEvictions {
+        stage_index: usize,
+        #[serde(with = "super::compact::member_set")]
+        member_ids: BTreeSet<MemberId>,
+    },
+    /// Permits the eviction of a leaving replica without an announcement.
+    RequestEviction {
+        member_id: MemberId,
+        incarnation: u64,
+    },
 }
 
 impl Command {
@@ -102,6 +113,9 @@ impl Command {
             }
             Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
             Self::SettleFinalCharges(_) => true,
+            Self::RequestEviction { member_id, .. } => {
+                *member_id == proposer && ledger.requires_eviction_announcement(proposer)
+            }
             Self::Lease(command) => command.accepts_proposer(ledger, proposer),
             _ => false,
         }

@@ -16,8 +16,10 @@ mod conversion;
 mod dataset_sources;
 pub mod disk_budget;
 mod entry;
+mod eviction_notices;
 pub mod evidence;
 pub mod genesis;
+mod inclusion;
 mod lead_penalties;
 mod lineage;
 pub mod metering;
@@ -226,6 +228,9 @@ pub struct Ledger {
     /// For a dataset in both, see [`Self::is_unverified_dataset_source`].
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     former_dataset_sources: BTreeMap<MemberId, BTreeSet<Digest>>,
+    /// Only replicas have one, and a new process ends it.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    eviction_notices: BTreeMap<MemberId, eviction_notices::EvictionNotice>,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -275,6 +280,7 @@ impl Ledger {
             lead_penalties: BTreeMap::new(),
             dataset_sources: BTreeMap::new(),
             former_dataset_sources: BTreeMap::new(),
+            eviction_notices: BTreeMap::new(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

@@ -85,6 +85,7 @@ impl Ledger {
         let secondary_replicas = &replicas - &self.select_voting_machines(&replicas);
         self.admission.secondary_replicas.retain(|member_id| !self.replicas[stage_index].contains(member_id));
         self.admission.secondary_replicas.extend(secondary_replicas);
+        self.eviction_notices.retain(|id, _| replicas.contains(id) || !self.replicas[stage_index].contains(id));
         std::mem::replace(&mut self.replicas[stage_index], replicas)
     }
 

@@ -30,7 +30,8 @@ use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
     BottleneckRelay, BrokenLinks, CloneDetector, Coordinator, CoordinatorRelay, DelayMonitor, MetricsPoller,
-    ProposalRouter, ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers, notify_validators,
+    OmissionMonitor, ProposalRouter, ReportMonitor, StageGroup, StandbyLinks, StandbyReports, Subscribers,
+    check_evictions, notify_validators,
 };
 use crate::event::Event;
 use crate::feed::{EndorsedLedger, LedgerFeed};
@@ -105,6 +106,7 @@ pub(crate) struct Participant {
     metrics_poller: MetricsPoller,
     bottleneck_relay: BottleneckRelay,
     proposal_router: ProposalRouter,
+    omission_monitor: OmissionMonitor,
     clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
     pause: Option<pause::PendingPause>,
@@ -160,6 +162,7 @@ impl Participant {
             metrics_poller: MetricsPoller::default(),
             bottleneck_relay: BottleneckRelay::default(),
             proposal_router: ProposalRouter::default(),
+            omission_monitor: OmissionMonitor::default(),
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
             pause: None,
@@ -388,6 +391,9 @@ impl Participant {
         let has_contact = self.group.has_coordinator_contact(context.now);
         let late_term = self.group.announcements.get_overdue_term(context, self.contact_time);
         notify_validators(context, report.health, self.group.get_process_age(context.now), late_term);
+        let coordinator_id = self.group.announcements.get_consensus_leader();
+        check_evictions(context, report.health, coordinator_id);
+        self.omission_monitor.check_omissions(context, coordinator_id);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);
         self.report_monitor.check_own_state(context, report.health, announcement.map(|it| it.member_id));

@@ -37,6 +37,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
     match *command {
         Command::Lease(LeaseCommand { gateway: member_id, update: Some(_), .. })
         | Command::ReportDatasets { member_id, .. }
+        | Command::RequestEviction { member_id, .. }
         | Command::Admission(
             AdmissionCommand::RequestAccess(member_id)
             | AdmissionCommand::ReportInvalidTensor { reporter: member_id, .. },
@@ -74,6 +75,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
         | Command::SetEpochStart { .. }
         | Command::Abort { .. }
         | Command::PenalizeLead(_)
+        | Command::AnnounceEvictions { .. }
         | Command::Admission(AdmissionCommand::ExpireLearner(_)) => None,
     }
 }

@@ -22,6 +22,8 @@ pub(crate) struct CommitPace {
     pub relay_count: usize,
     /// The index of the proposed entry that this validator expects to decide itself.
     pub proposed_index: Option<u64>,
+    /// The height of the last block and the anchor of the proposers' order, while this validator votes.
+    pub tip: Option<(u64, shapeshift_bft::NodeId)>,
     /// Whether the last coordinator has passed on its role by choice.
     pub is_role_transferred: bool,
 }

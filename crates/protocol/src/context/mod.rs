@@ -4,6 +4,7 @@
 //! [`Environment::send_public_message`] accepts only a [`PublicMessage`]. The queue behind both is private to this
 //! module.
 
+mod announced_evictions;
 mod commit_pace;
 mod gate;
 mod outbox;
@@ -26,6 +27,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shapeshift_model::compute::{Job, JobError};
 
+use self::announced_evictions::AnnouncedEvictions;
+pub(crate) use self::announced_evictions::{MIN_SHRINK_TIMEOUT, get_refutation_period, get_shrink_timeout};
 pub(crate) use self::commit_pace::CommitPace;
 use self::gate::Gate;
 use self::outbox::Outbox;
@@ -105,6 +108,9 @@ pub(crate) struct Environment {
     pub proposals: Vec<Submission>,
     pub gate: Gate,
     pub vote_monitor: VoteMonitor,
+    pub announced_evictions: AnnouncedEvictions,
+    /// The anchor of the proposers' order under which this validator has found a mandatory command omitted.
+    pub omitting_anchor: Option<shapeshift_bft::NodeId>,
     presence_survey: presence::PresenceSurvey,
     pub storage_monitor: storage_monitor::StorageMonitor,
     pub unavailability_log: UnavailabilityLog,
@@ -152,6 +158,8 @@ impl Environment {
             proposals: Vec::new(),
             gate: Gate::default(),
             vote_monitor: VoteMonitor::default(),
+            announced_evictions: AnnouncedEvictions::default(),
+            omitting_anchor: None,
             presence_survey: Default::default(),
             storage_monitor: Default::default(),
             unavailability_log: Default::default(),

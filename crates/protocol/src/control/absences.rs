@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::stage_summary::StageView;
 use crate::context::{Context, list_present_members};
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{MemberSummary, StageReport};
+use crate::message::{Health, MemberSummary, StageReport};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -42,11 +42,13 @@ impl Absences {
     }
 
     pub fn record_contacts(&mut self, now: Instant, members: &[MemberSummary]) {
-        for MemberSummary { member_id, health, .. } in members {
-            let levels = [ContactLevel::Heartbeat, ContactLevel::WorkingDisk, ContactLevel::Restored];
-            let level_count = if health.has_storage_failed { 1 } else { 3 - usize::from(health.is_restoring) };
-            self.contact_times.extend(levels[..level_count].iter().map(|level| ((*member_id, *level), now)));
-        }
+        members.iter().for_each(|member| self.record_contact(now, member.member_id, member.health));
+    }
+
+    pub fn record_contact(&mut self, now: Instant, member_id: MemberId, health: Health) {
+        let levels = [ContactLevel::Heartbeat, ContactLevel::WorkingDisk, ContactLevel::Restored];
+        let level_count = if health.has_storage_failed { 1 } else { 3 - usize::from(health.is_restoring) };
+        self.contact_times.extend(levels[..level_count].iter().map(|level| ((member_id, *level), now)));
     }
 
     pub fn record_lead_counts(&mut self, context: &Context, stage_index: usize, time: Instant, report: &StageReport) {

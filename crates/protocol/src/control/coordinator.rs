@@ -12,6 +12,7 @@ use super::command_queue::{ByteBudget, CommandQueue};
 use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
+use super::omission_monitor::{OverdueCommand, OverdueQueue};
 use super::quarantine::{StepTiming, find_blocked_links};
 use super::removals::PendingRemovals;
 use super::schedule::{Schedule, find_running_step};
@@ -44,6 +45,8 @@ pub(crate) struct Coordinator {
     last_save: (Option<Position>, Instant),
     registrations: BTreeMap<MemberId, Registration>,
     queued_commands: CommandQueue,
+    /// The commands for whose omission the validators would replace this coordinator.
+    reminders: OverdueQueue,
     removals: PendingRemovals,
     proposal_time: Option<Instant>,
     /// The last proposal timed out, so this node may have lost its quorum.
@@ -64,6 +67,7 @@ impl Coordinator {
             last_save: (ledger.get_saved_position(), now),
             registrations: BTreeMap::new(),
             queued_commands: CommandQueue::default(),
+            reminders: OverdueQueue::default(),
             removals: PendingRemovals::default(),
             proposal_time: None,
             is_commit_overdue: false,
@@ -119,6 +123,10 @@ impl Coordinator {
     /// The evidence of `submissions` must be valid, or else the voters blame this node for it.
     pub fn queue_commands(&mut self, submissions: impl IntoIterator<Item = Submission>) {
         submissions.into_iter().for_each(|submission| self.queued_commands.push_submission(submission));
+    }
+
+    pub fn queue_reminder(&mut self, context: &Context, command: OverdueCommand) {
+        self.reminders.push_command(context, command);
     }
 
     /// Returns the targets of each removal that is withheld.
@@ -214,13 +222,17 @@ impl Coordinator {
         entry.extend(self.schedule.decide_epoch_start(context).map(Submission::from));
         entry.append(&mut commands);
         entry.extend(self.lead_penalties.take_commands().map(Submission::from));
+        budget.begin_part();
+        self.reminders.0.retain(|it| ledger.lacks_mandatory_command(&it.submission.command));
+        let reminders = std::iter::from_fn(|| self.reminders.0.pop_front_if(|it| budget.reserve_bytes(&it.submission)));
+        let mut queued = Vec::from_iter(reminders.map(|it| it.submission));
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_submission(ledger));
         // Members repeat the registrations that do not fit.
         budget.begin_part();
         entry.extend(registrations.take_while(|it| budget.reserve_bytes(it)));
         budget.begin_part();
-        let mut queued = self.queued_commands.take_submissions(ledger, &mut budget);
+        queued.extend(self.queued_commands.take_submissions(ledger, &mut budget));
         // The replicas of stage 0 repeat a dropped command.
         queued.retain(|it| !is_premature_rollback(ledger, &self.membership, now, &it.command));
         let queued = queued.into_iter().filter(|it| !self.removals.withhold_command(ledger, now, &it.command));

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 
+use super::overdue_proposals::OverdueProposals;
 use super::{StageGroup, draw_fallback_delay};
 use crate::context::Context;
 use crate::ledger::admission::AdmissionCommand;
@@ -67,6 +68,7 @@ pub(crate) fn is_bulk_command(command: &Command) -> bool {
         command,
         Command::Admission(AdmissionCommand::RequestAccess(_))
             | Command::Checkpoint(CheckpointCommand::ReportFiles { .. })
+            | Command::RequestEviction { .. }
     )
 }
 
@@ -75,6 +77,7 @@ pub(crate) fn is_bulk_command(command: &Command) -> bool {
 pub(crate) struct ProposalRouter {
     /// When the present series of repeated bulk commands bypasses the lead, and the time of its last command.
     series_times: Option<(Instant, Instant)>,
+    overdue_proposals: OverdueProposals,
 }
 
 impl ProposalRouter {
@@ -82,6 +85,7 @@ impl ProposalRouter {
         let Some(announcement) = group.announcements.get_announcement().filter(|_| !submissions.is_empty()) else {
             return;
         };
+        self.overdue_proposals.record_submissions(context, &submissions);
         let (now, margin) = (context.now, context.environment.timeout_margin);
         if submissions.iter().all(|submission| is_bulk_command(&submission.command)) {
             let series = self.series_times.filter(|(_, last_time)| now - *last_time < MAX_REPETITION_INTERVAL + margin);

@@ -12,13 +12,15 @@ use super::handover::{select_checkpoint_sources, select_dataset_sources};
 use super::missing_inputs::{can_be_live, waive_missing_input};
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, MAX_TIMEOUT_MARGIN, decode_margin};
-use crate::context::{Context, NOTICE_INTERVAL, SurveyStart};
+use crate::context::{
+    Context, MIN_SHRINK_TIMEOUT, NOTICE_INTERVAL, SurveyStart, get_refutation_period, get_shrink_timeout,
+};
 use crate::event::{Event, QuarantineCause};
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::committee::{VALIDATOR_STAGE_COUNT, list_keys};
 use crate::ledger::evidence::{Evidence, Submission, VersionCertificate};
 use crate::ledger::{Command, Ledger, MemberId, StageShrink};
-use crate::message::{MemberSummary, Performance, StageReport};
+use crate::message::{Health, MemberSummary, Performance, StageReport};
 
 /// A report outranks those of smaller groups in its stage for this long.
 const REPORT_PRECEDENCE: Duration = Duration::from_secs(1);
@@ -26,10 +28,6 @@ const REPORT_PRECEDENCE: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Replaces a longer eviction timeout while spare volunteers wait for a slot in a forming run.
 const FORMATION_EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// A stage drops an absent majority after this part of the eviction timeout, because the whole run waits for it.
-const SHRINK_TIMEOUT_DIVISOR: u32 = 4;
-/// Outlasts the restart of a process, and the change of a lead.
-const MIN_SHRINK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer time without a block shows that messages are delayed.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds [`Membership::overload_delay`] by this many timeout margins, so that it is zero without an overload.
@@ -150,6 +148,10 @@ impl Membership {
             let ReceivedReport { time, report, .. } = &self.reports[stage_index];
             self.absences.record_lead_counts(context, *stage_index, *time, report);
         }
+        if !undecided_stages.is_empty() {
+            let refuted_members = context.environment.announced_evictions.list_refuted_members();
+            refuted_members.for_each(|member_id| self.absences.record_contact(now, member_id, Health::default()));
+        }
         self.expire_learners(ledger, now, commands);
         if undecided_stages.iter().any(|stage_index| *stage_index < VALIDATOR_STAGE_COUNT) {
             self.survey_validators(context);
@@ -178,6 +180,7 @@ impl Membership {
             {
                 self.quarantines.record_stragglers(ledger, now, &received.report, timing);
                 let awaited_members = self.list_awaited_members(ledger, now, stage_index, timing);
+                commands.extend(self.announce_evictions(ledger, now, stage_index).map(Submission::from));
                 self.decide_stage(context, stage_index, &awaited_members, timing, commands);
             }
         }
@@ -296,9 +299,7 @@ impl Membership {
     }
 
     fn get_shrink_timeout(&self, ledger: &Ledger) -> Duration {
-        let eviction_timeout = ledger.get_config().membership.eviction_timeout;
-        let timeout = (eviction_timeout / SHRINK_TIMEOUT_DIVISOR).max(MIN_SHRINK_TIMEOUT).min(eviction_timeout);
-        self.timeout_margin.saturating_add(timeout)
+        self.timeout_margin.saturating_add(get_shrink_timeout(ledger))
     }
 
     /// Returns the time after which an absent validator is evicted early, if the committee has little margin. Admission
@@ -320,12 +321,30 @@ impl Membership {
         (absent_count > 1 && 2 * absent_count > tolerated_count).then(|| self.get_shrink_timeout(ledger))
     }
 
-    /// Returns the replicas of `stage_index` that are absent or still read their disks, if the others are no quorum.
-    fn list_lost_majority(&self, ledger: &Ledger, now: Instant, stage_index: usize) -> Option<BTreeSet<MemberId>> {
-        if ledger.saved.is_none() || ledger.has_available_quorum(stage_index) {
-            return None;
-        }
-        let timeout = self.get_shrink_timeout(ledger);
+    /// Announces the evictions of `stage_index` so early that the validators' check does not delay them.
+    fn announce_evictions(&self, ledger: &Ledger, now: Instant, stage_index: usize) -> Option<Command> {
+        let lead_time = self.get_shrink_timeout(ledger) / 2;
+        let timeout = self.get_eviction_timeout(ledger).saturating_sub(lead_time);
+        let is_expiring =
+            |id: &MemberId| self.absences.get_duration(ledger, now, *id, ContactLevel::WorkingDisk) > timeout;
+        let mut member_ids = self.list_lost_majority(ledger, now, stage_index, lead_time).unwrap_or_default();
+        member_ids.extend(ledger.replicas[stage_index].iter().copied().filter(is_expiring));
+        member_ids.retain(|member_id| ledger.requires_eviction_announcement(*member_id));
+        let announced_ids = ledger.list_announced_evictions().map(|(member_id, _)| member_id);
+        let is_unchanged =
+            announced_ids.filter(|id| ledger.replicas[stage_index].contains(id)).eq(member_ids.iter().copied());
+        (!is_unchanged).then_some(Command::AnnounceEvictions { stage_index, member_ids })
+    }
+
+    /// Returns the replicas of `stage_index` that have been absent or reading their disks for `timeout`, if the others are
+    /// no quorum.
+    fn list_lost_majority(
+        &self,
+        ledger: &Ledger,
+        now: Instant,
+        stage_index: usize,
+        timeout: Duration,
+    ) -> Option<BTreeSet<MemberId>> {
         let is_absent = |id: &MemberId| self.absences.get_duration(ledger, now, *id, ContactLevel::Restored) > timeout;
         let present_count = ledger.get_quorum_replicas(stage_index).filter(|id| !is_absent(id)).count();
         (present_count < ledger.get_quorum_size(stage_index))
@@ -374,7 +393,10 @@ impl Membership {
         let members: Vec<_> = report.members.iter().filter(|member| is_described(member.member_id)).collect();
         let mut certificates = report.holder_certificates.clone();
         certificates.retain(|certificate| ledger.is_saved_record(stage_index, &certificate.record));
-        let lost_replicas = self.list_lost_majority(ledger, now, stage_index);
+        let may_shrink = ledger.saved.is_some() && !ledger.has_available_quorum(stage_index);
+        let lost_replicas = may_shrink
+            .then(|| self.list_lost_majority(ledger, now, stage_index, self.get_shrink_timeout(ledger)))
+            .flatten();
         let validator_timeout = LazyCell::new(|| self.find_validator_timeout(context));
         let is_expired = |id: MemberId| {
             let duration = self.absences.get_duration(ledger, now, id, ContactLevel::WorkingDisk);
@@ -477,10 +499,12 @@ impl Membership {
         let is_protected = |id| {
             votes.protects_member(ledger, id, now)
                 || votes.predicts_refused_eviction(ledger, context.member_id, id, now)
+                || awaits_refutation(context, id)
         };
         let is_present = |id: &MemberId| ledger.admission.is_active(*id) && (!is_absent(*id) || is_protected(*id));
         let stays = |id: &MemberId| {
-            (!is_leaving(id) || checkpoint_sources.contains(id) || dataset_sources.contains(id)) && is_present(id)
+            let is_source = checkpoint_sources.contains(id) || dataset_sources.contains(id);
+            (!is_leaving(id) || is_source || awaits_refutation(context, *id)) && is_present(id)
         };
         let retain_replicas = |is_retained: &dyn Fn(&MemberId) -> bool| {
             add_trailing(extended.iter().copied().filter(is_retained).collect())
@@ -531,6 +555,12 @@ fn awaits_witnesses(context: &Context, member_id: MemberId) -> bool {
     let start_time = context.environment.unavailability_log.start_times.get(&member_id);
     start_time.is_none_or(|time| context.now - *time < 3 * NOTICE_INTERVAL / 2)
         && context.ledger.is_validator(member_id)
+}
+
+/// Whether a validator that has received the announcement somewhat later could still object to evicting `member_id`.
+fn awaits_refutation(Context { environment, ledger, now, .. }: &Context, member_id: MemberId) -> bool {
+    ledger.requires_eviction_announcement(member_id)
+        && !environment.announced_evictions.is_uncontested(member_id, *now, 3 * get_refutation_period(ledger) / 2)
 }
 
 /// Returns the holders of the saved version that the ledger records, and those of `members` that have signed one of

@@ -12,6 +12,7 @@ mod coordinator;
 mod coordinator_route;
 mod delay_monitor;
 mod departure_rule;
+mod eviction_probes;
 mod failure_detector;
 mod grace_periods;
 mod handover;
@@ -21,7 +22,9 @@ mod lead_monitor;
 mod lead_penalties;
 mod membership;
 mod missing_inputs;
+mod omission_monitor;
 mod outage;
+mod overdue_proposals;
 mod quarantine;
 mod relay;
 mod removals;
@@ -45,7 +48,9 @@ pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::coordinator_route::{ProposalRouter, is_bulk_command, relay_bulk_commands};
 pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::departure_rule::{DepartureCheck, DepartureKind, is_signing_member, list_successors};
+pub(crate) use self::eviction_probes::{check_evictions, record_refutations};
 pub(crate) use self::lead_penalties::ReportMonitor;
+pub(crate) use self::omission_monitor::{OmissionMonitor, OverdueCommand};
 pub(crate) use self::outage::{
     describe_broken_links, describe_late_coordinator, describe_outage, describe_promotion_wait, describe_quarantine,
     describe_silent_stages,

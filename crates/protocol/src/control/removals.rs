@@ -65,6 +65,25 @@ pub(crate) fn describe_recorded_shortage(
     targets: &BTreeSet<MemberId>,
     is_lost: &dyn Fn(MemberId) -> bool,
 ) -> Option<String> {
+    describe_shortage(ledger, targets, &|member_id| ledger.is_live(member_id), is_lost)
+}
+
+/// Like [`describe_recorded_shortage`], for a validator. It counts the peers that vote, whatever a coordinator has recorded.
+pub(super) fn describe_observed_shortage(context: &Context, targets: &BTreeSet<MemberId>) -> Option<String> {
+    let Context { ledger, now, member_id: own_id, .. } = *context;
+    let is_signer = |id| match ledger.is_validator(id) {
+        true => id == own_id || context.environment.vote_monitor.protects_member(ledger, id, now),
+        false => ledger.is_live(id),
+    };
+    describe_shortage(ledger, targets, &is_signer, &|_| false)
+}
+
+fn describe_shortage(
+    ledger: &Ledger,
+    targets: &BTreeSet<MemberId>,
+    is_signer: &dyn Fn(MemberId) -> bool,
+    is_lost: &dyn Fn(MemberId) -> bool,
+) -> Option<String> {
     let is_live = |member_id| ledger.is_live(member_id);
     // The ledger records only a quorum of the holders.
     let reported_holders = &ledger.replicas.iter().flatten().copied().filter(|id| is_live(*id)).collect();
@@ -74,7 +93,7 @@ pub(crate) fn describe_recorded_shortage(
         member_ids: targets,
         copies: list_target_copies(ledger, targets, |_| false),
         is_source: &is_live,
-        is_signer: &is_live,
+        is_signer,
         is_lost,
     };
     check.describe_shortage()

@@ -55,6 +55,22 @@ pub enum ControlMessage {
     /// To the validators of stage 0, from one that would object to the eviction of these validators, which are not live.
     /// Each has the age of its last vote in milliseconds.
     VoteWitness(Vec<(MemberId, u32)>),
+    /// From a validator, to a member whose eviction the ledger announces with `nonce`.
+    EvictionProbe { nonce: u64 },
+    /// The answer, which that validator passes to the others, and each of those to the coordinator.
+    Refutations(Vec<Refutation>),
+    /// To one validator, from a member that has repeated a mandatory command in vain.
+    OverdueProposal(Box<Submission>),
+    /// That command, from that validator to the others, and from each of those to the coordinator.
+    Reminder { proposer: MemberId, submission: Box<Submission> },
+}
+
+/// Shows that a member has run since its eviction was announced.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Refutation {
+    pub member_id: MemberId,
+    /// Of the announcement's nonce.
+    pub signature: Signature,
 }
 
 /// The state of a member's process and disk.

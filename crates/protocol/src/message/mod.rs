@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::admission::{AdmissionMessage, ExpiryNotice, VoterMessage};
 pub use self::control::{
     AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport,
-    MemberSummary, MissingInput, PassLag, Performance, Presence, SeedName, StageReport,
+    MemberSummary, MissingInput, PassLag, Performance, Presence, Refutation, SeedName, StageReport,
 };
 pub use self::feed::{
     Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry, Snapshot, SnapshotKind, SnapshotTransfer,

@@ -2,7 +2,7 @@
 
 use super::Participant;
 use crate::context::Environment;
-use crate::control::{MAX_RELAY_COUNT, is_bulk_command, relay_bulk_commands};
+use crate::control::{MAX_RELAY_COUNT, OverdueCommand, is_bulk_command, record_refutations, relay_bulk_commands};
 use crate::identity::PublicKey;
 use crate::ledger::MemberId;
 use crate::ledger::evidence::{EvidenceError, Submission};
@@ -65,6 +65,21 @@ impl Participant {
             ControlMessage::EvictionConsent => context.environment.vote_monitor.record_consent(peer, context.now),
             ControlMessage::VoteWitness(vote_ages) => {
                 context.environment.vote_monitor.record_witness(context.ledger, sender, vote_ages, context.now)
+            }
+            ControlMessage::EvictionProbe { nonce } => {
+                context.environment.announced_evictions.received_probes.insert(sender, nonce);
+            }
+            ControlMessage::Refutations(refutations) => record_refutations(context, sender, refutations),
+            ControlMessage::OverdueProposal(submission) => {
+                let command = OverdueCommand { sender, proposer: sender, submission: *submission };
+                self.omission_monitor.add_command(context, command, false);
+            }
+            ControlMessage::Reminder { proposer, submission } => {
+                if ledger.is_validator(sender) && ledger.members.contains_key(&proposer) {
+                    let command = OverdueCommand { sender, proposer, submission: *submission };
+                    self.coordinator.iter_mut().for_each(|role| role.queue_reminder(context, command.clone()));
+                    self.omission_monitor.add_command(context, command, true);
+                }
             }
             ControlMessage::PresenceRequest { ledger_index } => {
                 self.answer_presence_request(environment, sender, ledger_index)

@@ -334,7 +334,8 @@ impl Validator {
         }
         self.record_outputs(feed)?;
         if self.log.get_state().ledger_index == ledger.index {
-            let is_stalled = self.stall_timer.is_run_stalled(environment, ledger);
+            let is_stalled =
+                environment.omitting_anchor.is_some() || self.stall_timer.is_run_stalled(environment, ledger);
             self.run_engine(environment, feed, |engine, proposer, now| {
                 proposer.act_as_proposer(environment, engine, ledger, is_stalled, now)
             });
@@ -353,6 +354,8 @@ impl Validator {
 
     fn update_commit_pace(&self, pace: &mut CommitPace) {
         pace.proposed_index = self.engine.as_ref().map(|engine| engine.get_application().get_proposed_index());
+        let voting_tip = self.engine.as_ref().filter(|engine| engine.is_voting()).map(Engine::get_tip);
+        pace.tip = voting_tip.map(|tip| (tip.height, tip.proposers.anchor));
         let Some(engine) = &self.engine else { return };
         let tip = engine.get_tip();
         (pace.timeout_extension, pace.block_duration) = (engine.get_timeout_extension(), engine.get_block_duration());

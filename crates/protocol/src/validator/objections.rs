@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shapeshift_bft::{ChainTip, Header, NodeId};
 
-use crate::context::Environment;
+use crate::context::{Environment, get_refutation_period};
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, Ledger, MemberId, StageShrink};
 use crate::version::Position;
@@ -20,6 +20,10 @@ const MAX_TIME_LEAD_SECONDS: u64 = 60;
 pub enum Objection {
     #[error("it evicts member {}, whose votes this validator receives", .0.0)]
     Eviction(MemberId),
+    #[error("it evicts member {}, which has answered a probe or has had no time to", .0.0)]
+    UnconfirmedAbsence(MemberId),
+    #[error("it keeps a coordinator that has omitted a proposal, an admission or a verdict")]
+    OmittingCoordinator,
     #[error("its time contradicts the validators' median of {unix_seconds} s")]
     WrongTime { unix_seconds: u64 },
     #[error("it keeps a coordinator that has saved nothing for {} s", .0.as_secs())]
@@ -32,6 +36,8 @@ pub enum Objection {
 #[derive(Default)]
 pub(super) struct Observations {
     pub protected_members: BTreeSet<MemberId>,
+    /// The members that have not refuted the announcement of their eviction in time.
+    pub absent_members: BTreeSet<MemberId>,
     /// The anchor of the proposers' order, and why the coordinator must change.
     pub refused_anchor: Option<(NodeId, Objection)>,
 }
@@ -60,7 +66,11 @@ impl Observations {
             Command::SetReplicas { stage_index, replicas, .. }
             | Command::ShrinkStage(StageShrink { stage_index, replicas, .. }) => {
                 let mut evicted = ledger.replicas.get(*stage_index)?.difference(replicas);
-                evicted.find(|id| self.protected_members.contains(id)).copied().map(Objection::Eviction)
+                evicted.find_map(|&id| match self.protected_members.contains(&id) {
+                    true => Some(Objection::Eviction(id)),
+                    false => (ledger.requires_eviction_announcement(id) && !self.absent_members.contains(&id))
+                        .then_some(Objection::UnconfirmedAbsence(id)),
+                })
             }
             _ => (!is_timely(command, header.unix_time_ms))
                 .then_some(Objection::WrongTime { unix_seconds: header.unix_time_ms / 1000 }),
@@ -112,9 +122,14 @@ impl StallTimer {
         let timeout = timeout.max(self.anchor_time - self.save_time);
         let is_stalled = now - self.save_time.max(self.anchor_time) > timeout;
         let is_unreachable = environment.vote_monitor.has_majority_complaint(ledger, tip.proposers.since_height + 1);
+        let is_omitting = environment.omitting_anchor == self.anchor;
         let objection = is_unreachable.then_some(Objection::UnreachableCoordinator);
+        let objection = objection.or(is_omitting.then_some(Objection::OmittingCoordinator));
+        let evictions = &environment.announced_evictions;
+        let is_absent = |id: &MemberId| evictions.is_uncontested(*id, now, get_refutation_period(ledger));
         Observations {
             protected_members: ledger.list_validators().filter(is_protected).collect(),
+            absent_members: evictions.members.keys().copied().filter(is_absent).collect(),
             refused_anchor: self.anchor.zip(objection.or(is_stalled.then_some(Objection::StalledCoordinator(timeout)))),
         }
     }

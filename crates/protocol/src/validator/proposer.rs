@@ -86,8 +86,9 @@ impl Proposer {
     }
 }
 
-/// Prefers the voter after the coordinator in key order, to which the leads already report. In a stalled run, faulty
-/// voters could keep the role among themselves that way, so each validator starts from its own key instead.
+/// Prefers the voter after the coordinator in key order, to which the leads already report. If saves or a mandatory
+/// command are stalled, faulty voters could keep the role among themselves that way, or by listing the others as not live.
+/// Each validator then starts from its own key instead.
 fn choose_successor(environment: &Environment, ledger: &Ledger, tip: &ChainTip, is_stalled: bool) -> Option<PublicKey> {
     let (coordinator, own_key) = (PublicKey(tip.proposers.first.0), environment.public_key);
     let (start_key, vote_time) =
@@ -97,7 +98,7 @@ fn choose_successor(environment: &Environment, ledger: &Ledger, tip: &ChainTip, 
         let key = ledger.members[&voter].public_key;
         let has_voted =
             key == own_key || vote_time.is_none_or(|time| environment.vote_monitor.has_voted_since(&key, time));
-        (key == coordinator, !has_voted, !ledger.is_live(voter), key < start_key, key)
+        (key == coordinator, !has_voted, !(is_stalled || ledger.is_live(voter)), key < start_key, key)
     });
     ranks.min().map(|(.., key)| key)
 }

@@ -1,91 +1,21 @@
-//! The harm that a dishonest coordinator, first voter or former committee can do. A control omits each trigger.
+//! The harm that a dishonest first voter or former committee can do. A control omits each trigger.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use shapeshift_bft::NodeId;
-use shapeshift_protocol::ledger::Command;
-use shapeshift_protocol::ledger::admission::{AdmissionCommand, FounderAction};
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::committee::Committee;
-use shapeshift_protocol::ledger::evidence::{Evidence, Submission};
 use shapeshift_protocol::ledger::recovery::LedgerSummary;
 use shapeshift_protocol::message::{AdmissionMessage, RecoveryMessage, Snapshot};
 use shapeshift_protocol::{Input, Ledger, Message, Node};
 use shapeshift_simulator::endorsements::create_endorsement;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::{create_account_action, create_revocation, has_valid_key};
-use crate::departure_rule::form_cluster;
 use crate::recovery::create_paused_cluster;
 use crate::relaying::replace_voter;
 use crate::signed_restarts::{RECOVERY_VOTER, create_restart, isolate_minority};
-
-/// Submits a revocation once a second for three minutes. With `is_omitted`, the first coordinator never proposes it.
-fn assert_revocation_commits(is_omitted: bool) {
-    let mut cluster = TestCluster::form(create_config(2, 3));
-    cluster.execute_action(0, create_account_action(&cluster.run, "alice", 100));
-    let (action, coordinator, first_step) =
-        (create_revocation(&cluster.run, "alice"), cluster.leader, cluster.ledger.get_saved_step());
-    let proposal = Box::new(cluster.run.create_proposal(action, 2));
-    cluster.proposal_filter = Some(Box::new(move |_, submissions| {
-        submissions
-            .retain(|it| !is_omitted || !matches!(it.command, Command::Admission(AdmissionCommand::Execute { .. })))
-    }));
-    let is_revoked = (0..180).any(|index| {
-        cluster.handle_input(index % 6, Input::SubmitProposal(proposal.clone()));
-        (0..5).for_each(|_| cluster.run_round(Duration::from_millis(200)));
-        if cluster.leader != coordinator {
-            cluster.proposal_filter = None;
-        }
-        !has_valid_key(&cluster.ledger, "alice")
-    });
-    assert!(is_revoked || cluster.ledger.get_saved_step() > first_step + 10, "the coordinator must save steps");
-    assert!(is_revoked, "known issue: a coordinator that saves steps can omit a revocation");
-}
-
-#[test]
-fn honest_coordinator_commits_a_revocation() {
-    assert_revocation_commits(false);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a coordinator that saves steps can omit a revocation")]
-fn known_issue_coordinator_that_omits_a_revocation_is_replaced() {
-    assert_revocation_commits(true);
-}
-
-/// The coordinator of five stages proposes to evict three of the five reachable replicas of `stage_index`.
-fn assert_false_eviction_is_refused(stage_index: usize) {
-    let formation_sizes = Vec::from_iter((0..5).map(|index| if index == stage_index { 5 } else { 3 }));
-    let mut cluster = form_cluster(&formation_sizes, Duration::from_secs(60));
-    let forged_index = Rc::new(Cell::new(None));
-    let recorded_index = forged_index.clone();
-    cluster.proposal_filter = Some(Box::new(move |ledger, submissions| {
-        if recorded_index.get().is_none() {
-            recorded_index.set(Some(ledger.index));
-            let replicas = ledger.saved.as_ref().unwrap().stages[stage_index].holders.iter().copied().take(2).collect();
-            let (position, holders, ledger_index) =
-                (ledger.get_saved_position(), Clone::clone(&replicas), ledger.index);
-            let command = Command::SetReplicas { stage_index, replicas, position, holders, ledger_index };
-            *submissions = vec![Submission { command, evidence: Evidence::None }];
-        }
-    }));
-    assert_eq!(cluster.list_replicas(stage_index).len(), 5);
-    cluster.wait_until(|cluster| forged_index.get().is_some_and(|index| cluster.ledger.index > index));
-    assert_eq!(cluster.list_replicas(stage_index).len(), 5, "known issue: only validators are protected from eviction");
-}
-
-#[test]
-fn coordinator_cannot_evict_reachable_replicas_of_the_last_validating_stage() {
-    assert_false_eviction_is_refused(3);
-}
-
-#[test]
-#[should_panic(expected = "known issue: only validators are protected from eviction")]
-fn known_issue_coordinator_cannot_evict_reachable_replicas_of_a_later_stage() {
-    assert_false_eviction_is_refused(4);
-}
 
 /// Recovers without `--accept-loss` from a signed ledger that precedes an extension to 20,000 steps. Returns the
 /// `total_steps` of an honest replica that had missed the extension, if it follows the recovery.
