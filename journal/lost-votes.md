@@ -13,7 +13,7 @@ one signer remembers. The rules make that condition true wherever a node can kno
 | Rule | What it closes |
 | --- | --- |
 | A node that starts without a ledger and a vote log writes `lost-votes.log` before its first ledger, and flags its reports | Any number of wiped nodes, also after their next restart |
-| It does the same if a later ledger has its precommit, or shows it as a live validator after a later registration or 100 later indices | Backups that are older than the other nodes' ledgers |
+| It does the same if a later ledger has its precommit, or shows it as a live validator after a later registration, 100 later saves, or two minutes of later epochs | Backups that are older than the other nodes' ledgers |
 | A report of a validator that does not vote yet counts only at the requester's own height, and is requested again | A restored node's first report precedes the ledger that exposes it |
 | A flagged validator catches up again in each new committee | Its reports said nothing about that committee |
 | A report with a precommit counts only once the requester has that round's prevotes and block. At its first height a validator then votes only for the last such block, and any proposer proposes it | Old disks that vote again at an undecided height |
@@ -40,4 +40,4 @@ The rules only withhold votes or turn them into nil votes, so the rest of the ar
 - If the restarted validators' last blocks differ, the repeated reports delayed a catch-up to between 2 and 3 s in the simulator.
 - The engine's planted bug of a lost lock no longer forked any of 200 seeds, because it was planted by restarts, which now inherit the lock. It
   now prevotes in the engine's place.
-- 30 s and 100 indices are estimates. No independent reviewer has checked these rules yet.
+- 30 s, 100 saves and two minutes are estimates. No independent reviewer has checked these rules yet.

@@ -129,7 +129,7 @@ The first two attempts at the second test passed: an eviction, and then the join
 | deletions.rs `*_after_the_commit` (2) | They no longer held the commit back, so they could hardly see an early deletion | They withhold the save, or stop consensus; both pass |
 | `golden` | It ignored the order of fields in every record, and the format byte. Certificates cover a snapshot's bytes | Exact again, except for the order in snapshots up to protocol 37. It skips 3 of 52 samples, which have a removed command. **The file has no sample of protocol 38 yet** |
 | `admit_all_choices_or_none_and_count_replays` | Not the switch: the queue (2838e4f3) made it turn that off, to keep testing the refusal | `queue_all_choices_until_every_one_has_a_slot` covers the default; passes |
-| surge.rs `few_replicas_of_a_stage_report_...` | 16 members of one stage try a seventh lead in their last round of heartbeats; the other stages try six. Why that stage is earlier was not traced | The limit is 456 pairs instead of 504. It was 432, and 436 connect |
+| surge.rs `few_replicas_of_a_stage_report_...` | 16 members of one stage try a seventh lead in their last round of heartbeats; the other stages try six. Why that stage is earlier was not traced | The limit was 456 pairs instead of 504, where 436 connected. It is 432 again, since later changes of the search for a lead |
 
 The other ports are as strict as their promises, given the bound of `f` old disks. Two more changed without an entry above:
 `name_a_late_coordinator_instead_of_missing_voters` observes after 4 s instead of 20, since such a coordinator is now replaced, and

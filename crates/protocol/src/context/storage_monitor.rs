@@ -15,6 +15,10 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_INPUT_GAP: Duration = Duration::from_secs(1);
 /// The longest duration halves after about 70 faster writes.
 const PEAK_DECAY: f64 = 0.99;
+/// The weight of the newest write in the mean duration.
+const MEAN_WEIGHT: f64 = 0.125;
+/// Shorter writes of votes are not reported.
+const MIN_REPORTED_DURATION: Duration = Duration::from_millis(20);
 
 /// The requests of one storage thread, which answers them in order.
 #[derive(Default)]
@@ -23,6 +27,7 @@ struct WriteQueue {
     /// For how long the oldest request has been running.
     running_duration: Duration,
     peak_duration: Duration,
+    mean_duration: Duration,
     has_failed: bool,
 }
 
@@ -61,7 +66,9 @@ impl StorageMonitor {
     pub fn record_result(&mut self, request_id: u64, has_succeeded: bool) {
         let queue = self.select_queue(request_id);
         queue.byte_counts.pop_front();
-        queue.peak_duration = queue.peak_duration.mul_f64(PEAK_DECAY).max(std::mem::take(&mut queue.running_duration));
+        let duration = std::mem::take(&mut queue.running_duration);
+        queue.peak_duration = queue.peak_duration.mul_f64(PEAK_DECAY).max(duration);
+        queue.mean_duration = queue.mean_duration.mul_f64(1.0 - MEAN_WEIGHT) + duration.mul_f64(MEAN_WEIGHT);
         queue.has_failed = !has_succeeded;
     }
 
@@ -75,6 +82,12 @@ impl StorageMonitor {
     pub fn find_stall_duration(&self, timeout_margin: Duration) -> Option<Duration> {
         let stalled = [&self.files, &self.votes].into_iter().filter(|it| it.is_overdue(STALL_TIMEOUT + timeout_margin));
         stalled.map(|queue| queue.running_duration).max()
+    }
+
+    /// Returns the mean duration of the recent writes of votes, unless it is negligible.
+    pub fn get_vote_write_milliseconds(&self) -> Option<u32> {
+        let duration = self.votes.mean_duration;
+        (duration >= MIN_REPORTED_DURATION).then_some(duration.as_millis() as u32)
     }
 
     /// Whether the writes of votes succeed in their usual time.

@@ -1,4 +1,4 @@
-//! Decides when a coordinator that is slow, or has a weak uplink, passes its role to another voter.
+//! Decides when a coordinator that is slow, or has a slow disk or a weak uplink, passes its role to another voter.
 
 use std::time::{Duration, Instant};
 
@@ -11,8 +11,12 @@ use crate::message::MemberSummary;
 const SUFFICIENT_UPLINK_BYTES_PER_SECOND: f32 = 25e6 / 8.0;
 /// A smaller ratio of two measured uplinks may be noise.
 const MIN_UPLINK_RATIO: f32 = 2.5;
-/// For how long another voter's uplink must have been better.
-const UPLINK_CONFIRMATION_DURATION: Duration = Duration::from_secs(10);
+/// Every block waits for two writes of its proposer, but a quorum waits for no single other validator.
+const MIN_SLOW_WRITE_MILLISECONDS: u32 = 150;
+/// A smaller ratio of two mean durations of writes may be noise.
+const MIN_WRITE_RATIO: u32 = 4;
+/// For how long another voter's uplink or disk must have been better.
+const COMPARISON_CONFIRMATION_DURATION: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A successor was punctual when it was chosen. If its heartbeats are late this soon after a transfer, or after the last
 /// such lateness, the role's own work causes that, and would delay any other voter too.
@@ -20,17 +24,31 @@ const ROLE_LOAD_WINDOW: Duration = Duration::from_secs(60);
 /// Late heartbeats cost the coordinator its training work first. On a slow uplink, that alone makes them punctual again.
 const LATENESS_CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
 
+/// Whether the writes of votes of `member` take much longer than those of `other`.
+fn has_slower_disk(member: &MemberSummary, other: &MemberSummary) -> bool {
+    let [milliseconds, other_milliseconds] =
+        [member, other].map(|it| it.performance.vote_write_milliseconds.unwrap_or(0));
+    milliseconds >= MIN_SLOW_WRITE_MILLISECONDS && milliseconds / MIN_WRITE_RATIO >= other_milliseconds
+}
+
 pub(super) struct Succession {
     /// The start of the term, or when the role's work has last delayed this node's heartbeats.
     role_load_time: Instant,
     lateness_start_time: Option<Instant>,
     weak_uplink_start_time: Option<Instant>,
+    slow_disk_start_time: Option<Instant>,
     transfer_time: Option<Instant>,
 }
 
 impl Succession {
     pub fn new(now: Instant) -> Self {
-        Self { role_load_time: now, lateness_start_time: None, weak_uplink_start_time: None, transfer_time: None }
+        Self {
+            role_load_time: now,
+            lateness_start_time: None,
+            weak_uplink_start_time: None,
+            slow_disk_start_time: None,
+            transfer_time: None,
+        }
     }
 
     /// Returns the voter to which consensus should now transfer the leadership.
@@ -47,13 +65,23 @@ impl Succession {
         let members = received.report.members.iter();
         let get_uplink = |member: &MemberSummary| (member.member_id, member.performance.uplink_bytes_per_second);
         let mut uplinks = members.clone().map(get_uplink);
-        let punctual_members = members.filter(|member| !member.performance.has_recent_stalls);
-        let candidates = punctual_members.map(get_uplink).filter(|(id, _)| {
+        let own_summary = members.clone().find(|member| member.member_id == own_id);
+        let mut candidates = Vec::from_iter(members.filter(|MemberSummary { member_id: id, performance, .. }| {
             *id != own_id
+                && !performance.has_recent_stalls
                 && ledger.is_consensus_member(*id)
                 && ledger.is_available(*id)
                 && !membership.quarantines.is_suspected(*id, now)
-        });
+        }));
+        let outperforms_own_disk = |member: &&MemberSummary| own_summary.is_some_and(|it| has_slower_disk(it, member));
+        let has_slow_disk = candidates.iter().any(outperforms_own_disk);
+        self.slow_disk_start_time = has_slow_disk.then(|| self.slow_disk_start_time.unwrap_or(now));
+        // The disk decides before the uplink, or else the role would return.
+        if has_slow_disk {
+            candidates.retain(outperforms_own_disk);
+        }
+        candidates.retain(|member| own_summary.is_none_or(|it| !has_slower_disk(member, it)));
+        let candidates = candidates.into_iter().map(get_uplink);
         // An unmeasured uplink is not known to be slow. It gets one try, or else the role would visit every voter.
         let default_uplink = if is_transferred { 0.0 } else { SUFFICIENT_UPLINK_BYTES_PER_SECOND };
         let candidates = candidates.map(|(member_id, uplink)| (member_id, uplink.unwrap_or(default_uplink)));
@@ -64,7 +92,10 @@ impl Succession {
         let is_due = context.environment.stall_monitor.is_stalling()
             || (!is_role_load
                 && self.lateness_start_time.is_some_and(|time| now - time >= LATENESS_CONFIRMATION_DURATION))
-            || self.weak_uplink_start_time.is_some_and(|time| now - time >= UPLINK_CONFIRMATION_DURATION);
+            || [self.weak_uplink_start_time, self.slow_disk_start_time]
+                .into_iter()
+                .flatten()
+                .any(|time| now - time >= COMPARISON_CONFIRMATION_DURATION);
         if !is_due || self.transfer_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
             return None;
         }

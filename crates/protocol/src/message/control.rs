@@ -196,6 +196,9 @@ pub struct Performance {
     /// The member's event loop has stalled repeatedly in the last minutes, so no coordinator transfers its role to it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_recent_stalls: bool,
+    /// The mean duration of a voter's recent writes of votes, unless it is negligible.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vote_write_milliseconds: Option<u32>,
     /// Of the newest long step to which the member has contributed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass_lag: Option<PassLag>,

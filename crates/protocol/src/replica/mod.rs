@@ -360,6 +360,11 @@ impl Replica {
             },
             performance: Performance {
                 has_recent_stalls: context.environment.stall_monitor.has_recent_stalls(context.now),
+                vote_write_milliseconds: context
+                    .environment
+                    .storage_monitor
+                    .get_vote_write_milliseconds()
+                    .filter(|_| context.stage_index == 0),
                 microbatch_seconds: self
                     .trainer
                     .speed

@@ -3,18 +3,26 @@
 //! `Environment::has_lost_votes` holds the result. It lasts, also across restarts, until a quorum has committed this
 //! process's registration, which shows that every height at which the node could have voted is decided.
 
+use std::time::Duration;
+
 use shapeshift_bft::NodeId;
 
 use crate::context::Environment;
 use crate::feed::{LEDGER_LOG_NAME, LedgerFeed, VOTE_LOG_NAME};
 use crate::io::{StorageRequest, StoredContents};
+use crate::ledger::Ledger;
 
 /// It exists while `Environment::has_lost_votes` is true.
 const MARKER_LOG_NAME: &str = "lost-votes.log";
 /// A validator syncs the ledger before an entry with its vote for that entry, whose index is higher by at most this.
 const MAX_ENTRY_INDEX_STEP: u64 = 2;
-/// The ledger shows a crashed validator as live for a few seconds, which take fewer entries than this.
-const MAX_LIVE_ENTRY_COUNT: u64 = 100;
+/// The ledger shows a crashed validator as live for a few seconds, or for an eighth of a long step, which both take fewer
+/// saves than this. The number of entries is no measure, because paying clients can cause dozens a second.
+const MAX_LIVE_STEP_COUNT: u64 = 100;
+/// Exceeds the longest grace period and timeout of a crashed validator.
+const MAX_LIVE_DURATION: Duration = Duration::from_secs(120);
+/// One epoch may have spanned a stop of everything, and another may have been about to end.
+const UNTIMED_EPOCH_COUNT: u64 = 2;
 
 pub(crate) fn set_lost_votes(environment: &mut Environment, has_lost_votes: bool) {
     match (std::mem::replace(&mut environment.has_lost_votes, has_lost_votes), has_lost_votes) {
@@ -33,15 +41,40 @@ pub(crate) fn detect_empty_disk(environment: &mut Environment, contents: &Stored
     }
 }
 
+/// How far the run had come when this node's disk was last written.
+#[derive(Clone, Copy)]
+struct StoredProgress {
+    /// The highest ledger index in either log.
+    index: u64,
+    step: u64,
+    epoch: u64,
+}
+
+impl StoredProgress {
+    fn from_ledger(ledger: &Ledger) -> Self {
+        let (step, epoch) = ledger.get_saved_position().map_or((0, 0), |position| (position.step, position.epoch));
+        Self { index: ledger.index, step, epoch }
+    }
+
+    /// Whether `ledger` is so much later that a validator which had crashed at this point would no longer be live.
+    fn is_outdated(self, ledger: &Ledger) -> bool {
+        let Self { step, epoch, .. } = Self::from_ledger(ledger);
+        let epoch_count = epoch.saturating_sub(self.epoch + UNTIMED_EPOCH_COUNT);
+        step > self.step + MAX_LIVE_STEP_COUNT
+            || ledger.rotation_interval.saturating_mul(epoch_count.try_into().unwrap_or(u32::MAX)) > MAX_LIVE_DURATION
+    }
+}
+
 /// Compares the ledger with what this process has found on its disk, until it votes.
 pub(super) struct DiskCheck {
-    /// The highest ledger index in either log. `None` once nothing further can show that the disk is old.
-    stored_index: Option<u64>,
+    /// `None` once nothing further can show that the disk is old.
+    stored: Option<StoredProgress>,
 }
 
 impl DiskCheck {
-    pub fn new(stored_index: u64) -> Self {
-        Self { stored_index: Some(stored_index) }
+    pub fn new(stored_ledger: &Ledger, vote_log_index: u64) -> Self {
+        let index = vote_log_index.max(stored_ledger.index);
+        Self { stored: Some(StoredProgress { index, ..StoredProgress::from_ledger(stored_ledger) }) }
     }
 
     pub fn update_lost_votes(
@@ -61,17 +94,17 @@ impl DiskCheck {
         if is_registered || is_first_height {
             set_lost_votes(environment, false);
         }
-        self.stored_index.take_if(|_| is_registered || is_voting || is_first_height);
-        if self.stored_index.is_some_and(|index| contradicts_disk(environment, feed, index)) {
+        self.stored.take_if(|_| is_registered || is_voting || is_first_height);
+        if self.stored.is_some_and(|stored| contradicts_disk(environment, feed, stored)) {
             set_lost_votes(environment, true);
         }
     }
 }
 
-/// Whether the ledger shows that this node has run after its disk reached `stored_index`.
-fn contradicts_disk(environment: &Environment, feed: &LedgerFeed, stored_index: u64) -> bool {
-    let (ledger, last_voted_index) = (feed.get_ledger(), stored_index + MAX_ENTRY_INDEX_STEP);
-    if ledger.index <= last_voted_index || ledger.compare_generation(stored_index).is_ne() {
+/// Whether the ledger shows that this node has run after its disk reached `stored`.
+fn contradicts_disk(environment: &Environment, feed: &LedgerFeed, stored: StoredProgress) -> bool {
+    let (ledger, last_voted_index) = (feed.get_ledger(), stored.index + MAX_ENTRY_INDEX_STEP);
+    if ledger.index <= last_voted_index || ledger.compare_generation(stored.index).is_ne() {
         return false;
     }
     let Some(member_id) = ledger.find_member_id(&environment.public_key) else { return false };
@@ -79,7 +112,6 @@ fn contradicts_disk(environment: &Environment, feed: &LedgerFeed, stored_index: 
         let committee = endorsement.previous_committee.clone().unwrap_or_else(|| ledger.get_committee());
         endorsement.certificate.list_voters(&committee).any(|signer| signer == NodeId(environment.public_key.0))
     });
-    let has_run = ledger.members[&member_id].incarnation_index > last_voted_index
-        || ledger.index > stored_index + MAX_LIVE_ENTRY_COUNT;
+    let has_run = ledger.members[&member_id].incarnation_index > last_voted_index || stored.is_outdated(ledger);
     has_signed || (has_run && ledger.is_live(member_id) && ledger.is_validator(member_id))
 }

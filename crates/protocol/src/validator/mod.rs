@@ -117,7 +117,7 @@ impl Validator {
         let votes = read_stored_votes(contents).expect(CHECKED_AT_START);
         Self {
             engine: None,
-            disk_check: DiskCheck::new(votes.ledger_index.max(ledger.index)),
+            disk_check: DiskCheck::new(ledger, votes.ledger_index),
             is_registered: false,
             log: VoteLog::new(votes),
             proposer: Proposer::default(),

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::Message;
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::message::{StepBody, StepMessage};
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
+use crate::known_issues::create_account_action;
 use crate::reachability::cut_links;
 
 /// Returns a cluster in its second step, whose duration the coordinator has not measured, and a follower in stage 1.
@@ -99,4 +100,24 @@ fn exclude_a_replica_whose_outages_add_up_to_the_grace_period() {
         cluster.run_for(Duration::from_secs(6));
     }
     assert!(!cluster.is_serving(follower));
+}
+
+#[test]
+fn validator_that_misses_many_entries_within_its_grace_period_trusts_its_disk() {
+    let (mut cluster, follower) = form_slow_cluster();
+    let (coordinator, crash_index) = (cluster.leader.unwrap(), cluster.ledger.index);
+    cluster.stop_node(follower);
+    // These entries stand for the leases and charges of paying clients.
+    while cluster.ledger.index < crash_index + 110 {
+        let action = create_account_action(&cluster.run, &format!("account-{}", cluster.elapsed.as_millis()), 1);
+        let proposal = cluster.run.create_proposal(action, 2);
+        cluster.handle_input(coordinator, Input::SubmitProposal(Box::new(proposal)));
+        cluster.run_round(Duration::from_millis(5));
+    }
+    run_without_exclusion(&mut cluster, TICK_INTERVAL);
+    cluster.restart_node(follower);
+    cluster.wait_until(|cluster| {
+        assert!(!cluster.read_disk(follower).logs.contains_key("lost-votes.log"));
+        cluster.get_status(follower).is_registered
+    });
 }

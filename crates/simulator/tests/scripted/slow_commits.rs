@@ -171,3 +171,17 @@ fn wait_for_a_returned_majority_of_stage_0_does_not_grow_with_its_outage() {
         assert!(step_count > 0, "outage_seconds={outage_seconds} absent_index={absent_index}");
     }
 }
+
+#[test]
+fn role_settles_on_the_only_voter_with_a_fast_disk() {
+    for fast_index in 0..3 {
+        let mut cluster = form_cluster(2, 3);
+        let mut slow_voters = cluster.list_replicas(0);
+        let fast_voter = slow_voters.remove(fast_index);
+        // Such writes are too short for a timeout.
+        slow_voters.iter().for_each(|index| cluster.set_write_duration(*index, Duration::from_millis(600)));
+        count_progress(&mut cluster, 40, run_tick);
+        let (_, change_count) = count_progress(&mut cluster, 120, run_tick);
+        assert_eq!((cluster.leader, change_count), (Some(fast_voter), 0), "fast_index={fast_index}");
+    }
+}

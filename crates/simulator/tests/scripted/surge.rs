@@ -93,7 +93,7 @@ fn few_replicas_of_a_stage_report_while_its_connections_are_slow_after_a_restart
             connections.insert((sender.min(recipient), sender.max(recipient)));
         }
     }
-    assert!(connections.len() <= (3 * 6 + 1) * 24, "{} of {} pairs connected", connections.len(), 3 * 24 * 23 / 2);
+    assert!(connections.len() <= 3 * 6 * 24, "{} of {} pairs connected", connections.len(), 3 * 24 * 23 / 2);
     assert_eq!(reporters.len(), 3);
     assert!(reporters.values().all(|senders| senders.len() <= 6), "{reporters:?}");
 

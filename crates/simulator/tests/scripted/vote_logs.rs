@@ -284,3 +284,27 @@ fn wiped_first_voter_accepts_a_snapshot_that_the_other_two_have_signed() {
     cluster.wait_until(|cluster| cluster.is_serving(absent[0]));
     cluster.wait_for_steps(2);
 }
+
+#[test]
+fn validator_notices_a_backup_from_many_steps_or_epochs_ago() {
+    for is_paused in [false, true] {
+        let mut config = create_config(2, 3);
+        config.rotation.interval = Duration::from_secs(if is_paused { 30 } else { 3600 });
+        let mut cluster = TestCluster::form(config);
+        if is_paused {
+            cluster.execute_action(0, FounderAction::Pause);
+        }
+        cluster.run_for(Duration::from_secs(2));
+        let restored = cluster.list_replicas(1)[2];
+        let (backup, backup_step) = (cluster.read_disk(restored), cluster.ledger.get_saved_step());
+        // No endorsement has its votes, which would also expose the backup.
+        cluster.interceptor =
+            Box::new(move |sender, _, message| sender != restored || !matches!(message, Message::Consensus(_)));
+        cluster.run_for(Duration::from_secs(240));
+        assert_eq!(cluster.ledger.get_saved_step() > backup_step + 100, !is_paused);
+        cluster.stop_node(restored);
+        cluster.edit_disk(restored, |disk| *disk = backup);
+        cluster.restart_node(restored);
+        cluster.wait_until(|cluster| cluster.read_disk(restored).logs.contains_key("lost-votes.log"));
+    }
+}
