@@ -147,6 +147,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Draft models](draft-models.md)
 - [Overload](overload.md)
 - [Replicated charges, permanent statements and a gateway's authority](replicated-charges.md)
+- [What billing cannot guarantee](billing-limits.md)
 - [Paying the hosts](revenue-split.md)
 - [Pinned versions, routes and metering](serving-versions.md)
 - [Verified answers](verified-answers.md)

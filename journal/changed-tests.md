@@ -227,3 +227,12 @@ Five tests changed with the fixes of [overload](overload.md). An independent rea
 Its replacement requires that the same ledgers open. It has had no independent check.
 
 `keep_every_promise_on_a_thousand_seeds` left seed 941 to a strict expected failure for a while. [That bug](bugs/reports-pass-through-one-voter.md) is fixed, and the test runs every seed again.
+
+These changes of the serving tests have had no independent check:
+
+| Test | Change |
+| --- | --- |
+| `known_issue_late_charge_covers_its_whole_answer` | Required usage above the quota, or that a lost gateway's funds stay reserved, both of which other tests forbid. Its replacement requires the whole charge once the quota allows it |
+| `refuse_overlapping_retry_instead_of_charging_it_for_later_step` | Required the 429 that was [the bug](bugs/retry-overlapping-charge-is-refused.md). Its replacement requires an answer and one charge |
+| `no_lost_pin_delays_a_new_request` of the ledger | Requires that the memory covers all pins. It counts cached steps toward the pins that entitle a request to the served version, which is weaker if there are any |
+| `never_exceed_quota_or_balance` | Also extends and reduces reservations |

@@ -27,5 +27,5 @@ without the private basis. I first let `propose checkpoint` add a second checkpo
 property test's model of ancestry. Now only `publish` adds one.
 
 **Limits.** A replica without the memory for a published model refuses its streams, and routes learn that only from the refusal.
-The optimizer state of a published checkpoint stays in memory (`known_issue_required_memory_covers_a_published_model`). Two repairs were rejected by reasoning.
-Counting a published model in the required memory would exclude volunteers from runs that never publish. Taking the memory of the answers' pins would end long answers of the default model.
+The optimizer state of a published checkpoint stays in memory. The required memory [includes one published model](bugs/required-memory-omits-published-models.md),
+which I first rejected because it excludes some volunteers from runs that never publish. Taking the memory of the answers' pins would end long answers of the default model.

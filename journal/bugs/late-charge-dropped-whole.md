@@ -5,9 +5,13 @@
 - **Cause:** The ledger applied the all-or-nothing check of a reservation to an answer that was already delivered.
 - **Fix:** It charges the prompt and then the completion, as far as the unreserved quota and balance cover them. The receipt records
   only that part. Recording the whole answer would make a retry that holds the funds free.
-- **What remains:** The uncovered tokens are free, because a balance cannot be negative. A later choice of a request is charged only
-  if its prompt and one token are covered, because its receipt cannot record less and a retry would pay for the prompt twice.
-- **Why it remains:** A ledger cannot tell a crashed gateway from a cut-off one. It can keep that gateway's funds reserved for ever, or let a late charge exceed the
-  quota, or limit that charge. A debt that the next deposit pays would close the case of a balance, but not that of a quota. It was not built.
-- **Cost:** None. Only protocol version 35 has late charges.
-- **Test:** `serving::settlements::charge_late_for_the_part_that_the_quota_covers` and `retry_in_progress_pays_the_rest_of_a_partial_late_charge`.
+- **Second fix:** The uncovered tokens were still free, even if other requests had only reserved the funds. They are now a *debt* of the account, which the ledger
+  charges after every settlement and entry, as far as free funds cover it and before anything else can reserve them. The receipt counts them as paid, so
+  a retry that holds the funds releases them to the debt. A debt keeps its prices and its discount for cached tokens.
+- **Rejected:** A negative balance, or usage above the quota, would break the promise that neither is exceeded. Deferring the amount and the token count separately would
+  make the charges differ from the usage times the prices.
+- **What stays:** An account that never has funds again [never pays the debt](../billing-limits.md#late-charges).
+- **Cost:** A debt has no route, so its serving part pays for training, and earns no work credit. `/v1/balance` shows it only once it is charged.
+- **Tests:** `charge_late_for_the_part_that_the_quota_covers`, `retry_in_progress_pays_the_rest_of_a_partial_late_charge`,
+  `late_charge_covers_its_whole_answer_once_the_account_has_funds`, `late_charge_gets_the_funds_that_another_request_releases`, and the ledger's property
+  `late_charges_exceed_no_funds_and_are_finally_exact`.

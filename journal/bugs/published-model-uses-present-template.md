@@ -12,3 +12,5 @@
   worker indexes the vocabulary again whenever it compiles for another template than before.
 - **Tests:** `publication_keeps_the_chat_template_of_its_step`, `published_model_keeps_its_chat_template`, and
   `chat_template_changes_by_itself_and_with_a_dataset` on real processes, with a restart after the dataset's replacement.
+- **A missing warning:** A tester deleted that manifest everywhere. The model gave 503s, and `status` said nothing. Each gateway's `status` now names the model and the
+  dataset, by the same check that refuses the request (`warn_of_each_published_model_that_lacks_its_template`).

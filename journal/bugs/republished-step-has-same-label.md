@@ -16,6 +16,7 @@
 - **Fix:** For a published model, the checkpoint's epoch replaces the rollback count in receipts and holds. Answers report it as `checkpoint_epoch`.
 - **Rejected:** Distinct values of `step` and `epoch` alone. Two names can serve both checkpoints at once between the same bases. Reporting the checkpoint's own
   epoch instead would give one label to answers that differ by a rotation's rounding.
-- **Open:** A receipt of 0.5.0 lacks that epoch, so a retry across the upgrade counts as one at another step. A tester got a 429 for a spent account. No test covers it.
-- **Rerun:** The tester's script still reports equal values of `step` and `epoch`. A copy that also compares `checkpoint_epoch` passes.
+- **A regression:** A receipt of 0.5.0 lacks that epoch, so a retry across the upgrade counted as one at another step, and a tester got a 429 for a spent account. Such a
+  receipt now matches any checkpoint of its step, as in 0.5.0, and the retry's charge adds the epoch (`published_model_accepts_a_receipt_without_its_timeline_id`).
+- **Rerun:** The tester's script still reports equal values of `step` and `epoch`. A copy that requires both `checkpoint_epoch` and the fingerprint to differ passes, and fails on 0.5.0.
 - **Tests:** `retry_needs_funds_only_at_another_checkpoint_of_its_step` and `published_checkpoints_of_one_step_report_different_versions`.

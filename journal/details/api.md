@@ -121,8 +121,8 @@ seed, and together pay once: for the prompt and their longest completion.
 A retry at the same step needs funds only for unpaid tokens, and none if an earlier attempt has paid for the complete answer.
 
 A retry at another gateway cannot get an earlier attempt's step if training has advanced and that attempt is fully
-generated, or already has seven such retries. It waits for that attempt, and gets a 429 if that was charged.
-So does a chat whose default `max_tokens` has grown with the context since that attempt.
+generated. It then gets the served step, and shares that attempt's funds. It waits for the earlier attempts only if those hold less than a new
+request needs, or if there are eight of them.
 
 A gateway stores 16,384 complete answers, up to 524,288 tokens, in memory, and forgets first the oldest of the account
 that has the most. Each choice is an answer, and each scored prompt token and each top log-probability counts as a token.

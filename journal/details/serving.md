@@ -26,8 +26,8 @@ sets aside that of two sequences instead. Answers remain limited by `serving.cac
   first rotation lacks the private basis for that. It is refused, and so is a rollback to it while a model is published.
 - It answers once it has passed its [check](checkpoints.md#checked-versions), and stays through rollbacks.
 - It keeps the chat template of its step. If that is a replaced dataset's own, the gateways keep and exchange that dataset's manifest. A gateway without it
-  omits the model from its list, and answers 503.
-- Only vetted members hold it, each in memory as far as its budget allows. Requests get a 503 while a stage has too few holders.
+  omits the model from its list, answers 503, and warns in its `status`.
+- Only vetted members hold it, in memory. A budget below the required memory omits published models first. Requests get a 503 while a stage has too few holders.
 
 ## What an answer depends on
 
@@ -39,7 +39,7 @@ one step, log-probabilities differ by rounding only, which can change a token on
   computes with that version or refuses. At most two versions are pinned for answers; when both are in use, a new answer takes the newer. Probes and
   validation have two pins of their own, and get the newest [saved version](../../docs/glossary.md). A pin ends with its last request or [prefix cache](#prefix-caches).
   Superseded versions are held in memory, so a restarted replica has only the saved one. A pin that is lost, abandoned or diverged is *retired*: it
-  finishes its answers, but leaves its slot to new ones, up to six pins in all. Every replica decodes a version as soon as it is pinned.
+  finishes its answers, but leaves its slot to new ones, up to six versions in all, which include the steps of prefix caches. The required memory covers all six. Every replica decodes a version as soon as it is pinned.
 - **Routes.** Each node chooses the next hop of a new sequence by round-trip time and reported load, and avoids replicas
   that are silent, have refused, could not pass the sequence on before, or have much less free cache memory than another. It computes all waiting rows of one version in one batch,
   on threads that have priority over training passes. `status` names a request or a batch that has stalled for a third of `serving.progress_timeout`.
@@ -142,7 +142,7 @@ Its memory, 8 bytes a parameter, is outside the node's limits.
 
 | Limit | Value | When it is exceeded |
 | --- | --- | --- |
-| Prompt plus answer | `model.sequence_length`, or a published model's context | 400 |
+| Prompt plus answer | `model.sequence_length`, or a published model's context, as far as `serving.cache_bytes` holds it | 400 |
 | Computed choices at one gateway | `serving.max_request_count`, and `serving.cache_bytes` of key-value caches | the request queues; 503 after up to three times `serving.progress_timeout` |
 | One account's part of that | three times what remains free: 75% when the account is alone | the request queues, then 429; 400 if the choices of one request exceed 75%. A single choice may take everything |
 | Choices of retries that compute nothing | `serving.max_request_count`, shared by the same rule | 503, or 429 for one account's part, at once |
@@ -166,7 +166,7 @@ An API key belongs to an account with a balance and a quota. [billing.md](billin
 revenue, statements and payouts.
 
 A gateway reserves the prompt and up to 256 generated tokens of all choices before the work, and 256 more at a time, so concurrent requests at any
-gateways cannot exceed a quota or a balance. An answer whose account has no free funds for more ends there, with the `finish_reason` `length`. A request whose funds are held by the account's other requests waits for them, up to
+gateways cannot exceed a quota or a balance. An answer whose account has no free funds for more waits while its other reservations may release some, and then ends with the `finish_reason` `length`. A request whose funds are held by the account's other requests waits for them, up to
 `serving.progress_timeout`. The charge is proposed after the last write to the client's socket.
 
 | Outcome | Charge |
@@ -205,17 +205,18 @@ signal ends it. A delivered answer stays free if:
 - the gateway crashes during the answer's last write, or before the charge is synced or sent if its machine is lost or its disk is slow;
 - the charge reaches no peer that survives, and the gateway does not return with its disk within 65,536 ledger entries and 8 further crashes
   after its eviction or replacement;
-- the charge commits after its reservation's release, and the account has spent the funds meanwhile. It then pays what its free funds cover;
-- a recovery or a fork replaces the gateway's ledger.
+- a recovery with `--accept-loss` gives up the entry of its reservation or of its charge.
+
+If a charge commits after its reservation's release, the account pays what its free funds cover, and the rest as soon as it has any.
 
 A paid answer or a replay needs a commit, so a gateway that a recovery has superseded returns 503. After `--accept-loss`, its side
 of a partition may still have a quorum of the validators, and then answers until the partition heals.
 
 ### Unpaid work
 
-Cancelled answers, and retries that another gateway computes again, cost the cluster more than they pay. Each gateway
-counts an account's computed but uncharged tokens, and forgets 64 of them a second. While the count exceeds the account's
-`used_tokens` plus 8,192, or plus two contexts if that is more, new answers get a 429 that names the remaining time.
+Cancelled answers, and retries that another gateway computes again, cost the cluster more than they pay. The ledger
+counts an account's computed but uncharged tokens at all gateways, and forgets 64 of them a second. While the count exceeds the account's
+`used_tokens` plus 8,192, or plus two contexts if that is more, new answers get a 429 that names the remaining time, which is at most a day.
 Answers that the cluster fails to complete are not counted, nor are the choices that end with the same error. A schema can
 cause failures, so a failed answer under a grammar is counted, unless its own stream was failing.
 

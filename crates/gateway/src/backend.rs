@@ -83,8 +83,8 @@ pub struct ServedModel {
     pub is_published: bool,
     /// The limit on prompt tokens plus generated tokens.
     pub context_length: usize,
-    /// Identifies the chat template of a published model.
-    pub template_digest: Option<[u8; 32]>,
+    /// The digests under which the ledger can name the chat template of `tokenizer`.
+    pub template_digests: Vec<[u8; 32]>,
     /// The run's tokenizer, with the model's chat template.
     pub tokenizer: Arc<Tokenizer>,
 }
@@ -143,8 +143,8 @@ pub struct GenerationRequest {
     pub released_digest: Option<[u8; 32]>,
     /// The request's `model`.
     pub model_name: Option<String>,
-    /// The `ServedModel::template_digest` for which the prompt and the stop tokens were made.
-    pub template_digest: Option<[u8; 32]>,
+    /// The `ServedModel::template_digests` for which the prompt and the stop tokens were made.
+    pub template_digests: Vec<[u8; 32]>,
     /// The prompt's tokens.
     pub prompt: Vec<u32>,
     /// The limit on generated tokens.

@@ -225,7 +225,7 @@ async fn create_completion(
         request_digest: request.digest,
         released_digest: request.released_digest,
         model_name: model_name.clone(),
-        template_digest: model.template_digest,
+        template_digests: model.template_digests.clone(),
         prompt: choice.prompt.tokens.clone(),
         max_token_count: choice.max_token_count,
         temperature: request.temperature,

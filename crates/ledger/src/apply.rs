@@ -60,6 +60,7 @@ impl Ledger {
             }
             self.request_ratification(&committee);
         }
+        self.metering.collect_debts();
         self.update_paid_holders();
         results
     }

@@ -365,6 +365,7 @@ impl Driver {
         let stage_zero = self.state.stage_zero.as_ref();
         let dataset = stage_zero.map(|stage_zero| stage_zero.datasets.get_status()).unwrap_or_default();
         status.warnings.extend(stage_zero.iter().flat_map(|stage_zero| stage_zero.datasets.list_warnings()));
+        status.warnings.extend(self.inference.list_warnings());
         if let Some(reason) = dataset.wait_reason.or_else(|| self.memory_budget.wait_reason.clone()) {
             status.activity = format!("waiting: {reason}");
             status.wait_reasons.push(reason);

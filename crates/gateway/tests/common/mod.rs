@@ -53,7 +53,7 @@ impl Backend for ScriptedBackend {
         Ok(vec![ServedModel {
             name: "org/model".into(),
             is_published: false,
-            template_digest: None,
+            template_digests: Vec::new(),
             context_length,
             tokenizer,
         }])

@@ -49,12 +49,13 @@ pub struct Publication {
     pub chat_template: Option<ChatTemplate>,
 }
 
-impl Publication {
-    pub fn compute_template_digest(&self) -> Option<[u8; 32]> {
-        Some(match self.chat_template.as_ref()? {
-            ChatTemplate::Setting(text) => Digest::from_content(text.as_bytes()).0,
-            ChatTemplate::Dataset(digest) => digest.0,
-        })
+impl ChatTemplate {
+    /// Equal texts have different digests if one belongs to a dataset.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        match self {
+            Self::Setting(text) => Digest::from_content(text.as_bytes()).0,
+            Self::Dataset(digest) => digest.0,
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 
-use super::charge::SharedHold;
+use super::charge::{FIRST_PUBLISHED_TIMELINE_ID, SharedHold};
 
 /// The hash of an API key. The ledger never holds the key itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -190,8 +190,12 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// A receipt of release 0.5.0 has the account's `rollback_count` even if a published checkpoint has answered, so it
+    /// matches any checkpoint of its step. The fingerprint covers the model's name.
     pub fn has_step(&self, step: Option<u64>, rollback_count: u64) -> bool {
-        (self.step, self.rollback_count) == (step, rollback_count)
+        let lacks_timeline_id =
+            self.rollback_count < FIRST_PUBLISHED_TIMELINE_ID && rollback_count >= FIRST_PUBLISHED_TIMELINE_ID;
+        self.step == step && (self.rollback_count == rollback_count || lacks_timeline_id)
     }
 }
 

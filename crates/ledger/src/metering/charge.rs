@@ -1,14 +1,17 @@
 //! Reservations and charges for answers.
 //!
-//! The attempts under one idempotency key pay once, and concurrent attempts share one step and one hold. Another step, or
-//! the same one after a rollback or from another published checkpoint, gives another answer. Such an attempt needs the
-//! funds of a new request, and their number is bounded.
+//! The attempts under one idempotency key pay once. Concurrent attempts share one hold, and its step while that is pinned.
+//! Another step, or the same one after a rollback or from another published checkpoint, gives another answer. Such an
+//! attempt needs the funds of a new request, and their number is bounded.
+
+mod resizing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::account::Receipt;
+use super::debt::Debt;
 use super::{Account, Idempotency, KeyHash, LaterChoice, Metering, MeteringError, Prices, TokenCounts};
 use crate::version::Position;
 
@@ -19,7 +22,7 @@ const MAX_PINNING_ATTEMPT_COUNT: u64 = 8;
 /// Bounds the different answers that one charge buys.
 pub(super) const MAX_STEP_CHANGE_COUNT: u8 = 7;
 /// No account reaches this many rollbacks. See [`ReservationRequest::get_timeline_id`].
-const FIRST_PUBLISHED_TIMELINE_ID: u64 = 1 << 63;
+pub(super) const FIRST_PUBLISHED_TIMELINE_ID: u64 = 1 << 63;
 
 /// A gateway's request to hold quota and balance for one answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +79,9 @@ pub struct Reservation {
     /// that receipt.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     receipt_tokens: TokenCounts,
+    /// Whether its answer has stopped, or waits at the limit for an extension, so that it will release no funds.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub is_used_up: bool,
     /// Set from the settlement, for its charge.
     #[serde(skip)]
     pub(crate) cached_tokens: u64,
@@ -113,6 +119,8 @@ pub struct AvailableVersions {
     pub newest: Position,
     /// The versions of the answers in progress.
     pub pinned: BTreeSet<Position>,
+    /// Whether a retry gets `newest`, instead of waiting, if the version of an attempt in progress has lost its pin.
+    pub allows_step_change: bool,
 }
 
 /// What the concurrent attempts under one idempotency key hold together.
@@ -172,6 +180,12 @@ impl SharedHold {
             Err(MeteringError::AttemptInProgress { step: self.position.step })
         }
     }
+
+    /// Whether the hold has the funds of a new request, and each attempt could still pay for a step of its own.
+    fn covers_step_change(&self, limit: TokenCounts, receipt: Option<Receipt>) -> bool {
+        let step_count = receipt.map_or(0, |receipt| 1 + u64::from(receipt.step_change_count)) + self.attempt_count;
+        limit.get_excess(self.held_tokens).get_total() == 0 && step_count <= MAX_STEP_CHANGE_COUNT.into()
+    }
 }
 
 impl MeteringError {
@@ -200,7 +214,7 @@ impl Account {
     }
 
     /// Returns the longest prefix of `tokens`, prompt first, that the unreserved quota and balance cover.
-    fn limit_to_free_funds(&self, tokens: TokenCounts, prices: Prices) -> TokenCounts {
+    pub(super) fn limit_to_free_funds(&self, tokens: TokenCounts, prices: Prices) -> TokenCounts {
         let available_tokens = self.token_quota.unwrap_or(u64::MAX).saturating_sub(self.usage.get_total());
         let mut free_tokens = available_tokens.saturating_sub(self.reserved_tokens);
         let mut free_amount = self.balance - self.reserved_amount;
@@ -212,6 +226,18 @@ impl Account {
         let prompt = take_tokens(tokens.prompt, prices.prompt);
         let completion = if prompt == tokens.prompt { take_tokens(tokens.completion, prices.completion) } else { 0 };
         TokenCounts { prompt, completion }
+    }
+
+    pub(super) fn record_payment(&mut self, tokens: TokenCounts, cached_tokens: u64, cost: u64) {
+        self.usage.add_counts(tokens);
+        self.cached_tokens = self.cached_tokens.saturating_add(cached_tokens);
+        self.balance -= cost;
+        self.charged_amount = self.charged_amount.saturating_add(cost);
+    }
+
+    fn release_funds(&mut self, tokens: TokenCounts, prices: Prices) {
+        self.reserved_tokens -= tokens.get_total();
+        self.reserved_amount -= prices.compute_cost(tokens);
     }
 
     fn hold_funds(&mut self, tokens: TokenCounts, prices: Prices) {
@@ -283,7 +309,13 @@ impl Metering {
         {
             return Err(MeteringError::IdempotencyKeyReused);
         }
-        let rollback_count = hold.map_or(request.get_timeline_id(account), |hold| hold.rollback_count);
+        let timeline_id = request.get_timeline_id(account);
+        let changes_step = hold.zip(versions).is_some_and(|(hold, versions)| {
+            versions.allows_step_change
+                && hold.select_position(versions, timeline_id).is_err()
+                && hold.covers_step_change(limit, receipt)
+        });
+        let rollback_count = hold.filter(|_| !changes_step).map_or(timeline_id, |hold| hold.rollback_count);
         let is_retryable = idempotency.is_some() && versions.is_some();
         let paid_tokens = is_retryable.then(|| receipt.map(|receipt| receipt.charged_tokens).unwrap_or_default());
         let is_prepaid_at = |position: Option<Position>| {
@@ -291,8 +323,9 @@ impl Metering {
             receipt.is_some_and(|receipt| receipt.has_stopped && receipt.has_step(step, rollback_count))
         };
         let (prices, held_tokens, position) = match hold.zip(versions) {
+            Some((hold, versions)) if changes_step => (hold.prices, hold.held_tokens, Some(versions.newest)),
             Some((hold, versions)) => {
-                let position = Some(hold.select_position(versions, request.get_timeline_id(account))?);
+                let position = Some(hold.select_position(versions, timeline_id)?);
                 // The default limit of a chat grows with the context length.
                 let unfunded_tokens = limit.get_excess(paid_tokens.unwrap_or_default()).get_excess(hold.held_tokens);
                 if unfunded_tokens.get_total() > 0 && !is_prepaid_at(position) {
@@ -328,6 +361,7 @@ impl Metering {
                 paid_tokens,
                 is_prepaid: is_prepaid_at(position),
                 receipt_tokens: TokenCounts::default(),
+                is_used_up: false,
                 cached_tokens: 0,
             },
             payer,
@@ -355,35 +389,14 @@ impl Metering {
                 rollback_count,
             };
             let hold = account.shared_holds.entry(key).or_insert(new_hold);
-            (hold.position, hold.attempt_count) = (position, hold.attempt_count + 1);
+            (hold.position, hold.rollback_count) = (position, rollback_count);
+            hold.attempt_count += 1;
             if hold.attempt_count > 1 {
                 return Ok(reservation);
             }
         }
         account.hold_funds(held_tokens, prices);
         Ok(reservation)
-    }
-
-    /// Raises the completion limit of a held `reservation` toward `completion_limit`, as far as earlier attempts have
-    /// paid for it or free funds cover it.
-    pub(crate) fn extend_reservation(&mut self, reservation: &mut Reservation, completion_limit: u64) {
-        let Some(account) = self.accounts.get_mut(&reservation.member) else { return };
-        let key = reservation.position.and(reservation.idempotency).map(|idempotency| idempotency.key);
-        let hold = key.and_then(|key| account.shared_holds.get(&key));
-        let held_tokens = hold.map_or(reservation.held_tokens, |hold| hold.held_tokens);
-        let known_paid_tokens = reservation.get_paid_tokens().get_maximum(reservation.receipt_tokens);
-        let paid_tokens = reservation.find_receipt(account).map_or(known_paid_tokens, |receipt| receipt.charged_tokens);
-        let covered_count = paid_tokens.completion.saturating_add(held_tokens.completion);
-        let missing_count = if reservation.is_prepaid { 0 } else { completion_limit.saturating_sub(covered_count) };
-        let added_tokens =
-            account.limit_to_free_funds(TokenCounts { prompt: 0, completion: missing_count }, reservation.prices);
-        account.hold_funds(added_tokens, reservation.prices);
-        key.and_then(|key| account.shared_holds.get_mut(&key))
-            .into_iter()
-            .for_each(|it| it.held_tokens.add_counts(added_tokens));
-        reservation.held_tokens.add_counts(added_tokens);
-        let granted_limit = completion_limit - (missing_count - added_tokens.completion);
-        reservation.limit.completion = reservation.limit.completion.max(granted_limit);
     }
 
     pub(crate) fn get_cached_tokens(&self, member: &str) -> u64 {
@@ -400,8 +413,7 @@ impl Metering {
         let shared_hold =
             shared_idempotency.and_then(|idempotency| account.shared_holds.remove_entry(&idempotency.key));
         reservation.held_tokens = shared_hold.map_or(reservation.held_tokens, |(_, hold)| hold.held_tokens);
-        account.reserved_tokens -= reservation.held_tokens.get_total();
-        account.reserved_amount -= reservation.prices.compute_cost(reservation.held_tokens);
+        account.release_funds(reservation.held_tokens, reservation.prices);
         if let Some(count) =
             completion_tokens.filter(|_| reservation.is_prepaid && reservation.held_tokens.get_total() == 0)
         {
@@ -411,8 +423,9 @@ impl Metering {
             let unpaid_tokens = reservation.get_used_tokens(count).get_excess(paid_tokens);
             reservation.held_tokens = account.limit_to_free_funds(unpaid_tokens, reservation.prices);
         }
-        let charged_tokens =
-            completion_tokens.and_then(|count| self.charge_tokens(&reservation, count)).unwrap_or_default();
+        let charged_tokens = completion_tokens
+            .and_then(|count| self.charge_tokens(&reservation, count, TokenCounts::default()))
+            .unwrap_or_default();
         if let Some((key, mut hold)) = shared_hold.filter(|(_, hold)| hold.settled_count + 1 < hold.attempt_count)
             && let Some(account) = self.accounts.get_mut(&reservation.member)
         {
@@ -425,8 +438,13 @@ impl Metering {
     }
 
     /// Charges for a reservation that was already settled free of charge, as far as funds that nothing else holds cover
-    /// it. Returns the number of tokens charged.
-    pub(crate) fn charge_released_reservation(&mut self, reservation: Reservation, completion_tokens: u64) -> u64 {
+    /// it. With `allows_debt`, the account owes the rest. Returns the number of tokens charged.
+    pub(crate) fn charge_released_reservation(
+        &mut self,
+        reservation: Reservation,
+        completion_tokens: u64,
+        allows_debt: bool,
+    ) -> u64 {
         let Some(account) = self.accounts.get(&reservation.member) else { return 0 };
         // A retry may have paid since the reservation was made.
         let receipt = reservation.find_receipt(account);
@@ -435,15 +453,17 @@ impl Metering {
         let used_tokens = reservation.get_used_tokens(completion_tokens);
         let unpaid_tokens = used_tokens.get_excess(paid_tokens);
         let held_tokens = account.limit_to_free_funds(unpaid_tokens, reservation.prices);
-        // The receipt omits the uncovered tokens, so that a retry pays for them.
-        let limit = used_tokens.get_excess(unpaid_tokens.get_excess(held_tokens));
+        let uncovered_tokens = unpaid_tokens.get_excess(held_tokens);
+        let owed_tokens = if allows_debt { uncovered_tokens } else { TokenCounts::default() };
+        // The receipt omits the tokens that are neither covered nor owed, so that a retry pays for them.
+        let limit = used_tokens.get_excess(uncovered_tokens.get_excess(owed_tokens));
         // The receipt of a later choice cannot record a prompt without a completion token.
         let is_unrecordable = reservation.later_choice.is_some() && limit.completion == 0;
         if limit != used_tokens && (held_tokens.get_total() == 0 || is_unrecordable) {
             return 0;
         }
         let reservation = Reservation { held_tokens, limit, paid_tokens: Some(paid_tokens), ..reservation };
-        self.charge_tokens(&reservation, completion_tokens).unwrap_or_default().get_total()
+        self.charge_tokens(&reservation, completion_tokens, owed_tokens).unwrap_or_default().get_total()
     }
 
     /// Records that the answer of the charged `reservation` has stopped after `completion_tokens`, if it is fully paid.
@@ -465,7 +485,13 @@ impl Metering {
     }
 
     /// Charges for what no earlier attempt has paid, up to `reservation.held_tokens`, and returns those tokens.
-    fn charge_tokens(&mut self, reservation: &Reservation, completion_tokens: u64) -> Option<TokenCounts> {
+    /// `owed_tokens` become a debt, and count as paid in the receipt.
+    fn charge_tokens(
+        &mut self,
+        reservation: &Reservation,
+        completion_tokens: u64,
+        owed_tokens: TokenCounts,
+    ) -> Option<TokenCounts> {
         let Reservation { prices, held_tokens, limit, idempotency, position, later_choice, rollback_count, .. } =
             *reservation;
         let account = self.accounts.get_mut(&reservation.member)?;
@@ -489,12 +515,10 @@ impl Metering {
         let charged_tokens = unpaid_tokens.get_excess(unpaid_tokens.get_excess(held_tokens));
         let cached_tokens = reservation.cached_tokens.min(charged_tokens.prompt);
         let cost = prices.compute_cost(charged_tokens) - prices.compute_cache_discount(cached_tokens);
-        account.cached_tokens = account.cached_tokens.saturating_add(cached_tokens);
         account.request_count += u64::from(paid_tokens == TokenCounts::default());
-        account.usage.add_counts(charged_tokens);
-        account.balance -= cost;
-        account.charged_amount = account.charged_amount.saturating_add(cost);
+        account.record_payment(charged_tokens, cached_tokens, cost);
         paid_tokens.add_counts(charged_tokens);
+        paid_tokens.add_counts(owed_tokens);
         let recorded_tokens = if receipt.is_some() { paid_tokens } else { used_tokens };
         let record_charge = |Idempotency { key, fingerprint }| {
             let has_stopped = unpaid_tokens.get_total() == 0
@@ -514,6 +538,14 @@ impl Metering {
         };
         if idempotency.is_some_and(record_charge) {
             self.count_new_receipt();
+        }
+        if owed_tokens.get_total() > 0 {
+            let total_cached_tokens = reservation.cached_tokens.min(cached_tokens + owed_tokens.prompt);
+            let discount =
+                prices.compute_cache_discount(total_cached_tokens) - prices.compute_cache_discount(cached_tokens);
+            let debt =
+                Debt { prices, tokens: owed_tokens, cached_tokens: total_cached_tokens - cached_tokens, discount };
+            self.add_debt(&reservation.member, debt);
         }
         Some(charged_tokens)
     }

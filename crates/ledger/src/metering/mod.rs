@@ -9,6 +9,7 @@ mod accounting_tests;
 mod charge;
 mod command;
 mod credit;
+mod debt;
 mod hosting;
 mod name;
 mod registry;
@@ -194,6 +195,9 @@ pub struct Metering {
     treasury: treasury::Treasury,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     used_values: single_use::UsedValues,
+    /// By account ID, oldest first.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    debts: BTreeMap<String, Vec<debt::Debt>>,
 }
 
 impl Metering {
@@ -222,6 +226,10 @@ impl Metering {
 
     pub fn find_account(&self, key_hash: &KeyHash) -> Option<&Account> {
         self.accounts.get(self.members_by_key.get(key_hash)?)
+    }
+
+    pub(crate) fn find_account_by_id(&self, account_id: &str) -> Option<&Account> {
+        self.accounts.get(account_id)
     }
 
     /// Returns the ID of the account that owns a key.

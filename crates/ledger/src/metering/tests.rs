@@ -34,7 +34,10 @@ impl Metering {
     /// Reserves while `step` is the newest version and step 0 is pinned.
     fn reserve_at_step(&mut self, step: u64, request: &ReservationRequest) -> Result<Reservation, MeteringError> {
         let [pinned, newest] = [0, step].map(|step| Position { step, epoch: 0 });
-        self.reserve_tokens(request, Some(&AvailableVersions { newest, pinned: [pinned].into() }))
+        self.reserve_tokens(
+            request,
+            Some(&AvailableVersions { newest, pinned: [pinned].into(), allows_step_change: true }),
+        )
     }
 }
 
@@ -278,6 +281,13 @@ proptest! {
         let mut reservations = Vec::new();
         for (prompt, limit, key, completion, settled_index, step) in operations {
             reservations.extend(metering.reserve_at_step(step, &create_request("alice", prompt, limit, key.as_deref())));
+            if let Some(reservation) = reservations.get_mut(step as usize) {
+                match settled_index % 3 {
+                    0 => metering.reduce_reservation(reservation, limit / 2),
+                    1 => metering.extend_reservation(reservation, 2 * limit),
+                    _ => {}
+                }
+            }
             if settled_index < reservations.len() {
                 metering.settle_reservation(reservations.swap_remove(settled_index), completion);
             }
@@ -305,5 +315,70 @@ fn charge_free_funds_for_a_retry_that_exceeds_its_stopped_answer() {
         }
         let expected = MeteringError::QuotaExceeded { required_tokens: 42, available_tokens: 0 };
         assert_eq!(metering.reserve_at_step(0, &request), Err(expected));
+    }
+}
+
+#[test]
+fn published_model_accepts_a_receipt_without_its_timeline_id() {
+    for index in [0, 1] {
+        let mut metering = create_metering(2010, None);
+        let released_request = create_choice("a", 10, index);
+        assert_eq!(charge_request(&mut metering, &released_request, Some(500)), 510);
+        let request =
+            |epoch| ReservationRequest { checkpoint: Some(Position { step: 0, epoch }), ..released_request.clone() };
+        assert_eq!(charge_request(&mut metering, &request(3), Some(500)), 0);
+        let expected = MeteringError::InsufficientBalance { required_amount: 2010, available_amount: 0 };
+        assert_eq!(metering.reserve_at_step(0, &request(4)), Err(expected));
+    }
+}
+
+#[test]
+fn bound_the_steps_of_overlapping_attempts() {
+    let (mut metering, request) = (create_metering(30, None), create_request("alice", 10, 5, Some("a")));
+    let reserve = |step| {
+        let newest = Position { step, epoch: 0 };
+        let versions = AvailableVersions { newest, pinned: Default::default(), allows_step_change: true };
+        metering.reserve_tokens(&request, Some(&versions)).ok()
+    };
+    let reservations = Vec::from_iter((1..20).map_while(reserve));
+    assert_eq!(Vec::from_iter(reservations.iter().map(|it| it.position.unwrap().step)), [1, 2, 3, 4, 5, 6, 7, 8]);
+    let charges = reservations.into_iter().map(|reservation| metering.settle_reservation(reservation, Some(5)));
+    assert_eq!(charges.sum::<u64>(), 15);
+    assert_eq!(metering.reserve_at_step(9, &request), Err(MeteringError::RetryLimitExceeded));
+}
+
+proptest! {
+    /// Each answer is cached in part, and charged after the release of its reservation.
+    #[test]
+    fn late_charges_exceed_no_funds_and_are_finally_exact(
+        answers in prop::collection::vec((1..30u64, 0..30u64, 1..20u64, 1..4u64, 0..40u64), 1..12),
+        (mut deposit, token_quota) in (200..400u64, 50..200u64),
+    ) {
+        let mut metering = create_metering(deposit, Some(token_quota));
+        let (mut reservations, mut expected_tokens, mut expected_amount) = (Vec::new(), 0, 0);
+        for (index, &(prompt, cached_tokens, completion, price, _)) in answers.iter().enumerate() {
+            metering.prices = Prices { prompt: price, completion: 4 };
+            let request = create_request("alice", prompt, completion, Some(&index.to_string()));
+            let mut reservation = metering.reserve_at_step(0, &request).unwrap();
+            metering.settle_reservation(reservation.clone(), None);
+            reservation.cached_tokens = cached_tokens.min(prompt);
+            expected_tokens += prompt + completion;
+            expected_amount += metering.prices.compute_cost(request.limit) - metering.prices.compute_cache_discount(reservation.cached_tokens);
+            reservations.push((reservation, request));
+        }
+        for ((reservation, request), (.., added_amount)) in reservations.iter().zip(&answers) {
+            metering.charge_released_reservation(reservation.clone(), request.limit.completion, true);
+            prop_assert_eq!(charge_request(&mut metering, request, Some(request.limit.completion)), 0);
+            metering.add_deposit("alice", *added_amount).unwrap();
+            deposit += added_amount;
+            metering.collect_debts();
+            let account = &metering.accounts["alice"];
+            prop_assert!(account.usage.get_total() <= token_quota && account.balance + account.charged_amount == deposit);
+        }
+        metering.update_account(&AccountUpdate { member: "alice".into(), deposit: 1 << 20, token_quota: Some(None), ..Default::default() }).unwrap();
+        metering.collect_debts();
+        let account = &metering.accounts["alice"];
+        prop_assert_eq!((account.usage.get_total(), account.charged_amount), (expected_tokens, expected_amount));
+        prop_assert!(metering.debts.is_empty());
     }
 }

@@ -37,14 +37,18 @@ impl ServingLedger {
     }
 
     /// Grants those of `pins` that fit. `previous_pins` must hold their versions, so that the replicas still do.
+    /// A pin for scoring does not suffice, because the required memory has no room for it.
     pub(super) fn add_cache_pins(
         &self,
+        run: RunView,
         lease: &mut Lease,
         previous_pins: &BTreeSet<(Purpose, Position)>,
         pins: &[(Purpose, Position)],
     ) {
         for version in pins.iter().map(ModelVersion::from) {
-            if previous_pins.iter().any(|pin| version == pin.into())
+            if previous_pins
+                .iter()
+                .any(|pin| version == pin.into() && (pin.0 != Purpose::Scoring || run.awaits_upgrade))
                 && version.fits_cache_pins(self.list_pins().chain(&lease.pins))
             {
                 lease.pins.insert(version.get_cache_pin());
@@ -65,7 +69,7 @@ pub(super) fn reserve_cached_version(
     let is_usable = lease.pins.contains(&pin)
         && is_selectable(run, purpose, position)
         && metering.get_charged_step(request).is_none_or(|step| step == position.step);
-    let versions = AvailableVersions { newest: position, pinned: BTreeSet::new() };
+    let versions = AvailableVersions { newest: position, pinned: BTreeSet::new(), allows_step_change: false };
     is_usable.then(|| reserve_tokens(run, metering, request, Some(&versions)).ok())?
 }
 

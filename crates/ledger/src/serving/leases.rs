@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::cache_pins::reserve_cached_version;
 use super::final_charges::ReplacedProcess;
 use super::pin_selection::is_selectable;
+use super::{UnpaidWork, UnpaidWorkReport};
 use crate::amendments::MAX_DATASET_COUNT;
 use crate::metering::{AttemptPayments, AvailableVersions, Metering, MeteringError, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
@@ -79,6 +80,8 @@ pub struct ServingLedger {
     /// The pinned versions that a stage has failed to compute. Their answers may still finish if a holder returns.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_versions: BTreeSet<ModelVersion>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub unpaid_work: UnpaidWork,
 }
 
 /// What one gateway holds. Every update renews it; without updates it is expired by another node.
@@ -149,9 +152,14 @@ pub struct LeaseUpdate {
     /// Request numbers, each with a higher limit on its completion, which is granted as far as free funds cover it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub extensions: Vec<(u64, u64)>,
+    /// Request numbers, each with the completion tokens that its answer uses without an extension.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reductions: Vec<(u64, u64)>,
     /// Versions that the lease had pinned before this update, and that a stage has repeatedly failed to compute.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_versions: BTreeSet<ModelVersion>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unpaid_work: Option<UnpaidWorkReport>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -207,7 +215,11 @@ impl ServingLedger {
     }
 
     /// Returns the versions that `leases` and `other_pins` pin for `purpose`.
-    fn get_positions(&self, purpose: Purpose, other_pins: &BTreeSet<(Purpose, Position)>) -> BTreeSet<Position> {
+    pub(super) fn get_positions(
+        &self,
+        purpose: Purpose,
+        other_pins: &BTreeSet<(Purpose, Position)>,
+    ) -> BTreeSet<Position> {
         let pins = self.list_pins().chain(other_pins);
         pins.filter(|pin| pin.0 == purpose).map(|pin| pin.1).collect()
     }
@@ -222,12 +234,12 @@ impl ServingLedger {
     ) -> Option<AvailableVersions> {
         let saved_position = run.select_position(purpose)?;
         let mut pinned = self.get_positions(purpose, other_pins);
-        let newest = self.select_position(run, purpose, &pinned).unwrap_or(saved_position);
+        let newest = self.select_position(run, purpose, other_pins).unwrap_or(saved_position);
         if !run.awaits_upgrade {
             pinned.extend(self.get_positions(Purpose::PrefixCache(purpose.get_checkpoint()), other_pins));
         }
         pinned.retain(|position| is_selectable(run, purpose, *position));
-        Some(AvailableVersions { newest, pinned })
+        Some(AvailableVersions { newest, pinned, allows_step_change: !run.awaits_upgrade })
     }
 
     pub(crate) fn apply_command(
@@ -273,6 +285,9 @@ impl ServingLedger {
             self.update_pins(run, &mut lease, update);
             self.update_reservations(run, metering, &mut lease, update);
             metering.allocate_revenue();
+            if let Some(report) = &update.unpaid_work {
+                self.unpaid_work.apply_report(&run.genesis.config, metering, report);
+            }
             let recorded_position = self.validation.as_ref().map(|validation| validation.position);
             let is_current =
                 |position| Some(position) >= recorded_position && is_selectable(run, Purpose::Scoring, position);
@@ -305,9 +320,9 @@ impl ServingLedger {
         let previous_versions = previous_pins.iter().map(ModelVersion::from);
         self.lost_versions.extend(previous_versions.filter(|version| update.lost_versions.contains(version)));
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
-        self.add_cache_pins(lease, &previous_pins, &update.cache_pins);
+        self.add_cache_pins(run, lease, &previous_pins, &update.cache_pins);
         for &purpose in update.acquired_purposes.iter().filter(|it| !matches!(it, Purpose::PrefixCache(_))) {
-            let Some(position) = self.select_position(run, purpose, &self.get_positions(purpose, &lease.pins)) else {
+            let Some(position) = self.select_position(run, purpose, &lease.pins) else {
                 continue;
             };
             if let Some(saved) = run.select_version(purpose).filter(|saved| saved.position == position) {
@@ -328,6 +343,12 @@ impl ServingLedger {
         }
         payments
             .update_reservations(self.leases.values_mut().chain([&mut *lease]).flat_map(Lease::iterate_reservations));
+        for (request_id, completion_tokens) in &update.reductions {
+            if let Some(reservation) = lease.reservations.get_mut(request_id) {
+                metering.reduce_reservation(reservation, *completion_tokens);
+            }
+        }
+        metering.collect_debts();
         for (request_id, completion_limit) in &update.extensions {
             if let Some(reservation) = lease.reservations.get_mut(request_id) {
                 metering.extend_reservation(reservation, *completion_limit);
@@ -337,7 +358,7 @@ impl ServingLedger {
         for (request_id, request) in &update.reservations {
             let purpose = Purpose::for_answers(request.checkpoint);
             let (has_version, versions) = versions_by_purpose.entry(purpose).or_insert_with(|| {
-                let position = self.select_position(run, purpose, &self.get_positions(purpose, &lease.pins));
+                let position = self.select_position(run, purpose, &lease.pins);
                 (position.is_some(), self.get_available_versions(run, purpose, &lease.pins))
             });
             if lease.reservations.len() + lease.expired_reservations.len()
@@ -401,7 +422,7 @@ pub(super) fn apply_settlement(
     let token_count = if let Some(reservation) = held.remove(request_id) {
         metering.settle_reservation(reservation, *completion_tokens)
     } else if let Some((reservation, count)) = released.remove(request_id).zip(*completion_tokens) {
-        metering.charge_released_reservation(reservation, count)
+        metering.charge_released_reservation(reservation, count, !run.awaits_upgrade)
     } else {
         return;
     };

@@ -6,6 +6,7 @@ mod final_charges;
 mod leases;
 mod pin_selection;
 mod reservations;
+mod unpaid_work;
 
 pub use self::config::{
     MAX_PREFIX_CACHE_DURATION, MAX_SCORED_SEQUENCE_COUNT, MAX_SCORED_TOKEN_COUNT, ServingConfig, get_cache_bytes,
@@ -16,3 +17,4 @@ pub use self::leases::{
     Lease, LeaseCommand, LeaseUpdate, ModelVersion, Purpose, ServingLedger, Settlement, Validation,
 };
 pub use self::pin_selection::PinClass;
+pub use self::unpaid_work::{DRAINED_TOKENS_PER_SECOND, UnpaidWork, UnpaidWorkReport};

@@ -10,7 +10,8 @@ use crate::{Ledger, RunConfig};
 
 /// The most versions that are pinned for one purpose and that new requests can share.
 const MAX_ACTIVE_PIN_COUNT: usize = 2;
-/// The same, including retired pins. It allows two losses or rollbacks within the duration of one answer.
+/// The same, including retired pins and the steps that only prefix caches pin. It allows two losses or rollbacks within
+/// the duration of one answer.
 const MAX_PIN_COUNT: usize = 3 * MAX_ACTIVE_PIN_COUNT;
 
 /// Why a version is pinned. A replica that lacks the memory for all of them drops the last variants first.
@@ -24,10 +25,10 @@ pub enum PinClass {
 }
 
 impl RunConfig {
-    /// Returns how many superseded versions a replica must be able to keep for answers: the active pins, as many
-    /// for cache hits or retired pins, the served one, and its candidate unless that is always the saved one.
+    /// Returns how many superseded versions a replica must be able to keep for answers: all that they can pin, the
+    /// served one, and its candidate unless that is always the saved one.
     pub fn count_required_serving_versions(&self) -> usize {
-        2 * MAX_ACTIVE_PIN_COUNT + 1 + usize::from(self.get_max_depth() > 1)
+        MAX_PIN_COUNT + 1 + usize::from(self.get_max_depth() > 1)
     }
 }
 
@@ -47,18 +48,27 @@ impl ServingLedger {
         is_lost || !is_selectable(run, purpose, position)
     }
 
-    /// Returns the served version if there is room to pin it, and otherwise the newest active one of `pinned_positions`.
+    /// Returns the served version if there is room to pin it, and otherwise the newest active pin of the leases and of
+    /// `other_pins`.
     pub(super) fn select_position(
         &self,
         run: RunView,
         purpose: Purpose,
-        pinned_positions: &BTreeSet<Position>,
+        other_pins: &BTreeSet<(Purpose, Position)>,
     ) -> Option<Position> {
-        let served_position = run.select_position(purpose)?;
+        let (served_position, pinned_positions) =
+            (run.select_position(purpose)?, self.get_positions(purpose, other_pins));
         let is_active = |position: &Position| !self.is_retired(run, (purpose, *position));
         // The charges of a stored entry need the version that its release has pinned, which counted every pin.
         let mut counted = pinned_positions.iter().copied().filter(|position| run.awaits_upgrade || is_active(position));
-        let has_room = counted.clone().count() < MAX_ACTIVE_PIN_COUNT && pinned_positions.len() < MAX_PIN_COUNT;
+        let (active_count, mut pin_count) = (counted.clone().count(), pinned_positions.len());
+        if purpose == Purpose::Generation && !run.awaits_upgrade {
+            let cached_positions = self.get_positions(Purpose::PrefixCache(None), other_pins);
+            let cached_steps = BTreeSet::from_iter(cached_positions.difference(&pinned_positions).map(|it| it.step));
+            // The cached steps count twice against a second active pin, which leaves room for a first one after a loss.
+            pin_count += cached_steps.len() * (1 + active_count);
+        }
+        let has_room = active_count < MAX_ACTIVE_PIN_COUNT && pin_count < MAX_PIN_COUNT;
         if has_room || pinned_positions.contains(&served_position) {
             return Some(served_position);
         }

@@ -14,6 +14,12 @@ impl Ledger {
         borrow_run_view!(self).select_position(purpose)
     }
 
+    /// Returns how many reservations of the account `member` may still release funds that its other answers lack.
+    pub fn count_releasable_reservations(&self, member: &str) -> usize {
+        let leases = self.serving.leases.values().filter(|_| self.metering.has_scarce_funds(member));
+        leases.flat_map(|lease| lease.reservations.values()).filter(|it| it.member == member && !it.is_used_up).count()
+    }
+
     /// Returns why `requests`, which have one API key and one model, cannot all be reserved now.
     pub fn find_reservations_error(&self, requests: &[&ReservationRequest]) -> Option<MeteringError> {
         let purpose = Purpose::for_answers(requests.first()?.checkpoint);

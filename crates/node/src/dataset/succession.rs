@@ -231,10 +231,12 @@ impl DatasetTracker {
         earlier_digests.retain(|digest| !digests.contains(digest));
         state.tokenizer_tasks.retain(|digest, _| earlier_digests.contains(digest));
         state.earlier_datasets.retain(|digest, _| earlier_digests.contains(digest));
-        self.inference.tokenizers.lock().follow_publications(publications, |digest| {
-            let tracked = state.datasets.get(&digest).and_then(|tracked| tracked.opened_dataset.as_ref());
-            tracked.or(state.earlier_datasets.get(&digest)).cloned()
-        });
+        let open_datasets =
+            state.datasets.iter().filter_map(|(digest, it)| Some((digest, it.opened_dataset.as_ref()?)));
+        self.inference
+            .tokenizers
+            .lock()
+            .follow_publications(publications, open_datasets.chain(&state.earlier_datasets));
         for digest in earlier_digests {
             state.tokenizer_tasks.entry(digest).or_insert_with(|| self.start_tokenizer_exchange(digest));
         }

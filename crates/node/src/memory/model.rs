@@ -16,8 +16,8 @@ const MAX_SCRATCH_BYTES: usize = 128 << 20;
 /// More tapes in a step, or more weight tapes, need an explicit `--max-memory`.
 const DEFAULT_TAPE_BYTES: usize = 1 << 30;
 const MAX_DEFERRED_BYTES: usize = 512 << 20;
-/// Answers, cache hits and scoring each pin up to two versions, besides the served one and its candidate.
-const MAX_PINNED_VERSION_COUNT: usize = 8;
+/// Scoring pins up to this many versions besides the required ones.
+const SCORED_VERSION_COUNT: usize = 2;
 /// Verification keeps at least one closed step, and further ones up to these limits.
 const MAX_CLOSED_STEP_COUNT: usize = 16;
 const MAX_CLOSED_STEP_BYTES: usize = 24 << 20;
@@ -142,14 +142,16 @@ impl<'a> MemoryModel<'a> {
         self.workload = workload;
     }
 
-    /// Returns the memory with which the replica delays no step, although it recomputes every tape.
+    /// Returns the memory with which the replica delays no step, although it recomputes every tape. It includes the
+    /// published models, and before the first publication the room for one.
     pub fn estimate_required_bytes(&self) -> u64 {
-        self.estimate_peak_bytes(&self.interpolate_limits(0))
+        let published_model_count = self.workload.published_model_count.max(1);
+        self.estimate_peak_bytes(&MemoryLimits { published_model_count, ..self.interpolate_limits(0) })
     }
 
     /// Returns the memory that the replica may use without `--max-memory`.
     pub fn estimate_preferred_bytes(&self) -> u64 {
-        self.estimate_peak_bytes(&self.interpolate_limits(LEVEL_COUNT))
+        self.estimate_peak_bytes(&self.interpolate_limits(LEVEL_COUNT)).max(self.estimate_required_bytes())
     }
 
     /// Returns the memory that the stage needs on a GPU whose fastest operands have `operand_type`.
@@ -185,10 +187,13 @@ impl<'a> MemoryModel<'a> {
 
     /// Returns the largest limits that fit in `budget_bytes`, or else the lowest ones without training work.
     pub fn select_limits(&self, budget_bytes: u64) -> MemoryLimits {
-        let required = self.interpolate_limits(0);
+        let required = MemoryLimits { published_model_count: 0, ..self.interpolate_limits(0) };
         let reduced =
             (1..required.unsaved_update_count).map(|count| MemoryLimits { unsaved_update_count: count, ..required });
-        let mut candidates = reduced.chain((0..=LEVEL_COUNT).map(|level| self.interpolate_limits(level)));
+        let with_fewer_models = (0..self.workload.published_model_count)
+            .map(|count| MemoryLimits { published_model_count: count, ..required });
+        let mut candidates =
+            reduced.chain(with_fewer_models).chain((0..=LEVEL_COUNT).map(|level| self.interpolate_limits(level)));
         let lowest = MemoryLimits { microbatch_token_count: 0, ..candidates.clone().next().unwrap_or(required) };
         let mut limits = candidates.rfind(|limits| self.estimate_peak_bytes(limits) <= budget_bytes).unwrap_or(lowest);
         let surplus_bytes = budget_bytes.saturating_sub(self.estimate_preferred_bytes());
@@ -234,8 +239,8 @@ impl<'a> MemoryModel<'a> {
                 required_update_count as usize,
                 config.training.max_unsaved_steps as usize,
             ),
-            pinned_version_count: interpolate(config.count_required_serving_versions(), MAX_PINNED_VERSION_COUNT),
-            published_model_count: (self.workload.published_model_count * level).div_ceil(LEVEL_COUNT),
+            pinned_version_count: config.count_required_serving_versions() + interpolate(0, SCORED_VERSION_COUNT),
+            published_model_count: self.workload.published_model_count,
             closed_step_count: (MAX_CLOSED_STEP_BYTES / self.count_closed_step_bytes()).clamp(1, MAX_CLOSED_STEP_COUNT),
             cache_byte_count: interpolate(required_cache_bytes.max(MIN_CACHE_BYTES).min(cache_bytes), cache_bytes),
             pool_byte_count: interpolate(
@@ -406,14 +411,16 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the required memory covers no published model")]
-    fn known_issue_required_memory_covers_a_published_model() {
+    fn required_memory_covers_the_published_models() {
         let config = RunConfig::default();
         let mut model = MemoryModel::new(&config, 1, Processor { thread_count: 4, has_gpu: false, has_bf16: true });
-        let budget_bytes = model.estimate_required_bytes();
-        model.set_workload(ReplicaWorkload { published_model_count: 1, ..ReplicaWorkload::default() });
-        let model_count = model.select_limits(budget_bytes).published_model_count;
-        assert_eq!(model_count, 1, "known issue: the required memory covers no published model");
+        let initial_bytes = model.estimate_required_bytes();
+        for published_model_count in 1..=4 {
+            model.set_workload(ReplicaWorkload { published_model_count, ..ReplicaWorkload::default() });
+            let counts = [initial_bytes, model.estimate_required_bytes()]
+                .map(|budget_bytes| model.select_limits(budget_bytes).published_model_count);
+            assert_eq!(counts, [1, published_model_count]);
+        }
     }
 
     /// The planner gives a stage's only working replica the whole batch, whatever its budget.

@@ -12,6 +12,7 @@ use shapeshift_gateway::{
 };
 use shapeshift_protocol::inference::{self};
 use shapeshift_protocol::inference::{NgramModel, Payer, SampledToken, Sampling, ServingError, TokenDetails};
+use shapeshift_protocol::ledger::checkpoints::Publications;
 use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use shapeshift_protocol::serving::PROGRESS_RESPONSE_INTERVAL;
 use shapeshift_protocol::version::Position;
@@ -39,7 +40,8 @@ impl Inference {
         };
         let refresh_snapshot = async {
             while let Ok(overview) = self.handle.call_driver(read_state).await {
-                let context_length = self.get_run().ok().map(|run| *run.sequence_length.lock());
+                let context_length =
+                    self.describe_model(&Publications::default(), None).ok().map(|it| it.context_length);
                 sender.send_replace(Overview { context_length, ..overview });
                 tokio::time::sleep(SNAPSHOT_INTERVAL).await;
             }
@@ -150,7 +152,7 @@ pub(super) fn convert_requests(
         payer: Some(payer),
         uses_prefix_cache: true,
         model: request.model_name,
-        template_digest: request.template_digest,
+        template_digests: request.template_digests,
         prompt: request.prompt,
         max_token_count: request.max_token_count,
         stop_tokens: request.stop_tokens,

@@ -26,7 +26,7 @@ use shapeshift_model::{Seed, StageWeights};
 use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::inference::{NgramModel, Scores, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::io::Input;
-use shapeshift_protocol::ledger::checkpoints::{DEFAULT_MODEL_NAME, Publications};
+use shapeshift_protocol::ledger::checkpoints::{DEFAULT_MODEL_NAME, Publication, Publications};
 use shapeshift_protocol::ledger::serving::ServingConfig;
 use shapeshift_protocol::metering::KeyHash;
 use tokio::sync::{RwLock, mpsc, watch};
@@ -69,7 +69,7 @@ pub(crate) struct Inference {
     /// The ledger's published models, which the event loop updates likewise.
     pub publications: Mutex<Publications>,
     pub tokenizers: Mutex<Tokenizers>,
-    /// Limits the context of a published model, because `serving.cache_bytes` can fall after its publication.
+    /// The tokens whose caches fit in `serving.cache_bytes`, which limits the context of every model.
     pub max_cache_length: Mutex<usize>,
     /// The ledger's `serving.progress_timeout`, which the event loop also updates.
     pub progress_timeout: Mutex<Duration>,
@@ -213,14 +213,26 @@ impl Inference {
     /// Describes the model that `name` selects among `publications`.
     fn describe_model(&self, publications: &Publications, name: Option<&str>) -> Result<ServedModel, ServingError> {
         let (run, publication) = (self.get_run()?, publications.resolve_name(name)?);
+        let (template, mut tokenizers) = (publication.and_then(|it| it.chat_template.as_ref()), self.tokenizers.lock());
+        let tokenizer = tokenizers.get_tokenizer(template)?;
+        let context_length = publication.map_or_else(|| *run.sequence_length.lock(), |it| it.context_length);
         Ok(ServedModel {
             name: publication.and(name).unwrap_or(DEFAULT_MODEL_NAME).to_owned(),
             is_published: publication.is_some(),
-            template_digest: publication.and_then(|it| it.compute_template_digest()),
-            context_length: publication
-                .map_or_else(|| *run.sequence_length.lock(), |it| it.context_length.min(*self.max_cache_length.lock())),
-            tokenizer: self.tokenizers.lock().get_tokenizer(publication.and_then(|it| it.chat_template.as_ref()))?,
+            template_digests: tokenizers.list_template_digests(&tokenizer, template),
+            context_length: context_length.min(*self.max_cache_length.lock()),
+            tokenizer,
         })
+    }
+
+    /// Names the published models that this gateway cannot serve for the lack of their chat templates.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let (publications, tokenizers) = (self.publications.lock(), self.tokenizers.lock());
+        let describe_problem = |(name, publication): (&str, &Publication)| {
+            let error = tokenizers.find_missing_template(publication.chat_template.as_ref()?)?;
+            Some(format!("this gateway cannot serve the published model {name:?}: {error}"))
+        };
+        publications.iter().filter_map(describe_problem).collect()
     }
 
     fn get_run(&self) -> Result<&Run, ServingError> {
@@ -292,5 +304,50 @@ impl Drop for PendingRequest {
     fn drop(&mut self) {
         self.inference.subscribers.lock().remove(&self.request_id);
         self.send_last_request(ServingRequest::Finish { delivered_tokens: 0 });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use shapeshift_protocol::ledger::checkpoints::ChatTemplate;
+    use shapeshift_protocol::version::Digest;
+
+    use super::*;
+
+    fn create_inference(chat_template: Option<String>) -> Arc<Inference> {
+        let inference = Inference::new(NodeHandle(mpsc::unbounded_channel().0));
+        let dataset = Arc::new(Dataset::from_tokens(vec![0; 8], vec![0; 8]));
+        inference.tokenizers.lock().set_present(&dataset, chat_template);
+        inference.run.get_or_init(|| Run {
+            sequence_length: 2048.into(),
+            dataset: dataset.into(),
+            ngrams: OnceLock::new(),
+        });
+        inference
+    }
+
+    #[test]
+    fn context_of_the_default_model_fits_the_cache() {
+        let inference = create_inference(None);
+        for (max_cache_length, expected) in [(1536, 1536), (4096, 2048)] {
+            *inference.max_cache_length.lock() = max_cache_length;
+            assert_eq!(inference.describe_model(&Publications::default(), None).unwrap().context_length, expected);
+        }
+    }
+
+    #[test]
+    fn warn_of_each_published_model_that_lacks_its_template() {
+        let template = ChatTemplate::Dataset(Digest([1; 32]));
+        let publication =
+            json!({"checkpoint": {"step": 1, "epoch": 1}, "context_length": 64, "chat_template": template});
+        let publications = json!({"by_name": {"chat": publication}, "pending": {}, "checks_names": true});
+        for setting in [None, Some("other".to_owned())] {
+            let inference = create_inference(setting.clone());
+            *inference.publications.lock() = serde_json::from_value(publications.clone()).unwrap();
+            let is_refused = inference.describe_model(&inference.publications.lock(), Some("chat")).is_err();
+            let has_warning = inference.list_warnings().iter().any(|warning| warning.contains("\"chat\""));
+            assert_eq!([is_refused, has_warning], [setting.is_some(); 2]);
+        }
     }
 }

@@ -84,7 +84,7 @@ impl Inference {
 
     async fn start_answer(self: &Arc<Self>, request: PromptRequest) -> Result<Answer, NodeError> {
         let run = self.get_run()?;
-        let ServedModel { name, context_length, template_digest, tokenizer, .. } =
+        let ServedModel { name, context_length, template_digests, tokenizer, .. } =
             self.describe_model(&self.publications.lock(), request.model.as_deref())?;
         if let Some(model) = request.model.as_ref().filter(|model| **model != name) {
             return Err(NodeError::Refused(format!("the model {model:?} does not exist; this run serves {name:?}")));
@@ -102,7 +102,7 @@ impl Inference {
         let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, context));
         let pending = self.submit_request(ServingRequest::Generate(GenerationRequest {
             model: request.model,
-            template_digest,
+            template_digests,
             prompt,
             max_token_count: request.max_token_count.min(free_token_count),
             stop_tokens: stop_tokens.clone(),

@@ -12,7 +12,8 @@ use shapeshift_protocol::version::Digest;
 pub(crate) struct Tokenizers {
     /// The default model's tokenizer, and the `serving.chat_template` that it has.
     present: Option<(Arc<Tokenizer>, Option<String>)>,
-    published: BTreeMap<ChatTemplate, Arc<Tokenizer>>,
+    /// Those of the published models and of the open datasets.
+    by_template: BTreeMap<ChatTemplate, Arc<Tokenizer>>,
 }
 
 impl Tokenizers {
@@ -22,17 +23,23 @@ impl Tokenizers {
         self.present = Some((tokenizer, setting));
     }
 
-    /// Keeps the tokenizers of `publications`. `find_dataset` returns a dataset if it is open.
-    pub fn follow_publications(
+    /// Keeps the tokenizers of `publications` and of `open_datasets`.
+    pub fn follow_publications<'a>(
         &mut self,
         publications: &Publications,
-        find_dataset: impl Fn(Digest) -> Option<Arc<Dataset>>,
+        open_datasets: impl Iterator<Item = (&'a Digest, &'a Arc<Dataset>)>,
     ) {
-        self.published
+        self.by_template
             .retain(|template, _| publications.iter().any(|(_, it)| it.chat_template.as_ref() == Some(template)));
-        for digest in publications.list_template_datasets() {
-            self.published.extend(find_dataset(digest).map(|it| (ChatTemplate::Dataset(digest), it.get_tokenizer())));
-        }
+        self.by_template.extend(open_datasets.map(|(digest, it)| (ChatTemplate::Dataset(*digest), it.get_tokenizer())));
+    }
+
+    /// Returns an error if `template` is that of a dataset whose manifest this node lacks. Without
+    /// `serving.chat_template` the present one replaces it, because a dataset with another template sets that.
+    pub(super) fn find_missing_template(&self, template: &ChatTemplate) -> Option<ServingError> {
+        let (ChatTemplate::Dataset(digest), Some((_, Some(_)))) = (template, &self.present) else { return None };
+        let error = ServingError::MissingChatTemplate { dataset_digest: hex::encode(digest.0) };
+        (!self.by_template.contains_key(template)).then_some(error)
     }
 
     /// Returns the tokenizer with the `template` of a published model, or that of the default model.
@@ -41,15 +48,26 @@ impl Tokenizers {
         match template {
             Some(template @ ChatTemplate::Setting(text)) if setting.as_deref() != Some(text) => {
                 let create_tokenizer = || present.with_chat_template(text).into();
-                Ok(self.published.entry(template.clone()).or_insert_with(create_tokenizer).clone())
+                Ok(self.by_template.entry(template.clone()).or_insert_with(create_tokenizer).clone())
             }
-            // A dataset with another template sets `serving.chat_template`.
-            Some(template @ ChatTemplate::Dataset(digest)) => (self.published.get(template))
-                .or(setting.is_none().then_some(present))
-                .cloned()
-                .ok_or_else(|| ServingError::MissingChatTemplate { dataset_digest: hex::encode(digest.0) }),
+            Some(template @ ChatTemplate::Dataset(_)) => match self.find_missing_template(template) {
+                Some(error) => Err(error),
+                None => Ok(self.by_template.get(template).unwrap_or(present).clone()),
+            },
             _ => Ok(present.clone()),
         }
+    }
+
+    /// Returns the digests of all known templates that have the text of `tokenizer`, which `template` has selected.
+    pub(super) fn list_template_digests(
+        &self,
+        tokenizer: &Tokenizer,
+        template: Option<&ChatTemplate>,
+    ) -> Vec<[u8; 32]> {
+        let text = &tokenizer.get_config().chat_template;
+        let setting = text.as_deref().map(|text| ChatTemplate::Setting(text.into()));
+        let equal = self.by_template.iter().filter(|(_, other)| other.get_config().chat_template == *text);
+        equal.map(|(other, _)| other).chain(&setting).chain(template).map(ChatTemplate::compute_digest).collect()
     }
 }
 
@@ -86,6 +104,19 @@ mod tests {
     }
 
     #[test]
+    fn datasets_with_equal_templates_are_interchangeable() {
+        let mut tokenizers = Tokenizers::default();
+        let digests = [Digest([1; 32]), Digest([2; 32])];
+        tokenizers.set_present(&create_dataset(), Some(format_template("other")));
+        let open_datasets = BTreeMap::from(digests.map(|digest| (digest, create_dataset())));
+        tokenizers.follow_publications(&Publications::default(), open_datasets.iter());
+        for (template, expected) in [(Some(&ChatTemplate::Dataset(digests[0])), true), (None, false)] {
+            let tokenizer = tokenizers.get_tokenizer(template).unwrap();
+            assert_eq!(tokenizers.list_template_digests(&tokenizer, template).contains(&digests[1].0), expected);
+        }
+    }
+
+    #[test]
     fn published_model_waits_for_the_template_of_a_replaced_dataset() {
         let (mut tokenizers, template) = (Tokenizers::default(), ChatTemplate::Dataset(Digest([1; 32])));
         let publication =
@@ -95,7 +126,9 @@ mod tests {
         let expected = encode_chat(&mut tokenizers, Some(&template)).unwrap();
         tokenizers.set_present(&create_dataset(), Some(format_template("second")));
         assert!(matches!(encode_chat(&mut tokenizers, Some(&template)), Err(ServingError::MissingChatTemplate { .. })));
-        tokenizers.follow_publications(&serde_json::from_value(publications).unwrap(), |_| Some(create_dataset()));
+        assert!(tokenizers.find_missing_template(&template).is_some());
+        let open_datasets = BTreeMap::from([(Digest([1; 32]), create_dataset())]);
+        tokenizers.follow_publications(&serde_json::from_value(publications).unwrap(), open_datasets.iter());
         assert_eq!(encode_chat(&mut tokenizers, Some(&template)), Ok(expected));
     }
 }

@@ -159,8 +159,9 @@ pub(crate) fn compute_mean_loss(log_probabilities: &[f32]) -> f64 {
 pub struct GenerationRequest {
     /// The name of a published model. `None` selects the default one.
     pub model: Option<String>,
-    /// Identifies the chat template that `model` had when the prompt was rendered. The name may have moved since.
-    pub template_digest: Option<[u8; 32]>,
+    /// The digests of the `ChatTemplate`s that equal the one with which the prompt was rendered, because the name may move.
+    /// If it is empty, the prompt suits the template that `model` has at the admission.
+    pub template_digests: Vec<[u8; 32]>,
     pub prompt: Vec<u32>,
     pub max_token_count: usize,
     /// Tokens that end the answer, of which they are part.

@@ -25,7 +25,6 @@ use super::router::Router;
 use super::stream::Stream;
 use super::suspects::Suspects;
 use super::task::Task;
-use super::unpaid_work::UnpaidWork;
 use super::verification::Verifier;
 use super::worker::Worker;
 use super::{send_message, send_response};
@@ -46,7 +45,6 @@ pub(super) struct Gateway {
     requests: BTreeMap<u64, Request>,
     /// The slots of `Replay` requests.
     replay_slots: BTreeMap<u64, Slot>,
-    unpaid_work: UnpaidWork,
     backlogs: Backlogs,
     /// The request and the stream index of each attempt, by the stream number of its first lane.
     open_streams: BTreeMap<u64, (u64, usize)>,
@@ -223,10 +221,8 @@ impl Gateway {
             }
             client_id = find_client_id(context, &reservation.key_hash)?;
             check_stages(ledger, task.checkpoint)?;
-            let account = ledger.metering.find_account(&reservation.key_hash);
-            let charged_tokens = account.map_or(0, |account| account.usage.get_total());
-            let context_length = config.model.sequence_length as u64;
-            if let Some(delay) = self.unpaid_work.find_delay(client_id, charged_tokens, context_length, context.now) {
+            let member = ledger.metering.get_member(&reservation.key_hash)?;
+            if let Some(delay) = self.lease.unpaid_work.find_delay(context, member) {
                 return Err(ServingError::UnpaidWork { delay_seconds: delay.as_secs() + 1 });
             }
             self.backlogs.check_client(context.now, config.serving.progress_timeout, client_id)?;
@@ -247,12 +243,7 @@ impl Gateway {
         let create_request = |((task, reservation), slot): ((_, Option<_>), _)| Request {
             task,
             phase,
-            billing: reservation.map(|request| Billing {
-                request,
-                is_reserved: false,
-                overlapped_step: None,
-                has_stopped: false,
-            }),
+            billing: reservation.map(|request| Billing { request, is_reserved: false, has_stopped: false }),
             slot,
             group_id,
             admission_time: context.now,
@@ -297,7 +288,7 @@ impl Gateway {
         if let Some(reservation) = lease.and_then(|lease| lease.find_reservation(request_id)) {
             let charged_tokens = reservation.count_chargeable_tokens(token_count as u64);
             let unpaid_tokens = (request.task.count_computed_tokens() as u64).saturating_sub(charged_tokens);
-            self.unpaid_work.record_tokens(request.slot.client_id, unpaid_tokens, context.now);
+            self.lease.unpaid_work.record_tokens(&reservation.member, unpaid_tokens);
         }
         if !request.is_reserved() || token_count == 0 {
             return self.end_request(context, request_id, ServingResponse::Settled);
@@ -356,11 +347,13 @@ impl Gateway {
     /// Ends a request that has failed, without a charge. A schema can make any choice of its request fail or time out,
     /// so an answer under a grammar counts as unpaid work, unless the pipeline is failing it.
     fn abort_request(&mut self, context: &mut Context, request_id: u64, response: ServingResponse) {
-        if let Some(Request { slot, task, .. }) = self.requests.get(&request_id)
+        let lease = context.ledger.serving.leases.get(&context.member_id);
+        if let Some(Request { task, .. }) = self.requests.get(&request_id)
+            && let Some(reservation) = lease.and_then(|lease| lease.find_reservation(request_id))
             && task.draft_jobs.grammar.is_some()
             && task.streams[0].failure_count == 0
         {
-            self.unpaid_work.record_tokens(slot.client_id, task.count_computed_tokens() as u64, context.now);
+            self.lease.unpaid_work.record_tokens(&reservation.member, task.count_computed_tokens() as u64);
         }
         self.end_request(context, request_id, response);
     }
@@ -369,6 +362,8 @@ impl Gateway {
         for (request_id, response) in self.lease.resolve_update(context, &mut self.requests, &mut self.prefix_caches) {
             self.end_request(context, request_id, response);
         }
+        // The requests that hold the funds may be at other gateways, where each ends, times out or expires.
+        self.requests.values_mut().filter(|it| it.task.awaits_funds()).for_each(|it| it.progress_time = context.now);
         self.prefix_caches.handle_ledger_change(context);
         self.resume_prefix_hits();
     }
@@ -381,10 +376,11 @@ impl Gateway {
         if context.now >= *self.cache_check_time.get_or_insert(context.now) {
             self.cache_check_time = Some(context.now + CACHE_CHECK_INTERVAL);
             self.prefix_caches.remove_unusable(context);
+            self.free_unfunded_caches(context);
             // A proposal may have raised the capacity.
             self.has_queue_changed = true;
         }
-        self.unpaid_work.remove_expired(context.now);
+        self.lease.unpaid_work.follow_ledger(context);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));
         self.pacing.record_tick(context.now);
         let result_timeout = self.pacing.get_result_timeout(context.ledger.get_stage_count());
@@ -418,7 +414,7 @@ impl Gateway {
                     let group = group.take_while(|other| other.group_id == request.group_id);
                     let refusal = find_refusal(context.ledger, group.filter(|other| other.phase == Phase::AwaitingPin));
                     // A lasting refusal needs a barrier, which would have ended the request.
-                    let error = refusal.map(|refusal| refusal.error).filter(|error| error.is_transient());
+                    let error = refusal.filter(|error| error.is_transient());
                     error.map_or(ServingError::PinTimeout { timeout }, ServingError::from)
                 }
                 (_, cause) => ServingError::ProgressTimeout { timeout, cause: cause.unwrap_or(Failure::Timeout) },
@@ -477,7 +473,7 @@ impl Gateway {
         worker.close_streams(context, &std::mem::take(&mut self.closed_streams));
         self.charge_sender.send_charges(context, &self.requests);
         self.lease.stored_charges.store_charges(context, &self.requests);
-        self.lease.propose_update(context, &mut self.requests, &self.prefix_caches);
+        self.lease.propose_update(context, &self.requests, &self.prefix_caches);
         self.send_chunks(context, worker);
         worker.start_job(context);
     }

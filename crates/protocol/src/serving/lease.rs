@@ -11,10 +11,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::funding::{add_resizings, resolve_extensions};
 use super::prefix_caches::{PrefixCache, PrefixCaches};
 use super::request::{Phase, Request};
 use super::send_response;
 use super::stored_charges::StoredCharges;
+use super::unpaid_work::UnpaidWorkReporter;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::inference::{ServingError, ServingResponse};
@@ -26,7 +28,7 @@ use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 pub(super) const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after the ledger had no room for a pin.
 const ACQUISITION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// Another gateway expires a lease that has not changed for this long, while the ledger has committed entries.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(40);
 /// The same for a gateway that the ledger lists as unavailable, whose reservations delay its clients' retries.
@@ -34,7 +36,7 @@ const UNAVAILABLE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least time before an update that is only a barrier, which bounds the entries that refused requests cause.
 const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the size of one ledger entry. An update's last group may exceed it.
-const MAX_UPDATE_REQUEST_COUNT: usize = 512;
+pub(super) const MAX_UPDATE_REQUEST_COUNT: usize = 512;
 /// A settlement grows with the stage count, and the coordinator drops an update that exceeds `MAX_QUEUED_BYTES_PER_ENTRY`.
 /// The reservations of an update take less than half of that.
 const MAX_UPDATE_SETTLEMENT_BYTES: usize = MAX_QUEUED_BYTES_PER_ENTRY / 4;
@@ -48,6 +50,7 @@ pub(super) struct LeaseHolder {
     /// The `Synchronize` requests that await an update.
     pub barrier_requests: BTreeSet<u64>,
     pub stored_charges: StoredCharges,
+    pub unpaid_work: UnpaidWorkReporter,
     /// Whether new answers await a check of the saved version.
     pub defers_answers: bool,
     pending: Option<PendingUpdate>,
@@ -69,23 +72,10 @@ struct PendingUpdate {
     proposal_time: Option<Instant>,
 }
 
-/// Why a group of requests is not reserved.
-pub(super) struct Refusal {
-    pub error: MeteringError,
-    /// Whether the group fails instead of waiting.
-    pub is_final: bool,
-}
-
-pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a Request>) -> Option<Refusal> {
-    let billings = Vec::from_iter(group.filter_map(|request| request.billing.as_ref()));
-    // A retry that overlaps an attempt continues that attempt's answer, which is impossible at another step.
-    let charged_step = billings.iter().find_map(|billing| {
-        billing.overlapped_step.filter(|step| ledger.metering.get_charged_step(&billing.request) == Some(*step))
-    });
-    match ledger.find_reservations_error(&Vec::from_iter(billings.iter().map(|billing| &billing.request))) {
-        Some(error) => Some(Refusal { is_final: !error.is_transient(), error }),
-        None => charged_step.map(|step| Refusal { error: MeteringError::AttemptInProgress { step }, is_final: true }),
-    }
+/// Returns why a group of requests is not reserved. The group waits if the error is transient, and otherwise fails.
+pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a Request>) -> Option<MeteringError> {
+    ledger
+        .find_reservations_error(&Vec::from_iter(group.filter_map(|request| Some(&request.billing.as_ref()?.request))))
 }
 
 /// Moves each request of `group` to the checkpoint that its name now selects, and returns whether any has moved.
@@ -150,6 +140,7 @@ impl LeaseHolder {
         caches: &mut PrefixCaches,
     ) -> Vec<(u64, ServingResponse)> {
         let mut endings = Vec::new();
+        self.unpaid_work.follow_ledger(context);
         let Some(lease) = context.ledger.serving.leases.get(&context.member_id) else { return endings };
         let resolved = self.pending.take_if(|pending| lease.next_number > pending.number);
         let is_applied = |pending: &PendingUpdate| lease.applied_number == Some(pending.number);
@@ -158,6 +149,7 @@ impl LeaseHolder {
         {
             self.validation.take_if(|validation| Some(&*validation) == pending.update.validation.as_ref());
             self.lost_versions.retain(|version| !pending.update.lost_versions.contains(version));
+            pending.update.unpaid_work.iter().for_each(|report| self.unpaid_work.record_commit(report));
             let settlements = pending.update.settlements.iter().filter(|entry| entry.completion_tokens.is_some());
             endings.extend(settlements.map(|settlement| (settlement.request_id, ServingResponse::Settled)));
             for request_id in pending.barrier_requests.into_iter().filter(|id| self.barrier_requests.remove(id)) {
@@ -169,13 +161,7 @@ impl LeaseHolder {
             for pin in pending.update.cache_pins.iter().filter(|pin| !lease.pins.contains(pin)) {
                 caches.remove_caches(|cache| cache.version == pin.into());
             }
-            for (request_id, limit) in &pending.update.extensions {
-                if let Some((request, reservation)) =
-                    requests.get_mut(request_id).zip(lease.reservations.get(request_id))
-                {
-                    request.task.record_extension(*limit as usize, reservation.get_completion_limit() as usize);
-                }
-            }
+            resolve_extensions(context.ledger, lease, requests, &pending.update.extensions);
             let mut granted_requests = Vec::new();
             for mut group in pending.acquiring_groups {
                 group.retain(|request_id| requests.contains_key(request_id));
@@ -195,7 +181,7 @@ impl LeaseHolder {
                 }
                 // If the reservations can still succeed, a later update repeats them.
                 match find_refusal(context.ledger, group.iter().map(|request_id| &requests[request_id])) {
-                    Some(Refusal { error, is_final: true }) => {
+                    Some(error) if !error.is_transient() => {
                         endings.extend(group.iter().map(|id| (*id, ServingResponse::Failed(error.clone().into()))));
                     }
                     None if !lease.granted_pins.contains_key(&requests[&group[0]].task.get_purpose()) => {
@@ -251,12 +237,7 @@ impl LeaseHolder {
     }
 
     /// Proposes an update if there is something to change or to renew, and repeats an unanswered proposal.
-    pub fn propose_update(
-        &mut self,
-        context: &mut Context,
-        requests: &mut BTreeMap<u64, Request>,
-        caches: &PrefixCaches,
-    ) {
+    pub fn propose_update(&mut self, context: &mut Context, requests: &BTreeMap<u64, Request>, caches: &PrefixCaches) {
         if self.pending.is_none() && context.is_registered() {
             let empty_lease = Lease::default();
             let lease = context.ledger.serving.leases.get(&context.member_id).unwrap_or(&empty_lease);
@@ -276,7 +257,7 @@ impl LeaseHolder {
         &self,
         context: &Context,
         lease: &Lease,
-        requests: &mut BTreeMap<u64, Request>,
+        requests: &BTreeMap<u64, Request>,
         caches: &PrefixCaches,
     ) -> Option<PendingUpdate> {
         let idle_update = LeaseUpdate { incarnation: context.incarnation, ..LeaseUpdate::default() };
@@ -288,7 +269,8 @@ impl LeaseHolder {
             return Some(PendingUpdate { number, update, ..PendingUpdate::default() });
         }
         let (validation, lost_versions) = (self.validation.clone(), self.lost_versions.clone());
-        let mut update = LeaseUpdate { validation, lost_versions, ..idle_update.clone() };
+        let unpaid_work = self.unpaid_work.create_report(context);
+        let mut update = LeaseUpdate { validation, lost_versions, unpaid_work, ..idle_update.clone() };
         let (mut waiting_groups, mut used_pins) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
         // A new charge would overwrite the stored ones.
         let has_replaced_charges = context.ledger.admission.is_active(context.member_id)
@@ -306,15 +288,11 @@ impl LeaseHolder {
                 Phase::AwaitingPin if can_acquire => {
                     waiting_groups.entry(request.group_id).or_default().push(*request_id)
                 }
-                Phase::Running(_) => {
-                    used_pins.extend(request.get_pin());
-                    let limit = request.task.find_extension().filter(|_| request.is_reserved());
-                    update.extensions.extend(limit.map(|limit| (*request_id, limit as u64)));
-                }
+                Phase::Running(_) => used_pins.extend(request.get_pin()),
                 _ => {}
             }
         }
-        update.extensions.truncate(MAX_UPDATE_REQUEST_COUNT);
+        add_resizings(context.ledger, lease, requests, &mut update);
         let create_settlement =
             |&request_id: &u64| match requests.get(&request_id).filter(|request| request.is_reserved()) {
                 None => Some(Settlement { request_id, ..Settlement::default() }),
@@ -341,13 +319,7 @@ impl LeaseHolder {
             }
             match find_refusal(context.ledger, group.iter().map(|request_id| &requests[request_id])) {
                 // The group only needs the barrier.
-                Some(Refusal { is_final: true, .. }) => {}
-                Some(Refusal { error: MeteringError::AttemptInProgress { step }, .. }) => {
-                    let billings = requests.range_mut(group[0]..=group[group.len() - 1]);
-                    let billings = billings.filter_map(|(_, request)| request.billing.as_mut());
-                    billings.for_each(|billing| billing.overlapped_step = Some(step));
-                    continue;
-                }
+                Some(error) if !error.is_transient() => {}
                 Some(_) => continue,
                 None => {
                     for (request_id, request) in group.iter().map(|request_id| (*request_id, &requests[request_id])) {

@@ -13,6 +13,7 @@ mod compute;
 mod draft_jobs;
 mod draft_model;
 mod drafter;
+mod funding;
 mod gateway;
 mod known_tokens;
 mod lanes;

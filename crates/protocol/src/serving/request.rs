@@ -53,8 +53,6 @@ pub(super) struct Billing {
     pub request: ReservationRequest,
     /// Whether the ledger has granted `request` for the current version.
     pub is_reserved: bool,
-    /// The step of an attempt at another gateway that this one has waited for, because it could not get that step.
-    pub overlapped_step: Option<u64>,
     /// See `Settlement::has_stopped`.
     pub has_stopped: bool,
 }

@@ -13,7 +13,7 @@ use crate::inference::{
     TokenDetails, compute_mean_loss,
 };
 use crate::ledger::Ledger;
-use crate::ledger::checkpoints::ChatTemplate;
+use crate::ledger::checkpoints::{ChatTemplate, Publication};
 use crate::ledger::serving::{
     MAX_SCORED_SEQUENCE_COUNT, MAX_SCORED_TOKEN_COUNT, ModelVersion, Purpose, Validation, get_cache_bytes,
     get_message_row_count,
@@ -33,6 +33,8 @@ pub(super) struct Task {
     chat_template: Option<ChatTemplate>,
     /// The completion tokens for which funds are reserved.
     pub funded_token_count: usize,
+    /// Whether the free funds have not covered the whole of its last extension.
+    pub is_extension_refused: bool,
     /// The prompt tokens that a prefix cache has supplied. It is final with the first generated token.
     pub cached_token_count: usize,
     pub draft_jobs: DraftJobs,
@@ -48,6 +50,11 @@ enum TaskKind {
 pub(super) enum ResultError {
     /// The last stage returned something that no correct replica computes.
     Invalid,
+}
+
+/// Whether `publication` would render the prompt of `request` equally. One of release 0.5.0 has the default model's template.
+fn has_prompt_template(request: &GenerationRequest, publication: &Publication) -> bool {
+    publication.chat_template.as_ref().is_none_or(|it| request.template_digests.contains(&it.compute_digest()))
 }
 
 impl Task {
@@ -76,6 +83,7 @@ impl Task {
             chat_template: None,
             funded_token_count: usize::MAX,
             draft_jobs: DraftJobs::default(),
+            is_extension_refused: false,
             cached_token_count: 0,
             prompt_scores: Vec::new(),
         })
@@ -85,9 +93,7 @@ impl Task {
         let (config, publication) =
             (ledger.get_config(), ledger.checkpoints.publications.resolve_name(request.model.as_deref())?);
         let chat_template = publication.and_then(|publication| publication.chat_template.clone());
-        if request.template_digest.is_some()
-            && request.template_digest != publication.and_then(|it| it.compute_template_digest())
-        {
+        if !request.template_digests.is_empty() && publication.is_some_and(|it| !has_prompt_template(&request, it)) {
             return Err(ServingError::ModelChanged);
         }
         let context_length = publication.map_or(config.model.sequence_length, |it| it.context_length);
@@ -132,6 +138,7 @@ impl Task {
             chat_template,
             draft_jobs,
             funded_token_count,
+            is_extension_refused: false,
             cached_token_count: 0,
             prompt_scores: Vec::new(),
         })
@@ -216,14 +223,21 @@ impl Task {
         (is_due && limit > self.funded_token_count).then_some(limit)
     }
 
-    /// Ends the answer at `granted_limit` if the account's funds have not covered `requested_limit`.
     pub fn record_extension(&mut self, requested_limit: usize, granted_limit: usize) {
         self.funded_token_count = self.funded_token_count.max(granted_limit);
-        if let TaskKind::Generation(request) = &mut self.kind
-            && granted_limit < requested_limit
-        {
-            request.max_token_count = self.funded_token_count;
+        self.is_extension_refused = granted_limit < requested_limit;
+    }
+
+    /// Ends the answer with its last funded token.
+    pub fn limit_to_funds(&mut self) {
+        if let TaskKind::Generation(request) = &mut self.kind {
+            (request.max_token_count, self.is_extension_refused) = (self.funded_token_count, false);
         }
+    }
+
+    /// Whether the answer cannot continue before other requests release funds.
+    pub fn awaits_funds(&self) -> bool {
+        self.is_extension_refused && self.count_allowed_tokens() == 0
     }
 
     /// Selects the checkpoint to which the request's `model` has moved, and returns whether it has. The prompt must suit
@@ -235,8 +249,9 @@ impl Task {
             return Ok(false);
         }
         let token_count = request.prompt.len() + request.max_token_count;
-        let publication =
-            publication.filter(|it| it.chat_template == self.chat_template && token_count <= it.context_length);
+        let has_template =
+            |it: &Publication| it.chat_template == self.chat_template || has_prompt_template(request, it);
+        let publication = publication.filter(|it| has_template(it) && token_count <= it.context_length);
         self.checkpoint = Some(publication.ok_or(ServingError::ModelChanged)?.checkpoint);
         Ok(true)
     }

@@ -65,7 +65,7 @@ impl World {
                 draft_model: None,
                 options: Default::default(),
                 uses_prefix_cache: false,
-                template_digest: None,
+                template_digests: Vec::new(),
                 grammar: None,
                 payer: None,
             })

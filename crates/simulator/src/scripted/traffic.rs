@@ -111,7 +111,7 @@ impl ClientLoad {
             draft_model: None,
             options: Default::default(),
             uses_prefix_cache: false,
-            template_digest: None,
+            template_digests: Vec::new(),
             grammar: None,
             payer: Some(Payer { key_hash, idempotency: None, later_choice: None, released_fingerprints: None }),
         })

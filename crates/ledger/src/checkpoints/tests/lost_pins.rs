@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 
 use super::*;
-use crate::serving::{ModelVersion, PinClass};
+use crate::serving::ModelVersion;
 
 #[derive(Clone, Copy, Debug)]
 enum Operation {
@@ -45,9 +45,13 @@ impl TestRun {
         let served_position = self.ledger.select_position(purpose).unwrap();
         let pins = BTreeSet::from_iter(self.ledger.serving.list_pins().filter(|pin| pin.0 == purpose).copied());
         let held = Vec::from_iter(pins.iter().filter(|pin| !lost_versions.contains(&(*pin).into())).map(|pin| pin.1));
+        let is_cached =
+            |pin: &&(Purpose, Position)| pin.0 == Purpose::PrefixCache(None) && !pins.contains(&(purpose, pin.1));
+        let cached_pins = self.ledger.serving.list_pins().filter(is_cached).filter(|_| purpose == Purpose::Generation);
+        let cached_count = BTreeSet::from_iter(cached_pins.map(|pin| pin.1.step)).len();
         self.update_lease(MemberId(gateway), LeaseUpdate { acquired_purposes: [purpose].into(), ..Default::default() });
         let position = self.ledger.serving.leases[&MemberId(gateway)].granted_pins.get(&purpose).copied();
-        if held.len() < 2 && pins.len() < 6 {
+        if held.len() < 2 && pins.len() + cached_count * (1 + held.len()) < 6 {
             assert_eq!(position, Some(served_position), "purpose={purpose:?}");
         } else if let Some(position) = position {
             assert!(position == served_position || held.contains(&position), "purpose={purpose:?}");
@@ -100,12 +104,36 @@ proptest! {
             prop_assert!(ledger.serving.lost_versions.is_subset(&versions));
             prop_assert!(lost_versions.iter().all(|version| !ledger.accepts_prefix_cache(*version) || !versions.contains(version)));
             prop_assert!(purposes.iter().all(|purpose| pins.iter().filter(|pin| pin.0 == *purpose).count() <= 6));
-            // The required memory of a replica covers the versions that it keeps first, and two more.
-            let answered = versions.iter().filter(|it| it.checkpoint.is_none() && ledger.find_pin_class(**it) == Some(PinClass::Answers));
+            // The required memory of a replica covers every answer. Prefix caches of one step share their weights.
+            let answered = pins.iter().filter(|pin| pin.0 == Purpose::Generation).map(|pin| pin.1);
+            let cached = pins.iter().filter(|pin| pin.0 == Purpose::PrefixCache(None)).map(|pin| pin.1);
+            let cached_steps = BTreeSet::from_iter(cached.filter(|it| !pins.contains(&(Purpose::Generation, *it))).map(|it| it.step));
             let serving = ledger.list_serving_versions(0).map(|version| version.position);
-            let mut positions = BTreeSet::from_iter(answered.map(|version| version.position).chain(serving));
+            let mut positions = BTreeSet::from_iter(answered.chain(serving));
             positions.remove(&ledger.get_saved_position().unwrap());
-            prop_assert!(positions.len() + 2 <= ledger.get_config().count_required_serving_versions());
+            prop_assert!(positions.len() + cached_steps.len() <= ledger.get_config().count_required_serving_versions());
         }
+    }
+}
+
+#[test]
+fn required_memory_covers_cache_hits_and_lost_answers_together() {
+    let (mut run, gateway) = (TestRun::new(3), MemberId(0));
+    for round in 0..12 {
+        run.save_step(2.0);
+        let granted_position = run.update_lease(
+            gateway,
+            LeaseUpdate { acquired_purposes: [Purpose::Generation].into(), ..Default::default() },
+        );
+        // The two cached steps are followed by three lost versions.
+        assert!(round > 5 || granted_position.is_some(), "round={round}");
+        let pins = Vec::from_iter(granted_position.map(|position| (Purpose::Generation, position)));
+        let update = match round {
+            0..2 => LeaseUpdate { cache_pins: pins.clone(), released_pins: pins, ..Default::default() },
+            _ => LeaseUpdate { lost_versions: pins.iter().map(ModelVersion::from).collect(), ..Default::default() },
+        };
+        run.update_lease(gateway, update);
+        let version_count = run.ledger.serving.get_pinned_versions(0).count();
+        assert!(version_count < run.ledger.get_config().count_required_serving_versions(), "round={round}");
     }
 }

@@ -195,7 +195,7 @@ fn retry_after_a_rollback_is_not_charged_again() {
     };
     let charge_request = |ledger: &mut Ledger| {
         let newest = ledger.get_saved_position().unwrap();
-        let versions = AvailableVersions { newest, pinned: Default::default() };
+        let versions = AvailableVersions { newest, pinned: Default::default(), allows_step_change: true };
         let reservation = ledger.metering.reserve_tokens(&request, Some(&versions)).unwrap();
         ledger.metering.settle_reservation(reservation, Some(5))
     };

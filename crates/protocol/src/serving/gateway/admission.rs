@@ -125,7 +125,7 @@ impl Gateway {
         let is_unfunded = |request: &&mut Request| request.phase == Phase::AwaitingPin && request.slot.is_vacant;
         let mut requests = Vec::from_iter(self.requests.values_mut().filter(is_unfunded));
         for group in requests.chunk_by_mut(|first, second| first.group_id == second.group_id) {
-            if !find_refusal(context.ledger, group.iter().map(|request| &**request)).is_some_and(|it| it.is_final) {
+            if find_refusal(context.ledger, group.iter().map(|request| &**request)).is_none_or(|it| it.is_transient()) {
                 group.iter_mut().for_each(|request| (request.phase, request.slot.is_vacant) = (Phase::Queued, false));
                 self.has_queue_changed = true;
             }

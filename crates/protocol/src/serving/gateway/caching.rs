@@ -105,13 +105,32 @@ impl Gateway {
         }
     }
 
+    /// Frees the caches of the answers that have long waited for funds, whose holders may in turn wait for that memory.
+    pub(super) fn free_unfunded_caches(&mut self, context: &Context) {
+        let timeout = context.ledger.get_config().serving.progress_timeout / 3;
+        let is_idle = |request: &Request| {
+            let activity_time = request.task.streams[0].attempt.as_ref().and_then(|attempt| attempt.activity_time);
+            request.task.awaits_funds() && activity_time.is_none_or(|time| context.now - time > timeout)
+        };
+        let idle_requests = self.requests.iter_mut().filter(|(_, it)| it.task.streams[0].capacity > 0 && is_idle(it));
+        let free_capacity = |(request_id, request): (&u64, &mut Request)| {
+            (request.task.streams[0].capacity, request.slot.is_vacant) = (0, true);
+            *request_id
+        };
+        Vec::from_iter(idle_requests.map(free_capacity)).into_iter().for_each(|id| self.close_stream(id, 0));
+    }
+
     /// Gives running answers the cache memory that their next chunks need, oldest first, and an account no more than at
     /// admission. If all answers wait for more, or all of an account that is at its share, the youngest of them gives up
     /// its caches, and rebuilds them later. Prefix caches get what remains.
     pub(super) fn grow_caches(&mut self, context: &Context) {
         let config = context.ledger.get_config();
         let row_bytes = get_cache_bytes(&config.model, 1);
-        let is_running = |request: &Request| matches!(request.phase, Phase::Running(_)) && request.task.is_answer();
+        let is_running = |Request { phase, task, .. }: &Request| {
+            matches!(phase, Phase::Running(_))
+                && task.is_answer()
+                && !(task.awaits_funds() && task.streams[0].capacity == 0)
+        };
         let answers = self.requests.iter().filter(|(_, request)| is_running(request));
         let is_growing = |request: &Request| request.task.streams[0].capacity < request.task.get_required_capacity();
         let mut growing_ids = VecDeque::from_iter(answers.clone().filter(|(_, it)| is_growing(it)).map(|(id, _)| *id));

@@ -23,12 +23,16 @@ const MAX_FAILURES_PER_VERSION: u32 = 3;
 const MAX_REBUILD_COUNT: u32 = 3;
 
 impl Gateway {
-    /// Follows a ledger that lacks entries of its predecessor, and fails the requests that have relied on that one.
+    /// Follows a ledger that lacks entries of its predecessor, and fails the requests that have relied on that one. A
+    /// complete answer whose reservation has survived is still charged.
     pub fn discard_history(&mut self, context: &mut Context) {
-        let started = self.requests.iter().filter(|(_, request)| {
-            !matches!(request.phase, Phase::Queued | Phase::AwaitingPin)
-                || request.is_reserved()
-                || request.prefix_hit.is_some()
+        let lease = context.ledger.serving.leases.get(&context.member_id);
+        let started = self.requests.iter().filter(|(request_id, request)| match request.phase {
+            Phase::Queued | Phase::AwaitingPin => request.is_reserved() || request.prefix_hit.is_some(),
+            Phase::Running(_) => true,
+            Phase::AwaitingFinish | Phase::Settling(_) => {
+                !lease.is_some_and(|lease| lease.has_unsettled_reservation(context.incarnation, **request_id))
+            }
         });
         let request_ids = Vec::from_iter(started.map(|(request_id, _)| *request_id));
         self.lease.discard_history(context);

@@ -142,6 +142,36 @@ fn refuse_account_until_its_cancelled_work_has_drained() {
 }
 
 #[test]
+fn unpaid_work_counts_at_all_gateways_and_after_their_restart() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    // The excess of 3,808 tokens drains in 59.5 s.
+    cluster.run_long_prompts(48, false, 0);
+    let start_time = cluster.elapsed;
+    let list_refusals = |cluster: &mut Cluster| {
+        [0, 1, 2].map(|gateway_index| {
+            let request_id = cluster.submit_request(gateway_index, create_paid_generation("alice", 1, None));
+            let response = cluster.wait_for_last_response(request_id);
+            matches!(response, ServingResponse::Failed(ServingError::UnpaidWork { .. }))
+        })
+    };
+    let restart_gateways = |cluster: &mut Cluster| {
+        for (gateway_index, machine_index) in cluster.list_replicas(0).into_iter().enumerate() {
+            cluster.restart_node(gateway_index);
+            cluster.run_for(Duration::from_secs(3));
+            cluster.run_until(|cluster| cluster.is_serving(machine_index));
+        }
+    };
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(list_refusals(&mut cluster), [true; 3]);
+    restart_gateways(&mut cluster);
+    assert_eq!(list_refusals(&mut cluster), [true; 3]);
+    cluster.run_until(|cluster| cluster.elapsed >= start_time + Duration::from_secs(70));
+    restart_gateways(&mut cluster);
+    assert_eq!(list_refusals(&mut cluster), [false; 3]);
+}
+
+#[test]
 fn exclude_aborted_choices_from_unpaid_work() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);

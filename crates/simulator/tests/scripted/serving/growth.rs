@@ -66,6 +66,67 @@ fn share_a_quota_among_growing_answers_without_exceeding_it() {
 }
 
 #[test]
+fn answer_gets_the_funds_that_stopped_answers_have_not_used() {
+    for (gateway_index, has_keys) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = create_cluster(ServingConfig::default());
+        cluster.add_account("alice", Some(3 * 260));
+        let create_idempotency = |index| has_keys.then(|| Idempotency::new(&[index; 32], b"body"));
+        let stopped_ids = [1, 2].map(|index| {
+            let choice = GenerationRequest {
+                stop_tokens: Vec::from_iter(0..VOCABULARY_SIZE as u32),
+                ..create_paid_choice("alice", 600, create_idempotency(index))
+            };
+            cluster.submit_request(gateway_index, ServingRequest::Generate(choice))
+        });
+        let request_id = cluster.submit_request(0, create_long_answer("alice", 600, create_idempotency(0)));
+        // As in a response without `stream`, no choice is delivered before the last has ended.
+        assert_eq!(cluster.complete_long_answer(request_id), 600);
+        stopped_ids.iter().for_each(|request_id| _ = cluster.finish_request(gateway_index, *request_id, 1));
+        assert_eq!(cluster.get_account_tokens("alice"), (0, 604 + 2 * 5));
+    }
+}
+
+#[test]
+fn answer_waits_for_the_funds_of_a_lost_gateway() {
+    let mut cluster = create_cluster(ServingConfig::default());
+    cluster.add_account("alice", Some(604));
+    cluster.submit_request(1, create_long_answer("alice", 600, None));
+    cluster.run_until(|cluster| cluster.get_account_tokens("alice").0 > 0);
+    cluster.stopped_nodes.insert(1);
+    let request_id = cluster.submit_request(0, create_long_answer("alice", 600, None));
+    let has_ended = |response: &ServingResponse| {
+        matches!(response, ServingResponse::Tokens { is_final: true, .. } | ServingResponse::Failed(_))
+    };
+    cluster.run_until(|cluster| cluster.responses[&request_id].iter().any(has_ended));
+    cluster.responses.get_mut(&request_id).unwrap().retain(|response| *response != ServingResponse::Progress);
+    assert_eq!(cluster.complete_long_answer(request_id), 600);
+}
+
+#[test]
+fn answers_that_wait_for_each_others_funds_end_with_exactly_those() {
+    for (token_quota, gateway_indices) in [(790, [0, 0, 0]), (1000, [0, 1, 2]), (1400, [0, 1, 1])] {
+        let mut cluster = create_cluster(ServingConfig::default());
+        cluster.add_account("alice", Some(token_quota));
+        let request_ids = [0, 1, 2].map(|index| {
+            let choice = GenerationRequest {
+                max_draft_tokens: Some(15 * index as u8),
+                ..create_paid_choice("alice", 1000, None)
+            };
+            cluster.submit_request(gateway_indices[index], ServingRequest::Generate(choice))
+        });
+        let is_complete = |response: Option<&ServingResponse>| match response {
+            Some(ServingResponse::Failed(error)) => panic!("{error:?}"),
+            response => matches!(response, Some(ServingResponse::Tokens { is_final: true, .. })),
+        };
+        cluster.run_until(|cluster| request_ids.iter().all(|id| is_complete(cluster.responses[id].last())));
+        for (request_id, gateway_index) in request_ids.into_iter().zip(gateway_indices) {
+            cluster.finish_request(gateway_index, request_id, 1000);
+        }
+        assert_eq!(cluster.get_account_tokens("alice"), (0, token_quota));
+    }
+}
+
+#[test]
 fn finish_answers_whose_caches_together_outgrow_the_memory() {
     let config = ServingConfig { cache_bytes: 1 << 20, ..ServingConfig::default() };
     let mut cluster = Cluster::with_model(config, |model| (model.sequence_length, model.width) = (768, 128));

@@ -1,4 +1,4 @@
-//! Open bugs of serving and metering. A control omits each trigger.
+//! Inherent limits and open bugs of serving and metering. A control omits each trigger.
 
 use shapeshift_protocol::metering::{AvailableVersions, ReservationRequest, TokenCounts};
 
@@ -35,7 +35,11 @@ fn assert_late_retry_is_free(later_key_count: usize) {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);
     let mut metering = cluster.ledger.metering.clone();
-    let versions = AvailableVersions { newest: Position { step: 0, epoch: 0 }, pinned: Default::default() };
+    let versions = AvailableVersions {
+        newest: Position { step: 0, epoch: 0 },
+        pinned: Default::default(),
+        allows_step_change: true,
+    };
     let mut charge_request = |index: usize| {
         let request = ReservationRequest {
             key_hash: KeyHash::from_api_key("alice"),
@@ -61,41 +65,6 @@ fn retry_after_16383_later_keys_is_free() {
 #[should_panic(expected = "known issue: the ledger evicts the receipts of idempotency keys")]
 fn known_issue_retry_after_16384_later_keys_is_free() {
     assert_late_retry_is_free(16_384);
-}
-
-/// Retries a delivered answer at gateway 1 after a further step. With `is_delayed`, the charge commits only afterward.
-fn assert_retry_is_answered(is_delayed: bool) {
-    let mut cluster = Cluster::new(ServingConfig::default());
-    cluster.add_account("alice", None);
-    let create_request = || create_paid_generation("alice", 10, Some(Idempotency::new(&[7; 32], b"body")));
-    let first_id = cluster.submit_request(0, create_request());
-    cluster.wait_for_answer(first_id);
-    cluster.run_until(|cluster| cluster.ledger.serving.get_pinned_versions(0).count() == 0);
-    cluster.save_version();
-    cluster.stopped_nodes.extend(is_delayed.then_some(0));
-    cluster.send_request(0, first_id, ServingRequest::Finish { delivered_tokens: 10 });
-    cluster.run_for(Duration::from_secs(2));
-    let retry_id = cluster.submit_request(1, create_request());
-    cluster.run_for(Duration::from_secs(2));
-    cluster.stopped_nodes.clear();
-    let refusal = ServingResponse::Failed(MeteringError::AttemptInProgress { step: 0 }.into());
-    assert_ne!(
-        cluster.wait_for_last_response(retry_id),
-        refusal,
-        "known issue: a retry that overlaps a charge is refused"
-    );
-    cluster.wait_for_answer(retry_id);
-}
-
-#[test]
-fn retry_at_another_gateway_is_answered_after_the_charge() {
-    assert_retry_is_answered(false);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a retry that overlaps a charge is refused")]
-fn known_issue_retry_at_another_gateway_waits_for_the_charge() {
-    assert_retry_is_answered(true);
 }
 
 /// Restarts a gateway whose charge has reached no peer. With `loses_disk`, its stored charges are lost too.

@@ -51,7 +51,7 @@ pub fn create_generation(max_token_count: usize) -> GenerationRequest {
         draft_model: None,
         options: AnswerOptions::default(),
         uses_prefix_cache: false,
-        template_digest: None,
+        template_digests: Vec::new(),
         grammar: None,
         payer: None,
     }

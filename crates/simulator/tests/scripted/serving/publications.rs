@@ -1,6 +1,7 @@
 //! Published models under scripted faults.
 
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::checkpoints::ChatTemplate;
 
 use super::*;
 
@@ -166,7 +167,8 @@ fn retry_needs_funds_only_at_another_checkpoint_of_its_step() {
 
 #[test]
 fn waiting_request_follows_its_name_unless_the_chat_template_changes() {
-    for changes_template in [false, true] {
+    // The gateway can know that the first checkpoint's template has the text of the new setting.
+    for (changes_template, has_equal_text) in [(false, false), (true, false), (true, true)] {
         let (mut cluster, _) = create_publishing_cluster();
         let second = cluster.publish_new_version("second");
         if changes_template {
@@ -175,10 +177,15 @@ fn waiting_request_follows_its_name_unless_the_chat_template_changes() {
         }
         cluster.stopped_nodes.insert(0);
         cluster.run_for(Duration::from_millis(100));
-        let request_id = cluster.start_published_answer("first");
+        let publication = cluster.ledger.checkpoints.publications.resolve_name(Some("first")).unwrap().unwrap();
+        let new_template = has_equal_text.then(|| ChatTemplate::Setting("other".into()));
+        let template_digests =
+            publication.chat_template.iter().chain(&new_template).map(ChatTemplate::compute_digest).collect();
+        let request = GenerationRequest { model: Some("first".into()), template_digests, ..create_generation(60) };
+        let request_id = cluster.submit_request(0, ServingRequest::Generate(request));
         cluster.move_name("first", second);
         cluster.stopped_nodes.clear();
-        if changes_template {
+        if changes_template && !has_equal_text {
             assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(ServingError::ModelChanged));
         } else {
             cluster.verify_published_answer(request_id, second);
@@ -190,8 +197,9 @@ fn waiting_request_follows_its_name_unless_the_chat_template_changes() {
 fn refuse_a_prompt_that_was_rendered_before_its_name_moved_to_another_template() {
     let (mut cluster, checkpoint) = create_publishing_cluster();
     let publication = cluster.ledger.checkpoints.publications.resolve_name(Some("first")).unwrap().unwrap();
-    let (model, template_digest) = (Some("first".into()), publication.compute_template_digest());
-    let request = GenerationRequest { model, template_digest, ..create_generation(1) };
+    let (model, template_digests) =
+        (Some("first".into()), vec![publication.chat_template.as_ref().unwrap().compute_digest()]);
+    let request = GenerationRequest { model, template_digests, ..create_generation(1) };
     let request_id = cluster.submit_request(0, ServingRequest::Generate(request.clone()));
     cluster.wait_for_answer(request_id);
     cluster.execute_action(0, FounderAction::Configure([("serving.chat_template".into(), "other".into())].into()));

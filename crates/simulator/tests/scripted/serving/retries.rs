@@ -86,8 +86,8 @@ fn report_timeout_instead_of_quota_of_unsynchronized_ledger() {
 }
 
 #[test]
-fn refuse_overlapping_retry_instead_of_charging_it_for_later_step() {
-    for (delivered_tokens, is_refused) in [(30, true), (0, false)] {
+fn overlapping_retry_at_a_later_step_is_answered_and_charged_once() {
+    for delivered_tokens in [60, 30, 0] {
         let mut cluster = Cluster::new(ServingConfig::default());
         cluster.add_account("alice", None);
         let first_id = cluster.submit_request(0, create_retry());
@@ -97,9 +97,31 @@ fn refuse_overlapping_retry_instead_of_charging_it_for_later_step() {
         let retry_id = cluster.submit_request(1, create_retry());
         cluster.run_for(Duration::from_secs(1));
         cluster.finish_request(0, first_id, delivered_tokens);
-        let refusal = ServingResponse::Failed(MeteringError::AttemptInProgress { step: 0 }.into());
-        assert_eq!(cluster.wait_for_last_response(retry_id) == refusal, is_refused);
+        assert_eq!(cluster.verify_answer(retry_id).step, 1);
+        cluster.finish_request(1, retry_id, 60);
+        let usage = &cluster.ledger.metering.create_report().members[0];
+        assert_eq!((usage.prompt_tokens, usage.completion_tokens, usage.reserved_tokens), (4, 60, 0));
     }
+}
+
+#[test]
+fn retry_at_another_gateway_does_not_wait_for_a_delayed_charge() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(64));
+    let first_id = cluster.submit_request(0, create_retry());
+    cluster.wait_for_answer(first_id);
+    cluster.run_until(|cluster| cluster.ledger.serving.get_pinned_versions(0).count() == 0);
+    cluster.save_version();
+    cluster.stopped_nodes.insert(0);
+    cluster.send_request(0, first_id, ServingRequest::Finish { delivered_tokens: 60 });
+    let retry_id = cluster.submit_request(1, create_retry());
+    assert_eq!(cluster.verify_answer(retry_id).step, 1);
+    assert!(cluster.ledger.serving.leases.values().any(|lease| lease.reservations.contains_key(&first_id)));
+    cluster.finish_request(1, retry_id, 60);
+    cluster.stopped_nodes.clear();
+    cluster.run_until(|cluster| cluster.get_status(0).serving.request_count == 0);
+    let usage = &cluster.ledger.metering.create_report().members[0];
+    assert_eq!((usage.prompt_tokens, usage.completion_tokens, usage.reserved_tokens), (4, 60, 0));
 }
 
 #[test]

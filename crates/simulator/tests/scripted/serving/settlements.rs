@@ -6,9 +6,11 @@ use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::serving::Settlement;
-use shapeshift_protocol::message::{AdmissionMessage, ServingMessage};
+use shapeshift_protocol::message::{AdmissionMessage, Message, ServingMessage};
+use shapeshift_protocol::metering::AccountUpdate;
 
 use super::*;
+use crate::recovery::{create_paused_cluster, recover_accepting_loss};
 
 impl Cluster {
     /// Returns the charged completion tokens and the reserved tokens of the only account.
@@ -336,23 +338,73 @@ fn charge_late_for_the_part_that_the_quota_covers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a late charge is limited to the remaining funds")]
-fn known_issue_late_charge_covers_its_whole_answer() {
+fn late_charge_covers_its_whole_answer_once_the_account_has_funds() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", Some(100));
     let request_id = cluster.generate_unsettled_answer(None);
     cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
     cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
     let other_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
-    let is_answered = matches!(cluster.wait_for_last_response(other_id), ServingResponse::Tokens { .. });
+    cluster.wait_for_answer(other_id);
     cluster.finish_request(0, other_id, 60);
     cluster.resume_settlements();
-    let expected_count = if is_answered { 120 } else { 60 };
-    assert_eq!(
-        cluster.get_token_counts().0,
-        expected_count,
-        "known issue: a late charge is limited to the remaining funds"
-    );
+    for (token_quota, expected_count) in [(110, 102), (1000, 120), (2000, 120)] {
+        let update =
+            AccountUpdate { member: "alice".into(), token_quota: Some(Some(token_quota)), ..Default::default() };
+        cluster.forge_ledger(|ledger| ledger.metering.update_account(&update).unwrap());
+        cluster.resume_settlements();
+        assert_eq!(cluster.get_token_counts(), (expected_count, 0));
+    }
+}
+
+#[test]
+fn late_charge_gets_the_funds_that_another_request_releases() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(70));
+    let request_id = cluster.generate_unsettled_answer(None);
+    cluster.send_request(1, request_id, ServingRequest::Finish { delivered_tokens: 60 });
+    cluster.run_until(|cluster| cluster.get_token_counts() == (0, 0));
+    let other_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
+    cluster.wait_for_answer(other_id);
+    cluster.stopped_nodes.clear();
+    cluster.run_until(|cluster| cluster.get_status(1).serving.request_count == 0);
+    cluster.finish_request(0, other_id, 1);
+    assert_eq!(cluster.get_token_counts(), (61, 0));
+}
+
+#[test]
+fn delivered_answer_is_charged_after_a_recovery_has_replaced_its_gateways_ledger() {
+    for is_delivered_before_recovery in [true, false] {
+        let mut cluster = create_paused_cluster(2, 3);
+        let new_key = Some(KeyHash::from_api_key("alice"));
+        let update = AccountUpdate { member: "alice".into(), new_key, deposit: 1000, ..Default::default() };
+        cluster.forge_ledger(|ledger| ledger.metering.update_account(&update).unwrap());
+        cluster.interceptor =
+            Box::new(|_, _, message| !matches!(message, Message::Serving(ServingMessage::Charges(_))));
+        let choice = GenerationRequest { prompt: vec![1], ..create_paid_choice("alice", 1, None) };
+        cluster.handle_input(1, Input::Serving { request_id: 1, request: ServingRequest::Generate(choice) });
+        cluster.wait_until(|cluster| cluster.responses.contains_key(&1));
+        assert!(matches!(cluster.responses[&1][..], [ServingResponse::Tokens { is_final: true, .. }]));
+        cluster.run_for(Duration::from_secs(1));
+        cluster.partition = [0, cluster.list_replicas(1)[0]].into();
+        cluster.handle_input(1, Input::Serving { request_id: 2, request: ServingRequest::Synchronize });
+        cluster.wait_until(|cluster| cluster.responses.contains_key(&2));
+        cluster.stop_node(2);
+        let finish = || Input::Serving { request_id: 1, request: ServingRequest::Finish { delivered_tokens: 1 } };
+        if is_delivered_before_recovery {
+            cluster.handle_input(1, finish());
+        }
+        let history_id = cluster.get_status(1).history_id;
+        recover_accepting_loss(&mut cluster, 0);
+        cluster.partition.clear();
+        cluster.wait_until(|cluster| cluster.get_status(1).history_id != history_id);
+        if !is_delivered_before_recovery {
+            cluster.handle_input(1, finish());
+        }
+        cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.get_status(1).serving.request_count == 0);
+        let usage = &cluster.ledger.metering.create_report().members[0];
+        assert_eq!((usage.completion_tokens, usage.reserved_tokens), (1, 0), "{:?}", cluster.responses);
+    }
 }
 
 #[test]
