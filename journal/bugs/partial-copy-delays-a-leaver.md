@@ -9,5 +9,7 @@
 - **Rejected:** Making the peers hash their stores for a leaver takes longer than the 30 s of a departure for any large dataset.
   Ignoring all background copies would let the only copy of a crashed holder's shards leave.
 - **Wrong guess:** My first test kept the copy partial with a corrupt shard in the store. The peers read it for the newcomer, and rightly ceased to be sources.
-- **Remainder:** A restart forgets where the shards came from (`known_issue_restarted_newcomer_leaves_with_a_partial_copy_of_an_unverified_store`).
-- **Tests:** `newcomer_leaves_with_a_partial_copy_of_an_unverified_store` and `newcomer_does_not_leave_with_shards_of_a_lost_member`.
+- **After a restart:** The node had forgotten where its shards came from. `store.json` now counts the shards that were copied under that condition,
+  before each is written. A directory with more shards has some of unknown origin. That costs one more synced write for each shard.
+- **Tests:** `newcomer_leaves_with_a_partial_copy_of_an_unverified_store`, `restarted_newcomer_leaves_with_a_partial_copy_of_an_unverified_store`,
+  `shards_stem_from_a_store_only_if_each_was_copied_from_one` and `newcomer_does_not_leave_with_shards_of_a_lost_member`.

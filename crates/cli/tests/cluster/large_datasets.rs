@@ -326,8 +326,7 @@ fn last_local_copy_waits_until_every_shard_at_the_url_is_intact() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart forgets that the store was verified")]
-fn known_issue_restarted_members_do_not_download_a_verified_store_again() {
+fn restarted_members_do_not_download_a_verified_store_again() {
     let workspace = Workspace::new();
     workspace.append_config("[rotation]\ninterval = \"1s\"");
     let (shard_name, directory) = (prepare_dataset_with_distinct_shards(&workspace), workspace.get_path("dataset"));
@@ -355,7 +354,7 @@ fn known_issue_restarted_members_do_not_download_a_verified_store_again() {
     workspace.wait_for_progress("voter-1");
     workspace.wait_for_progress("voter-2");
     wait_until("a verified store", has_verified_store);
-    assert_eq!(count_downloads(), 0, "known issue: a restart forgets that the store was verified");
+    assert_eq!(count_downloads(), 0, "a restart forgets that the store was verified");
 }
 
 #[test]
@@ -419,8 +418,7 @@ fn newcomer_does_not_leave_with_shards_of_a_lost_member() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart forgets that an object store has supplied a partial copy")]
-fn known_issue_restarted_newcomer_leaves_with_a_partial_copy_of_an_unverified_store() {
+fn restarted_newcomer_leaves_with_a_partial_copy_of_an_unverified_store() {
     let workspace = Workspace::new();
     let mut nodes = start_newcomer_with_partial_copy(&workspace, false);
     nodes.pop();
@@ -429,7 +427,7 @@ fn known_issue_restarted_newcomer_leaves_with_a_partial_copy_of_an_unverified_st
     workspace.wait_for_available_replica("newcomer");
     send_signal(newcomer.get_id(), rustix::process::Signal::TERM);
     let exit_status = newcomer.wait_for_exit();
-    assert!(exit_status.success(), "known issue: a restart forgets that an object store has supplied a partial copy");
+    assert!(exit_status.success(), "a restart forgets that an object store has supplied a partial copy");
 }
 
 #[test]

@@ -31,6 +31,15 @@ const SCAN_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The store has answered, but without the file. A reader would report `NotFound` under the path of its local store.
 pub(super) const MISSING_OBJECT_ERROR: io::ErrorKind = io::ErrorKind::InvalidInput;
 
+/// The cause of a `MISSING_OBJECT_ERROR` that may instead mean that the store refuses this node.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct AccessDenied(String);
+
+pub(super) fn is_access_denied(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<AccessDenied>())
+}
+
 /// The value of `--dataset-url`.
 pub struct HttpSource {
     /// It cannot be built without CA certificates, which a node with a local copy does not need.
@@ -122,7 +131,7 @@ impl HttpSource {
                 Some(code) if code != "AccessDenied" => {
                     Err(io::Error::other(format!("{}: {code:.60}", describe_status())))
                 }
-                _ => Err(io::Error::new(MISSING_OBJECT_ERROR, describe_status())),
+                _ => Err(io::Error::new(MISSING_OBJECT_ERROR, AccessDenied(describe_status()))),
             },
             (StatusCode::NOT_FOUND | StatusCode::GONE, _) => {
                 Err(io::Error::new(MISSING_OBJECT_ERROR, describe_status()))

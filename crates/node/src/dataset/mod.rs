@@ -1,12 +1,14 @@
 //! A member of stage 0 reads the dataset from its disk, an object store and its peers, and verifies it against the
 //! genesis (`journal/check-at-use.md`).
 
+mod copy_budget;
 mod http_source;
 mod peer_client;
 mod remote;
 mod replication;
 mod s3;
 mod server;
+mod store_record;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -24,10 +26,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
+pub(crate) use self::copy_budget::CopyBudget;
 pub use self::http_source::HttpSource;
 pub(crate) use self::peer_client::PeerClient;
 use self::remote::RemoteSources;
-pub(crate) use self::replication::CopyBudget;
 use self::replication::Replication;
 use self::server::{ServedDatasets, ServedFiles};
 pub(crate) use self::succession::DatasetTracker;
@@ -100,10 +102,14 @@ pub(crate) async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> 
     }
 }
 
+fn list_shards(directory: &Path, max_depth: usize) -> impl Iterator<Item = walkdir::DirEntry> {
+    let entries = WalkDir::new(directory).max_depth(max_depth).follow_links(true).into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file() && entry.path().extension().is_some_and(|it| it == "tokens"))
+}
+
 /// Whether `directory` has a shard. With a `max_depth` of 2, the later datasets in its subdirectories count too.
 pub(crate) fn contains_shard(directory: &Path, max_depth: usize) -> bool {
-    let mut entries = WalkDir::new(directory).max_depth(max_depth).follow_links(true).into_iter().flatten();
-    entries.any(|entry| entry.file_type().is_file() && entry.path().extension().is_some_and(|it| it == "tokens"))
+    list_shards(directory, max_depth).next().is_some()
 }
 
 fn report_error(status: &watch::Sender<DatasetStatus>, error: Option<String>) {

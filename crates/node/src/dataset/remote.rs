@@ -22,7 +22,7 @@ use super::{DatasetStatus, PeerClient, run_blocking};
 const DEMOTION_DURATION: Duration = Duration::from_secs(60);
 /// A larger manifest is fetched in parts, and `status` shows its progress.
 const MANIFEST_PART_BYTES: u64 = 8 << 20;
-const MAX_UNVERIFIED_RANGE_COUNT: usize = 1024;
+const MAX_FAILED_RANGE_COUNT: usize = 1024;
 
 /// The part of a requested range that lies within its file.
 #[derive(Default)]
@@ -39,8 +39,10 @@ pub(super) struct RemoteSources {
     name_prefix: String,
     /// By [`Source::get_peer`].
     failure_times: Mutex<BTreeMap<Option<PublicKey>, Instant>>,
-    /// The ranges that `http` must serve intact before it counts as a source.
-    unverified_ranges: Mutex<BTreeMap<DatasetFile, Range<u64>>>,
+    /// The files that `http` must serve intact before it counts as a verified source.
+    queued_files: Mutex<Vec<DatasetFile>>,
+    /// The ranges that `http` has failed to serve intact. It is no source until it has served them.
+    failed_ranges: Mutex<BTreeMap<DatasetFile, Range<u64>>>,
 }
 
 #[derive(Clone)]
@@ -69,27 +71,35 @@ impl RemoteSources {
             client,
             name_prefix,
             failure_times: Mutex::default(),
-            unverified_ranges: Mutex::default(),
+            queued_files: Mutex::default(),
+            failed_ranges: Mutex::default(),
         }
     }
 
     /// Requires the object store to serve all bytes of `files`.
     pub fn queue_files_for_verification(&self, files: Vec<DatasetFile>) {
-        self.unverified_ranges.lock().extend(files.into_iter().map(|file| (file.clone(), 0..file.byte_count)));
+        self.queued_files.lock().extend(files);
+    }
+
+    pub fn has_failed_ranges(&self) -> bool {
+        !self.failed_ranges.lock().is_empty()
     }
 
     pub fn has_unverified_ranges(&self) -> bool {
-        !self.unverified_ranges.lock().is_empty()
+        self.has_failed_ranges() || !self.queued_files.lock().is_empty()
     }
 
-    /// Reads one of `unverified_ranges` from the object store, and removes it if it is intact. It blocks.
+    /// Reads one of `failed_ranges`, or else one of `queued_files`, from the object store. It blocks.
     pub fn verify_next_range(self: &Arc<Self>, reader: &VerifiedReader) -> Result<(), DataError> {
-        let entry = self.unverified_ranges.lock().first_key_value().map(|(file, range)| (file.clone(), range.clone()));
-        if let Some(((file, range), store)) = entry.zip(self.list_object_stores().pop()) {
-            reader.read_from_store(&*store, &file, range)?;
-            self.unverified_ranges.lock().remove(&file);
-        }
-        Ok(())
+        let entry = self.failed_ranges.lock().first_key_value().map(|(file, range)| (file.clone(), range.clone()));
+        let entry = entry.or_else(|| self.queued_files.lock().pop().map(|file| (file.clone(), 0..file.byte_count)));
+        let Some(((file, range), store)) = entry.zip(self.list_object_stores().pop()) else { return Ok(()) };
+        let result = reader.read_from_store(&*store, &file, range.clone()).map(drop);
+        match result {
+            Ok(()) => self.failed_ranges.lock().remove(&file),
+            Err(_) => self.failed_ranges.lock().insert(file, range),
+        };
+        result
     }
 
     /// Prefers the object store, which spares the peers' uplinks, and then available replicas in random order.
@@ -211,8 +221,8 @@ impl FileStore for RemoteStore {
     }
 
     fn record_mismatch(&self, file: &DatasetFile, range: Range<u64>) {
-        let mut ranges = self.sources.unverified_ranges.lock();
-        if matches!(self.source, Source::Http(_)) && ranges.len() < MAX_UNVERIFIED_RANGE_COUNT {
+        let mut ranges = self.sources.failed_ranges.lock();
+        if matches!(self.source, Source::Http(_)) && ranges.len() < MAX_FAILED_RANGE_COUNT {
             ranges.entry(file.clone()).or_insert(range);
         }
     }

@@ -2,26 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shapeshift_data::{DataError, DatasetFile, DatasetManifest, VerifiedReader};
 use shapeshift_platform::files::read_timestamps;
 use shapeshift_protocol::status::DownloadProgress;
-use shapeshift_storage::ARCHIVE_SUFFIX;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use walkdir::WalkDir;
 
-use super::http_source::{HttpSource, MISSING_OBJECT_ERROR, ShardScan};
+use super::copy_budget::measure_free_bytes;
+use super::http_source::{HttpSource, MISSING_OBJECT_ERROR, ShardScan, is_access_denied};
 use super::remote::RemoteSources;
 use super::server::ServedFiles;
+use super::store_record::StoreRecord;
 use super::{DatasetLocations, DatasetStatus, MAX_EAGER_BYTES, report_error, run_blocking};
 use crate::file_transfer::RETRY_DELAY;
-use crate::resources::get_available_disk_bytes;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -35,6 +33,18 @@ const LISTING_INTERVAL_FACTOR: u32 = 100;
 const VERIFICATION_BATCH_SIZE: usize = 16;
 /// One batch of local shards is hashed again after this time, because a disk fault changes no timestamp.
 pub(super) const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A store that has served the dataset lacks it once it has answered `AccessDenied` for this long.
+pub(super) const DENIAL_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// What the ledger says about the other holders of a dataset.
+#[derive(Default)]
+pub(super) struct LedgerFlags {
+    /// While it is set, the shards of a large dataset are not downloaded for hashing.
+    pub defers_store_verification: AtomicBool,
+    /// Whether no other member has had a shard on its disk since this process started.
+    pub has_only_store_sources: AtomicBool,
+}
 
 type TimestampReader = fn(&Path) -> Option<[i64; 4]>;
 
@@ -50,13 +60,15 @@ pub(crate) struct Replication {
     /// The `pending_files` that replace a corrupt copy. `reserved_bytes` excludes them.
     corrupt_files: BTreeSet<DatasetFile>,
     /// Otherwise absent files are only ever read remotely.
-    keeps_whole_copy: bool,
+    pub(super) keeps_whole_copy: bool,
     /// Whether this node has every file, or an object store that has served every shard intact.
     pub(super) is_source: watch::Sender<bool>,
-    /// Whether the object store has every shard with its size, and only `defers_store_verification` prevents `is_source`.
+    /// Whether the object store has every shard with its size, and has yet to serve some of them for hashing.
     pub(super) has_unverified_store: watch::Sender<bool>,
-    /// While it is set, the shards of a large dataset are not downloaded for hashing.
-    pub(super) defers_store_verification: Arc<AtomicBool>,
+    pub(super) ledger_flags: Arc<LedgerFlags>,
+    record: StoreRecord,
+    /// Since when the object store has answered `AccessDenied`.
+    denial_time: Option<Instant>,
     /// The leading shards of the manifest that `queue_store_batch` has queued.
     queued_store_shard_count: usize,
     /// See `ShardScan::has_found_shard`.
@@ -78,68 +90,6 @@ pub(crate) struct Replication {
     has_reported_mismatch: bool,
     /// Peers can read the dataset for as long as its copy is maintained.
     _served_files: Arc<ServedFiles>,
-}
-
-/// The disk space that is left for the background copies of all datasets.
-#[derive(Clone)]
-pub(crate) struct CopyBudget {
-    /// Negative if small datasets, which are copied regardless, have exceeded it.
-    spare_bytes: Arc<Mutex<i128>>,
-    directory: PathBuf,
-    min_free_bytes: u64,
-    /// The node's data directory, and the size that its files other than datasets and checkpoints can reach.
-    working_space: Option<(PathBuf, u64)>,
-}
-
-fn measure_free_bytes(directory: &Path) -> u64 {
-    directory.ancestors().find_map(get_available_disk_bytes).unwrap_or(0)
-}
-
-impl CopyBudget {
-    /// Allows `directory` to take half of the free space, and to grow to `max_byte_count`.
-    pub fn new(directory: &Path, max_byte_count: Option<u64>) -> Self {
-        let free_bytes = measure_free_bytes(directory);
-        let file_sizes =
-            WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
-        let spare_bytes = max_byte_count.map_or(u64::MAX, |byte_count| byte_count.saturating_sub(file_sizes.sum()));
-        let spare_bytes = Arc::new(Mutex::new(spare_bytes.min(free_bytes / 2).into()));
-        Self { spare_bytes, directory: directory.to_owned(), min_free_bytes: 0, working_space: None }
-    }
-
-    /// Makes the copies of all datasets, including small ones, leave `min_free_bytes` of the disk to the stage.
-    pub fn with_min_free_bytes(self, min_free_bytes: u64) -> Self {
-        Self { min_free_bytes, ..self }
-    }
-
-    /// Makes large datasets also leave the part of `working_bytes` that the files in `data_directory` do not occupy yet.
-    pub fn with_working_space(self, data_directory: &Path, working_bytes: u64) -> Self {
-        Self { working_space: Some((data_directory.to_owned(), working_bytes)), ..self }
-    }
-
-    pub(super) fn measure_reserved_bytes(&self) -> u64 {
-        let Some((data_directory, working_bytes)) = &self.working_space else { return self.min_free_bytes };
-        let entries = WalkDir::new(data_directory).into_iter().filter_entry(|entry| {
-            let is_dataset = entry.file_type().is_dir()
-                && (entry.path() == self.directory || entry.path().join(DatasetManifest::FILE_NAME).exists());
-            !is_dataset && !entry.file_name().to_string_lossy().ends_with(ARCHIVE_SUFFIX)
-        });
-        let files = entries.filter_map(|entry| entry.ok()?.metadata().ok()).filter(|metadata| metadata.is_file());
-        working_bytes.saturating_sub(files.map(|metadata| metadata.len()).sum()).max(self.min_free_bytes)
-    }
-
-    fn has_disk_space(&self, byte_count: u64) -> bool {
-        measure_free_bytes(&self.directory).saturating_sub(self.measure_reserved_bytes()) >= byte_count
-    }
-
-    /// Takes `byte_count` if it fits. With `is_small`, it only has to fit on the disk.
-    fn try_reserve_bytes(&self, byte_count: u64, is_small: bool) -> bool {
-        let mut spare_bytes = self.spare_bytes.lock();
-        let has_space = (is_small || *spare_bytes >= byte_count.into()) && self.has_disk_space(byte_count);
-        if has_space {
-            *spare_bytes -= i128::from(byte_count);
-        }
-        has_space
-    }
 }
 
 /// A file of another size counts as absent, because an interrupted copy leaves one.
@@ -229,6 +179,9 @@ impl Replication {
     ) -> Self {
         // Pinned checkpoints can occupy a part of the working space, and a run relies on every copy of a small dataset.
         locations.copy_budget.working_space.take_if(|_| manifest.count_token_bytes() <= MAX_EAGER_BYTES);
+        let directory = locations.own_directory.clone();
+        let location = locations.object_store.as_ref().map(|store| store.describe_location());
+        let record = run_blocking(move || StoreRecord::read(&directory, location.as_deref())).await;
         let mut replication = Self {
             locations,
             manifest,
@@ -241,8 +194,10 @@ impl Replication {
             keeps_whole_copy: false,
             is_source: watch::Sender::default(),
             has_unverified_store: watch::Sender::default(),
-            defers_store_verification: Arc::default(),
-            queued_store_shard_count: 0,
+            ledger_flags: Arc::default(),
+            queued_store_shard_count: record.verified_shard_count,
+            record,
+            denial_time: None,
             has_shard_in_store: watch::Sender::default(),
             shard_scan: ShardScan::default(),
             verified_shard_count: 0,
@@ -273,6 +228,17 @@ impl Replication {
         self.corrupt_files.clear();
         let reserved_files = self.pending_files.iter().filter(|_| self.keeps_whole_copy);
         self.reserved_bytes = reserved_files.map(|file| file.byte_count).sum();
+    }
+
+    fn is_large(&self) -> bool {
+        self.manifest.count_token_bytes() > MAX_EAGER_BYTES
+    }
+
+    async fn store_record(&mut self, record: StoreRecord) {
+        if std::mem::replace(&mut self.record, record.clone()) != record {
+            let directory = self.locations.own_directory.clone();
+            run_blocking(move || record.write(&directory)).await;
+        }
     }
 
     pub(super) fn is_complete(&self) -> bool {
@@ -364,16 +330,22 @@ impl Replication {
         let Some(file) = self.pending_files.pop_front() else { return Ok(0) };
         let (reader, locations, manifest) = (self.reader.clone(), self.locations.clone(), self.manifest.clone());
         let (copied_file, is_repair) = (file.clone(), self.corrupt_files.contains(&file));
+        let (mut record, flags) = (self.record.clone(), self.ledger_flags.clone());
         let store_file = move || {
-            let copy_file = || {
-                let result = reader.read_file(&copied_file);
-                result
-                    .and_then(|bytes| copied_file.store(&locations.own_directory, &bytes))
-                    .map_err(|it| it.to_string())
+            let directory = &locations.own_directory;
+            let mut copy_file = || {
+                let bytes = reader.read_file(&copied_file).map_err(|it| it.to_string())?;
+                if manifest.get_tokenizer_file().as_ref() != Some(&copied_file) {
+                    let is_from_store = flags.has_only_store_sources.load(Ordering::Relaxed);
+                    record.record_copy(directory, &copied_file, is_from_store);
+                }
+                copied_file.store(directory, &bytes).map_err(|it| it.to_string())
             };
-            if is_repair { repair_file(&locations, &manifest, &copied_file, copy_file) } else { copy_file() }
+            (if is_repair { repair_file(&locations, &manifest, &copied_file, copy_file) } else { copy_file() }, record)
         };
-        match run_blocking(store_file).await {
+        let result;
+        (result, self.record) = run_blocking(store_file).await;
+        match result {
             Ok(()) => {
                 if !self.corrupt_files.remove(&file) {
                     self.reserved_bytes = self.reserved_bytes.saturating_sub(file.byte_count);
@@ -409,17 +381,22 @@ impl Replication {
         }
     }
 
-    /// Returns whether `store` is known to serve every shard, and the delay of the next check. Once it answers without
+    /// Returns whether `store` is known to serve every shard, and the delay of the next check. While it answers without
     /// one, this node copies as if it had no store.
-    async fn check_object_store(&mut self, store: &HttpSource) -> (bool, Duration) {
+    pub(super) async fn check_object_store(&mut self, store: &Arc<HttpSource>) -> (bool, Duration) {
         let result = self.shard_scan.check_next_batch(store, &self.locations.name_prefix, &self.manifest).await;
         self.has_shard_in_store.send_replace(self.shard_scan.has_found_shard);
         let error = match result {
-            Ok(true) => return (true, STORE_CHECK_INTERVAL),
-            Ok(false) => return (false, Duration::ZERO),
+            Ok(has_every_shard) => {
+                self.rely_on_store(store).await;
+                return (has_every_shard, if has_every_shard { STORE_CHECK_INTERVAL } else { Duration::ZERO });
+            }
             Err(error) => error,
         };
-        if error.kind() == MISSING_OBJECT_ERROR && self.locations.object_store.take().is_some() {
+        let may_be_temporary = is_access_denied(&error)
+            && self.record.location.is_some()
+            && self.denial_time.get_or_insert_with(Instant::now).elapsed() < DENIAL_TIMEOUT;
+        if error.kind() == MISSING_OBJECT_ERROR && !may_be_temporary && self.locations.object_store.take().is_some() {
             tracing::info!(digest = hex::encode(self.locations.digest), %error, "--dataset-url lacks the dataset");
             if !self.keeps_whole_copy {
                 self.queue_absent_files().await;
@@ -428,13 +405,32 @@ impl Replication {
         (false, COPY_RETRY_INTERVAL)
     }
 
+    /// Records that `store` has served a batch, and cancels a copy that has started because it did not.
+    async fn rely_on_store(&mut self, store: &Arc<HttpSource>) {
+        self.denial_time = None;
+        self.store_record(StoreRecord { location: Some(store.describe_location()), ..self.record.clone() }).await;
+        if self.locations.object_store.replace(store.clone()).is_none() && self.is_large() {
+            *self.locations.copy_budget.spare_bytes.lock() += i128::from(self.reserved_bytes);
+            self.queue_absent_files().await;
+        }
+    }
+
+    /// Stores how much of a large dataset the object store has served intact. A small one is hashed after each start.
+    async fn store_verification_progress(&mut self) {
+        let verified_shard_count = match self.sources.has_unverified_ranges() {
+            _ if self.sources.has_failed_ranges() => 0,
+            false if self.queued_store_shard_count != self.record.verified_shard_count && self.is_large() => {
+                self.queued_store_shard_count
+            }
+            _ => return,
+        };
+        self.store_record(StoreRecord { verified_shard_count, ..self.record.clone() }).await;
+    }
+
     /// Queues the next batch of shards for `verify_store_range`, if one is due. Returns whether all have been queued.
     fn queue_store_batch(&mut self) -> bool {
         let shard_count = self.manifest.training.len() + self.manifest.validation.len();
-        let is_deferred = || {
-            self.defers_store_verification.load(Ordering::Relaxed)
-                && self.manifest.count_token_bytes() > MAX_EAGER_BYTES
-        };
+        let is_deferred = || self.ledger_flags.defers_store_verification.load(Ordering::Relaxed) && self.is_large();
         if self.queued_store_shard_count < shard_count && !self.sources.has_unverified_ranges() && !is_deferred() {
             let (files, end_index) = list_batch_files(&self.manifest, self.queued_store_shard_count);
             self.sources.queue_files_for_verification(files);
@@ -494,9 +490,10 @@ impl Replication {
             if is_in_store && !self.is_complete() && self.verify_store_range(&report_corruption).await {
                 check_delay = Duration::ZERO;
             }
-            let is_store_queued = self.queue_store_batch();
-            let has_store = is_in_store && !self.sources.has_unverified_ranges();
-            let is_source = has_intact_copy || (has_store && is_store_queued);
+            let has_store = is_in_store && !self.sources.has_failed_ranges();
+            self.store_verification_progress().await;
+            let is_store_verified = self.queue_store_batch() && !self.sources.has_unverified_ranges();
+            let is_source = has_intact_copy || (has_store && is_store_verified);
             for (sender, value) in [(&self.is_source, is_source), (&self.has_unverified_store, has_store && !is_source)]
             {
                 sender.send_if_modified(|previous| std::mem::replace(previous, value) != value);

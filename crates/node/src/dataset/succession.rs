@@ -2,18 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hex::FromHex;
 use parking_lot::Mutex;
 use shapeshift_data::Dataset;
+use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Event, Genesis, Input, Ledger, PublicKey};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use super::replication::LedgerFlags;
+use super::store_record::StoreRecord;
 use super::{
     DatasetExchange, DatasetLoader, DatasetLocations, DatasetStatus, PeerClient, contains_shard, run_blocking,
 };
@@ -52,6 +55,19 @@ impl DatasetLocations {
     }
 }
 
+/// Whether the store of `member_id` may have to replace that member's own shards, or the last verified source.
+fn must_verify_store(ledger: &Ledger, digest: Digest, member_id: Option<MemberId>, has_shard: bool) -> bool {
+    let is_unverified = |id| ledger.is_unverified_dataset_source(id, digest);
+    let is_verified = |id| ledger.is_dataset_source(id, digest) && !is_unverified(id);
+    // A leaver is not live.
+    match ledger.list_verified_sources(digest).count() {
+        0 => has_shard || ledger.members.keys().copied().any(is_verified),
+        // One successor suffices. A member whose store fails is no source, so the next one takes over.
+        1 => has_shard || ledger.list_live_sources(digest).find(|id| is_unverified(*id)) == member_id,
+        _ => false,
+    }
+}
+
 /// One dataset that is loading or loaded. Dropping it ends its task.
 struct TrackedDataset {
     status: watch::Receiver<DatasetStatus>,
@@ -63,14 +79,14 @@ struct TrackedDataset {
     is_source: bool,
     /// Whether the local directories have any shard. `None` until they have been listed.
     has_shard: Option<bool>,
-    /// Whether the first listing has found a shard, or `--dataset` may contain one.
+    /// Whether the first listing has found a shard of unknown origin, or `--dataset` may contain one.
     has_preexisting_shard: bool,
     /// See `Replication::has_shard_in_store`.
     has_shard_in_store: bool,
     /// See `Replication::has_unverified_store`.
     has_unverified_store: bool,
     /// Shared with the `Replication`.
-    defers_store_verification: Arc<AtomicBool>,
+    ledger_flags: Arc<LedgerFlags>,
     _task: JoinSet<()>,
 }
 
@@ -78,6 +94,15 @@ impl TrackedDataset {
     /// Whether it has opened, or has failed to at least once.
     fn has_finished_attempt(&self) -> bool {
         self.opened_dataset.is_some() || self.status.borrow().wait_reason.is_some()
+    }
+
+    /// Updates `ledger_flags` for this node, which is `member_id`.
+    fn update_flags(&self, ledger: &Ledger, digest: Digest, member_id: Option<MemberId>) {
+        let is_needed = must_verify_store(ledger, digest, member_id, self.has_shard == Some(true));
+        self.ledger_flags.defers_store_verification.store(!is_needed, Ordering::Relaxed);
+        if ledger.list_shard_holders(digest).any(|id| Some(id) != member_id) {
+            self.ledger_flags.has_only_store_sources.store(false, Ordering::Relaxed);
+        }
     }
 }
 
@@ -103,6 +128,7 @@ struct TrackedState {
 
 /// Loads and serves the datasets of the unsaved steps, of the scheduled mixtures and of the retained checkpoints.
 pub(crate) struct DatasetTracker {
+    identity: PublicKey,
     locations: DatasetLocations,
     exchange: Arc<DatasetExchange>,
     handle: NodeHandle,
@@ -125,11 +151,9 @@ impl TrackedState {
         self.serving.is_none() && self.datasets.values().all(|tracked| tracked.opened_dataset.is_none())
     }
 
-    fn record_shard_search(&mut self, handle: &NodeHandle, locations: &DatasetLocations, is_found: bool) {
-        let digest = Digest(locations.digest);
+    fn record_shard_search(&mut self, handle: &NodeHandle, digest: Digest, is_found: bool, is_preexisting: bool) {
         let Some(tracked) = self.datasets.get_mut(&digest).filter(|it| it.has_shard != Some(is_found)) else { return };
-        tracked.has_preexisting_shard =
-            is_found && (tracked.has_shard.is_none() || locations.given_directory.is_some());
+        tracked.has_preexisting_shard = is_found && is_preexisting;
         tracked.has_shard = Some(is_found);
         self.send_held_datasets(handle);
     }
@@ -166,11 +190,16 @@ async fn wait_for_state(state: &Weak<Mutex<TrackedState>>, condition: impl Fn(&T
 
 /// Polls the directories of `locations` for a shard, which may also be deleted again.
 async fn poll_local_shards(locations: DatasetLocations, handle: NodeHandle, state: Weak<Mutex<TrackedState>>) {
+    let directory = locations.own_directory.clone();
+    let mut has_unknown_origin =
+        run_blocking(move || StoreRecord::read(&directory, None).copied_shard_count.is_none()).await;
     loop {
         let directories = Vec::from_iter(locations.list_directories().cloned());
         let is_found = run_blocking(move || directories.iter().any(|directory| contains_shard(directory, 1))).await;
+        has_unknown_origin &= is_found;
         if let Some(state) = state.upgrade() {
-            state.lock().record_shard_search(&handle, &locations, is_found);
+            let is_preexisting = has_unknown_origin || locations.given_directory.is_some();
+            state.lock().record_shard_search(&handle, Digest(locations.digest), is_found, is_preexisting);
         }
         tokio::time::sleep(SHARD_POLL_INTERVAL).await;
     }
@@ -192,7 +221,7 @@ impl DatasetTracker {
         let send_message = Box::new(move |peer, message| transport.send_dataset_message(peer, &message));
         let exchange = DatasetExchange::start(PeerClient::new(peers, send_message), incoming);
         let (handle, inference) = (driver.handle.clone(), driver.inference.clone());
-        Self { locations, exchange, handle, inference, state: Arc::default() }
+        Self { identity: driver.identity, locations, exchange, handle, inference, state: Arc::default() }
     }
 
     pub fn follow_ledger(&self, ledger: &Ledger) {
@@ -204,14 +233,7 @@ impl DatasetTracker {
         let removed_count = state.datasets.extract_if(.., |digest, _| !digests.contains(digest)).count();
         for digest in &digests {
             let tracked = state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
-            let is_verified =
-                |id| ledger.is_dataset_source(id, *digest) && !ledger.is_unverified_dataset_source(id, *digest);
-            // The store may have to replace this node's own shards, or the last verified source. A leaver is not live.
-            let is_needed = match ledger.list_verified_sources(*digest).count() {
-                0 => tracked.has_shard == Some(true) || ledger.members.keys().copied().any(is_verified),
-                source_count => source_count == 1,
-            };
-            tracked.defers_store_verification.store(!is_needed, Ordering::Relaxed);
+            tracked.update_flags(ledger, *digest, ledger.find_member_id(&self.identity));
         }
         if removed_count > 0 {
             state.send_datasets(&self.handle);
@@ -303,8 +325,9 @@ impl DatasetTracker {
         let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
         let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
         let search = poll_local_shards(self.locations.select_dataset(digest), handle.clone(), state.clone());
-        let defers_store_verification = Arc::new(AtomicBool::new(true));
-        let shared_flag = defers_store_verification.clone();
+        let ledger_flags =
+            Arc::new(LedgerFlags { defers_store_verification: true.into(), has_only_store_sources: true.into() });
+        let shared_flags = ledger_flags.clone();
         let mut task = spawn_owned_task(async move {
             wait_for_state(&state, |state| state.may_open_dataset(digest)).await;
             let start_serving = |dataset| {
@@ -324,7 +347,7 @@ impl DatasetTracker {
             }
             let report_corruption =
                 |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
-            replication.defers_store_verification = shared_flag;
+            replication.ledger_flags = shared_flags;
             let [mut is_source, mut has_shard_in_store, mut has_unverified_store] =
                 [&replication.is_source, &replication.has_shard_in_store, &replication.has_unverified_store]
                     .map(watch::Sender::subscribe);
@@ -358,7 +381,7 @@ impl DatasetTracker {
             has_preexisting_shard: false,
             has_shard_in_store: false,
             has_unverified_store: false,
-            defers_store_verification,
+            ledger_flags,
             _task: task,
         }
     }
@@ -392,5 +415,39 @@ impl DatasetTracker {
             Some(format!("for {purpose}, {}", tracked.status.borrow().wait_reason.as_ref()?))
         };
         scheduled.filter_map(describe_wait).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shapeshift_protocol::GenesisContents;
+    use shapeshift_protocol::genesis::Contact;
+    use shapeshift_protocol::ledger::Command;
+
+    use super::*;
+
+    #[test]
+    fn one_member_verifies_a_store_for_the_last_copy() {
+        let (config, founders, dataset_digest, nonce) = Default::default();
+        let voters = (1..=3).map(|byte| Contact { public_key: PublicKey([byte; 32]), addresses: Vec::new() }).collect();
+        let genesis = Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce });
+        let (mut ledger, digest) = (Ledger::new(genesis.into()), Digest(dataset_digest));
+        let member_ids = Vec::from_iter(ledger.members.keys().copied());
+        member_ids.iter().for_each(|member_id| ledger.set_availability(*member_id, true));
+        // Each case is a member's report, and the indices of the members without shards that verify afterwards.
+        for (index, is_source, is_verified, expected_indices) in [
+            (0, true, true, vec![]),
+            (2, true, false, vec![2]),
+            (1, true, false, vec![1]),
+            (1, false, false, vec![2]),
+            (2, true, true, vec![]),
+        ] {
+            let [digests, partial_digests] = [is_source, is_source && !is_verified]
+                .map(|is_listed| is_listed.then_some(digest).into_iter().collect());
+            let command = Command::ReportDatasets { member_id: member_ids[index], digests, partial_digests };
+            ledger.apply_commands(ledger.index + 1, &[], vec![command]).remove(0).1.unwrap();
+            let indices = (1..3).filter(|index| must_verify_store(&ledger, digest, Some(member_ids[*index]), false));
+            assert_eq!(Vec::from_iter(indices), expected_indices);
+        }
     }
 }

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use shapeshift_data::{PrepareOptions, prepare_dataset};
@@ -232,23 +233,38 @@ fn read_range_response(stream: &TcpStream, directory: &Path) -> Option<Vec<u8>> 
     Some([header.as_bytes(), &bytes[start..=last]].concat())
 }
 
-/// Opens the dataset of `root/store` on a node without space for a copy. Its store answers 503 to the requests whose
-/// index satisfies `is_refused`.
-async fn open_with_store(root: &Path, is_refused: fn(usize) -> bool) -> (Arc<VerifiedReader>, Replication) {
+/// Starts a server of `root/store`. It answers with the status that `find_refusal` gives for a request's index, if any.
+fn start_store(root: &Path, find_refusal: impl Fn(usize) -> Option<u16> + Send + 'static) -> Arc<HttpSource> {
     let (listener, directory) = (TcpListener::bind("127.0.0.1:0").unwrap(), root.join("store"));
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for (index, mut stream) in listener.incoming().flatten().enumerate() {
             let response = read_range_response(&stream, &directory).unwrap_or(b"HTTP/1.0 404 Absent\r\n\r\n".into());
-            let _ = stream.write_all(if is_refused(index) { b"HTTP/1.0 503 Busy\r\n\r\n" } else { &response });
+            let refusal = find_refusal(index).map(|status| format!("HTTP/1.0 {status} Refused\r\n\r\n").into_bytes());
+            let _ = stream.write_all(&refusal.unwrap_or(response));
         }
     });
+    Arc::new(HttpSource::new(&url, None).unwrap())
+}
+
+/// Opens the dataset of `root/store`, which `store` serves.
+async fn open_from_store(
+    root: &Path,
+    store: Arc<HttpSource>,
+    min_free_bytes: u64,
+) -> (Arc<VerifiedReader>, Replication) {
     let mut client = connect_to_server(root, true).await;
     client.locations.digest = DatasetManifest::read(&root.join("store")).unwrap().get_digest();
-    client.locations.copy_budget = CopyBudget::new(root, None).with_min_free_bytes(u64::MAX);
-    client.locations.object_store = Some(Arc::new(HttpSource::new(&url, None).unwrap()));
+    client.locations.copy_budget = CopyBudget::new(root, None).with_min_free_bytes(min_free_bytes);
+    client.locations.object_store = Some(store);
     let client = DatasetLoader::new(client.locations, client.exchange);
     (client.reader.clone(), client.open_dataset(drop).await.unwrap().1)
+}
+
+/// Opens the dataset of `root/store` on a node without space for a copy. Its store answers 503 to the requests whose
+/// index satisfies `is_refused`.
+async fn open_with_store(root: &Path, is_refused: fn(usize) -> bool) -> (Arc<VerifiedReader>, Replication) {
+    open_from_store(root, start_store(root, move |index| is_refused(index).then_some(503)), u64::MAX).await
 }
 
 /// The outputs of a running `Replication::maintain_copy`.
@@ -333,6 +349,80 @@ async fn store_with_wrong_bytes_in_an_unread_shard_of_a_large_dataset_is_no_sour
         outputs.wait_for_corruption().await.is_some(),
         "only the sizes of a large dataset's unread shards are checked"
     );
+}
+
+/// Returns a store of a large dataset, and the flag that makes it deny every request.
+fn start_denying_store(root: &Path) -> (Arc<HttpSource>, Arc<AtomicBool>) {
+    prepare_dataset(&PrepareOptions::default(), &root.join("store")).unwrap();
+    enlarge_dataset(&root.join("store"));
+    let is_denied = Arc::new(AtomicBool::new(false));
+    let server_flag = is_denied.clone();
+    (start_store(root, move |_| server_flag.load(Ordering::Relaxed).then_some(403)), is_denied)
+}
+
+#[tokio::test]
+async fn denial_by_a_store_that_has_served_the_dataset_starts_a_copy_only_after_a_timeout() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, is_denied) = start_denying_store(root.path());
+    let mut replication = open_from_store(root.path(), store.clone(), 0).await.1;
+    assert!(replication.check_object_store(&store).await.0);
+    is_denied.store(true, Ordering::Relaxed);
+    let mut restarted = open_from_store(root.path(), store.clone(), 0).await.1;
+    for replication in [&mut replication, &mut restarted] {
+        assert!(!replication.check_object_store(&store).await.0);
+        assert!(!replication.keeps_whole_copy, "a denial has started a copy");
+    }
+    tokio::time::pause();
+    tokio::time::advance(replication::DENIAL_TIMEOUT).await;
+    tokio::time::resume();
+    replication.check_object_store(&store).await;
+    assert!(replication.keeps_whole_copy);
+}
+
+#[tokio::test]
+async fn copy_ends_once_the_store_serves_the_dataset() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, is_denied) = start_denying_store(root.path());
+    let mut replication = open_from_store(root.path(), store.clone(), 0).await.1;
+    let spare_bytes = *replication.locations.copy_budget.spare_bytes.lock();
+    for expected in [true, false] {
+        is_denied.store(expected, Ordering::Relaxed);
+        replication.check_object_store(&store).await;
+        assert_eq!(replication.keeps_whole_copy, expected);
+    }
+    assert_eq!(*replication.locations.copy_budget.spare_bytes.lock(), spare_bytes);
+}
+
+#[tokio::test]
+async fn restart_does_not_make_a_source_of_a_verified_store_that_has_served_wrong_bytes() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, directory) = (start_denying_store(root.path()).0, root.path().join("store"));
+    let (reader, replication) = open_from_store(root.path(), store.clone(), u64::MAX).await;
+    let mut outputs = start_replication(replication);
+    wait_for_value(&mut outputs.is_source, true).await;
+    let file = DatasetManifest::read(&directory).unwrap().iterate_files().next().unwrap();
+    std::fs::write(directory.join(&file.name), vec![0; file.byte_count as usize]).unwrap();
+    run_blocking(move || reader.read_file(&file)).await.unwrap();
+    wait_for_value(&mut outputs.is_source, false).await;
+    let mut restarted = start_replication(open_from_store(root.path(), store, u64::MAX).await.1);
+    assert!(restarted.wait_for_corruption().await.is_some(), "the corrupt store counts as a source");
+}
+
+#[test]
+fn shards_stem_from_a_store_only_if_each_was_copied_from_one() {
+    // `None` is a shard that an operator has added.
+    for (origins, expected) in
+        [([Some(true); 2], true), ([Some(false), Some(true)], false), ([Some(true), None], false)]
+    {
+        let root = tempfile::tempdir().unwrap();
+        let read_record = || store_record::StoreRecord::read(root.path(), None);
+        for (index, origin) in origins.into_iter().enumerate() {
+            let shard = shapeshift_data::DatasetFile { name: format!("{index}.tokens"), hash: [0; 32], byte_count: 0 };
+            origin.into_iter().for_each(|is_from_store| read_record().record_copy(root.path(), &shard, is_from_store));
+            std::fs::write(root.path().join(shard.name), []).unwrap();
+        }
+        assert_eq!(read_record().copied_shard_count.is_some(), expected, "origins={origins:?}");
+    }
 }
 
 #[tokio::test]
