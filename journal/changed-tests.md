@@ -236,3 +236,11 @@ These changes of the serving tests have had no independent check:
 | `refuse_overlapping_retry_instead_of_charging_it_for_later_step` | Required the 429 that was [the bug](bugs/retry-overlapping-charge-is-refused.md). Its replacement requires an answer and one charge |
 | `no_lost_pin_delays_a_new_request` of the ledger | Requires that the memory covers all pins. It counts cached steps toward the pins that entitle a request to the served version, which is weaker if there are any |
 | `never_exceed_quota_or_balance` | Also extends and reduces reservations |
+
+These changes came with the fixes of memory limits, and have had no independent check.
+
+| Test | Change |
+| --- | --- |
+| `known_issue_trained_boundary_follows_same_curve_with_rotation` | Its bound of 0.5% [fails without any rotation too](bugs/loss-of-approximations.md). The replacement compares rotation with a control, and bounds the bias |
+| `known_issue_required_memory_covers_a_share_above_the_equal_one` | It required memory for a whole batch. Its replacements require that no replica gets more than it can hold, and that half of a stage holds the batch |
+| `founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter`, and the same for sequences | The nodes lower their limits after the proposal, which would now be refused |

@@ -45,5 +45,5 @@ The requirement is 1.4 to 1.7 times these peaks. It reserves a pinned version, w
 
 ## Not bounded
 
-Retained activations follow the plan, which does not know a node's memory. The first rotation of a run still copies the
+Retained activations follow the plan, which now [respects a node's memory](bugs/share-exceeds-memory.md). The first rotation of a run still copies the
 stage, and the model counts only one such copy.

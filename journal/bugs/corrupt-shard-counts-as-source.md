@@ -12,8 +12,8 @@
 - **Cost:** One thread reads the local datasets once after each start. By arithmetic, 1 TB takes half an hour at 500 MB/s. A leaver that needs
   this node as its successor waits meanwhile, or exits with 1. A `chmod` or `touch` of every shard has the same effect. The scrub reads up to
   128 MiB a minute for each dataset. A node without space downloads a small dataset after each start, and a corrupt range every 10 s.
-- **Limit:** Detection takes one listing interval for a write, and one cycle of the scrub for a disk fault, which is 5 days for 1 TB. No check
-  excludes corruption just before or after a departure.
+- **Limit:** Detection takes one listing interval for a write, and one cycle of the scrub for a disk fault, which is 5 days for 1 TB. A departure
+  therefore has the remaining copies [hashed again](last-intact-copy-leaves.md).
 - **Open:** In a store, the unread shards of a dataset above 256 MiB are checked by size. Stores do not report BLAKE3 hashes, so only a download
   verifies them. A restart also discards the ranges that have failed. A departure deletes no file, so the leaver's directory can repair the store.
 - **Failed attempt:** Hashing stores of every size. Each member then downloaded every shard after its start, and

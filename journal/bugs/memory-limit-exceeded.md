@@ -1,4 +1,4 @@
-# A node can exceed `--max-memory` (partly open)
+# A node can exceed `--max-memory`
 
 **Found by** the project itself ([memory-budget.md](../memory-budget.md)).
 
@@ -14,10 +14,8 @@ to make room, and `status` warns if they cannot.
 **Cost.** If no replica of a stage can hold the enlarged batch, training waits until the founders lower it, even where the estimate was too high. A replica
 with a tight budget and a large share recomputes more tapes and keeps fewer unsaved updates.
 
-**Not fixed.** A budget near the requirement at admission is still exceeded by a much larger share or manifest. The genesis does not have the manifest's size.
-A replica that refused a large share would lose its work, be given it again, and refuse again, so plans would need each replica's largest share, and a rule
-for a stage whose replicas together cannot hold the batch. That was rejected by reading, not by trial.
+A budget near the requirement was still exceeded by a much larger share, until [plans respected the memory](share-exceeds-memory.md). The genesis does not have
+the manifest's size, so a node learns only after its admission that its budget is below its need.
 
 **Tests.** `scheduled_changes::founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter`, `large_datasets::status_says_when_the_manifest_exceeds_the_memory_budget`,
-and on the estimate, in `memory::model::tests`, `selected_limits_fit_the_budget_after_the_batch_has_grown`, `selected_limits_leave_room_for_a_larger_share` and
-`known_issue_required_memory_covers_a_share_above_the_equal_one`.
+and on the estimate, in `memory::model::tests`, `selected_limits_fit_the_budget_after_the_batch_has_grown` and `selected_limits_leave_room_for_a_larger_share`.

@@ -4,14 +4,17 @@ import asyncio
 import os
 import resource
 import signal
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import openai
+import pytest
 from completion_client import Answer, create_session, request_answer
 from join import read_peak_memory_bytes
 from local_cluster import LocalCluster, run_cluster
 from running_cluster import read_lines, run_command
+from test_schemas import COSTLY_SCHEMAS, complete_chat, create_client, list_children
 
 CLIENT_COUNT = 1500
 EXPORT_COUNT = 4
@@ -23,15 +26,44 @@ async def request_answers(cluster: LocalCluster, count: int) -> list[Answer]:
         return await asyncio.gather(*(request_answer(session, cluster.url, api_key, request) for _ in range(count)))
 
 
+def limit_gateway_memory(cluster: LocalCluster, extra_bytes: int) -> int:
+    """Restarts the gateway with `extra_bytes` beyond the requirement of its stage, and returns that budget."""
+    node = next(node for node in cluster.read_nodes() if node["data_dir"].endswith("node-000"))
+    records = read_lines(Path(node["data_dir"]) / "log.jsonl")
+    budget_bytes: int = max(record["fields"].get("required_bytes", 0) for record in records) + extra_bytes
+    os.kill(node["pid"], signal.SIGKILL)
+    cluster.restart_nodes([node | {"command": [*node["command"], f"--max-memory={budget_bytes}B"]}])
+    cluster.wait_until("an answer", lambda: asyncio.run(request_answers(cluster, 1))[0].finish_reason)
+    return budget_bytes
+
+
+def measure_tree_bytes(process_id: int) -> int:
+    """Returns the resident memory of a process and its children."""
+    page_count = 0
+    for member_id in [process_id, *list_children(process_id)]:
+        with suppress(OSError):
+            page_count += int(Path(f"/proc/{member_id}/statm").read_text().split()[1])
+    return page_count * resource.getpagesize()
+
+
+def test_grammar_workers_and_long_choices_stay_within_max_memory(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, 1) as cluster, ThreadPoolExecutor(4) as pool:
+        budget_bytes, peak_bytes = limit_gateway_memory(cluster, 100_000_000), 0
+        client = create_client(cluster)
+        futures = [pool.submit(complete_chat, client, COSTLY_SCHEMAS["exponential"]) for _ in range(4)]
+        while wait(futures, timeout=0.005).not_done:
+            peak_bytes = max(peak_bytes, measure_tree_bytes(cluster.restarted_processes[0].pid))
+        assert all("MiB of memory" in str(future.exception()) for future in futures)
+        assert peak_bytes <= budget_bytes
+        assert complete_chat(client, {"enum": ["yes", "no"]})[0].finish_reason == "stop"
+        with pytest.raises(openai.BadRequestError, match="kB of memory"):
+            client.completions.create(model="shapeshift", prompt="a", n=128, max_tokens=120, logprobs=20)
+
+
 def test_full_gateway_stays_within_max_memory(tmp_path: Path) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with run_cluster(tmp_path, 1) as cluster:
-        node = next(node for node in cluster.read_nodes() if node["data_dir"].endswith("node-000"))
-        records = read_lines(Path(node["data_dir"]) / "log.jsonl")
-        budget_bytes = max(record["fields"].get("required_bytes", 0) for record in records) + 40_000_000
-        os.kill(node["pid"], signal.SIGKILL)
-        cluster.restart_nodes([node | {"command": [*node["command"], f"--max-memory={budget_bytes}B"]}])
-        cluster.wait_until("an answer", lambda: asyncio.run(request_answers(cluster, 1))[0].finish_reason)
+        budget_bytes = limit_gateway_memory(cluster, 40_000_000)
         answers = asyncio.run(request_answers(cluster, CLIENT_COUNT))
         assert sum(answer.finish_reason is not None for answer in answers) >= 48
         assert any(answer.status == 503 and answer.has_retry_after for answer in answers)

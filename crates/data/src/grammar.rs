@@ -5,6 +5,7 @@
 
 mod engine;
 mod exact_json;
+mod memory;
 mod pattern;
 mod pool;
 mod schema;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::engine::{CompiledGrammar, IndexedVocabulary, Query};
 pub use self::exact_json::parse_exact_json;
+pub use self::memory::GrammarLimits;
 pub use self::pool::GrammarWorkers;
 use self::pool::PooledGrammar;
 pub use self::schema::find_inexact_number;

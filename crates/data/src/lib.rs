@@ -53,8 +53,8 @@ pub use dataset::{Dataset, Sequences};
 pub use error::DataError;
 pub use file_store::{DirectoryStore, FileStore};
 pub use grammar::{
-    CancellationCheck, GRAMMAR_WORKER_COMMAND, Grammar, GrammarError, GrammarWorkers, TokenMask, find_inexact_number,
-    parse_exact_json, run_grammar_worker,
+    CancellationCheck, GRAMMAR_WORKER_COMMAND, Grammar, GrammarError, GrammarLimits, GrammarWorkers, TokenMask,
+    find_inexact_number, parse_exact_json, run_grammar_worker,
 };
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
 pub use messages::{MessageError, MessageFields};

@@ -108,6 +108,7 @@ impl Ledger {
             Command::ReportDatasets { member_id, digests, partial_digests } => {
                 self.record_dataset_source(*member_id, digests, partial_digests)
             }
+            Command::ReportMemory(member_id, report) => self.record_memory(*member_id, *report),
             Command::Contradiction(report) => self.record_contradiction(*report),
             Command::Verdict(verdict) => self.record_verdict(verdict),
             Command::Save(save) => self.save_version(save, earlier_plans).map(|()| self.execute_verdicts()),

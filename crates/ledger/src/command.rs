@@ -95,6 +95,8 @@ pub enum Command {
         member_id: MemberId,
         incarnation: u64,
     },
+    /// Records the memory of a replica.
+    ReportMemory(MemberId, crate::MemoryReport),
 }
 
 impl Command {
@@ -110,6 +112,11 @@ impl Command {
                 *member_id == proposer
                     && ledger.can_report_datasets(proposer)
                     && (digests | partial_digests).is_subset(&ledger.list_required_datasets())
+            }
+            Self::ReportMemory(member_id, report) => {
+                *member_id == proposer
+                    && ledger.is_replica(proposer)
+                    && ledger.get_memory_report(proposer) != Some(*report)
             }
             Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
             Self::SettleFinalCharges(_) => true,

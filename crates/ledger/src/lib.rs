@@ -22,6 +22,7 @@ pub mod genesis;
 mod inclusion;
 mod lead_penalties;
 mod lineage;
+mod memory_reports;
 pub mod metering;
 mod overlap;
 mod plan;
@@ -53,6 +54,7 @@ pub use self::conversion::LedgerConverter;
 pub use self::entry::{Entry, extend_history};
 pub use self::genesis::{Genesis, GenesisContents};
 pub use self::lineage::Lineage;
+pub use self::memory_reports::MemoryReport;
 pub use self::overlap::StaleSource;
 pub use self::plan::{Interleaving, Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
@@ -231,6 +233,8 @@ pub struct Ledger {
     /// Only replicas have one, and a new process ends it.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     eviction_notices: BTreeMap<MemberId, eviction_notices::EvictionNotice>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    memory_reports: BTreeMap<MemberId, MemoryReport>,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -281,6 +285,7 @@ impl Ledger {
             dataset_sources: BTreeMap::new(),
             former_dataset_sources: BTreeMap::new(),
             eviction_notices: BTreeMap::new(),
+            memory_reports: BTreeMap::new(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

@@ -237,9 +237,17 @@ impl Driver {
                 && let Some(member_id) = ledger.find_member_id(&self.identity)
             {
                 let shard_count = self.state.stage_zero.as_ref().map_or(0, |it| it.datasets.count_shards());
-                self.memory_budget.update_workload(ledger, member_id, shard_count);
+                self.memory_budget.update_workload(
+                    ledger,
+                    member_id,
+                    shard_count,
+                    self.node.count_unwritten_checkpoints(),
+                );
             }
             self.update_memory_limits();
+            for copy in self.node.start_dataset_checks() {
+                self.state.stage_zero.iter().for_each(|stage_zero| stage_zero.datasets.check_copy(copy));
+            }
             self.state.run_log.handle_tick(&self.node, self.identity);
             self.tensorboard.iter_mut().for_each(|log| log.sample_status(&self.node));
             if self.tensorboard.is_some() || self.settings.http.is_some() {
@@ -351,6 +359,8 @@ impl Driver {
         let status = self.compute.backend.get_device_status();
         if let Some(limits) = self.memory_budget.update_limits(status.gpu_name.is_some(), status.memory_bytes) {
             *self.inference.memory_fraction.lock() = self.memory_budget.api_fraction;
+            self.inference.answer_memory.set_limit(self.memory_budget.answer_bytes);
+            self.memory_budget.report.into_iter().for_each(|report| self.node.set_memory_report(report));
             self.handle_input(Input::MemoryLimits(limits));
         }
     }

@@ -54,7 +54,7 @@ pub use handle::{NodeHandle, NodeMetrics, NodeStatus};
 pub use history::{HISTORY_FORMAT_VERSION, HistoryOwner, HistoryReader, HistoryRecord, get_unix_seconds};
 pub use import::get_stage_file_name;
 pub use inspection::{MachineAssessment, Reachability, RunInspection, assess_machine, inspect_run};
-pub use memory::{MemoryModel, Processor, get_memory_budget_bytes};
+pub use memory::{MemoryModel, Processor, check_replica_memory, get_memory_budget_bytes};
 pub use recording::{Record, read_recording};
 pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};

@@ -4,13 +4,53 @@ use std::collections::BTreeSet;
 
 use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
 use crate::ledger::{Ledger, MemberId};
+use crate::message::CopyId;
 use crate::version::Digest;
+
+/// A departure relies on more holders than this without a check of their copies.
+const MAX_SCARCE_HOLDER_COUNT: usize = 3;
 
 /// The copies that a leaving node takes with it.
 pub(crate) struct HeldCopies<'a> {
     /// Also true while the node has not read its disk.
     pub may_hold_saved_version: bool,
     pub checkpoints: Vec<&'a Checkpoint>,
+    /// The datasets of which it has shards, whether or not the ledger records that.
+    pub datasets: BTreeSet<Digest>,
+}
+
+impl HeldCopies<'_> {
+    /// Returns those that few others would hold without `member_ids`, each with the holders that satisfy `is_source`. With
+    /// `checks_large_datasets`, the departure can wait until the last copy of a dataset has been hashed.
+    pub fn list_scarce_copies(
+        &self,
+        ledger: &Ledger,
+        member_ids: &BTreeSet<MemberId>,
+        checks_large_datasets: bool,
+        is_source: &dyn Fn(MemberId) -> bool,
+    ) -> Vec<(CopyId, Vec<MemberId>)> {
+        let Some(stage_index) = member_ids.first().and_then(|id| ledger.get_member_stage(*id)) else {
+            return Vec::new();
+        };
+        let remains = |id: &MemberId| {
+            !member_ids.contains(id) && ledger.is_live(*id) && ledger.is_quorum_member(*id) && is_source(*id)
+        };
+        let checkpoints = self.checkpoints.iter().filter(|it| get_required_holder_count(it) > 0).map(|checkpoint| {
+            let holders = ledger.get_checkpoint_holders(checkpoint, stage_index).copied().filter(remains);
+            (CopyId::Checkpoint(checkpoint.saved.position), Vec::from_iter(holders))
+        });
+        let datasets = ledger.list_required_datasets().into_iter().filter(|digest| {
+            self.datasets.contains(digest) || ledger.list_shard_holders(*digest).any(|id| member_ids.contains(&id))
+        });
+        let datasets = datasets.map(|digest| {
+            let holders = Vec::from_iter(ledger.list_verified_sources(digest).filter(remains));
+            (CopyId::Dataset { digest, is_last: checks_large_datasets && holders.len() == 1 }, holders)
+        });
+        checkpoints
+            .chain(datasets)
+            .filter(|(_, holders)| (1..=MAX_SCARCE_HOLDER_COUNT).contains(&holders.len()))
+            .collect()
+    }
 }
 
 /// What the driver has found in this node's dataset directories and object store.
@@ -55,8 +95,7 @@ impl HeldDatasets {
         remains: impl Fn(MemberId) -> bool,
     ) -> BTreeSet<Digest> {
         let sourceless_digests = ledger.list_sourceless_datasets(&remains);
-        let mut digests = self.list_required_digests(ledger);
-        digests.retain(|digest| !self.is_redundant(ledger, member_id, *digest));
+        let mut digests = self.list_needed_digests(ledger, member_id);
         digests.retain(|digest| {
             let has_verified_source = ledger.list_verified_sources(*digest).any(&remains);
             sourceless_digests.contains(digest) || !(has_verified_source || self.unverified_digests.contains(digest))
@@ -64,10 +103,10 @@ impl HeldDatasets {
         digests
     }
 
-    /// Returns the held datasets that `ledger` requires and can record as partial copies.
-    fn list_required_digests(&self, ledger: &Ledger) -> BTreeSet<Digest> {
-        let digests = self.digests.as_ref();
-        digests.map(|digests| digests & &ledger.list_required_datasets()).unwrap_or_default()
+    /// Returns the held datasets that `ledger` requires and can record as partial copies, unless they are redundant.
+    pub fn list_needed_digests(&self, ledger: &Ledger, member_id: MemberId) -> BTreeSet<Digest> {
+        let digests = self.digests.iter().flat_map(|digests| digests & &ledger.list_required_datasets());
+        digests.filter(|digest| !self.is_redundant(ledger, member_id, *digest)).collect()
     }
 }
 

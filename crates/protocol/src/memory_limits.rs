@@ -13,6 +13,10 @@ pub struct MemoryLimits {
     /// The largest microbatch that these limits allow for. It is 0 if a proposal has made microbatches or batches too
     /// large for this node, which then takes no training work.
     pub microbatch_token_count: usize,
+    /// The microbatches of one step whose tensors the node can keep.
+    pub max_microbatch_count: u32,
+    /// The checkpoints that wait in memory after a failed write. At least 1.
+    pub unwritten_checkpoint_count: usize,
     /// The updates that are computed ahead of the saved step. At least 1.
     pub unsaved_update_count: usize,
     /// The superseded versions that are kept for requests: pinned ones, the served one and its candidate.
@@ -34,6 +38,8 @@ impl MemoryLimits {
         weight_tape_count: usize::MAX,
         deferred_byte_count: usize::MAX,
         microbatch_token_count: usize::MAX,
+        max_microbatch_count: u32::MAX,
+        unwritten_checkpoint_count: usize::MAX,
         unsaved_update_count: usize::MAX,
         pinned_version_count: usize::MAX,
         published_model_count: usize::MAX,

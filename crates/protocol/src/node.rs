@@ -22,7 +22,7 @@ use crate::io::{
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
 use crate::ledger::serving::FinalCharges;
-use crate::message::{AdmissionMessage, Message, SnapshotKind, SnapshotTransfer};
+use crate::message::{AdmissionMessage, CopyId, Message, SnapshotKind, SnapshotTransfer};
 use crate::participant::{Participant, REJOIN_WAIT_REASON, read_stored_fork};
 use crate::recovery::check_recovery_records;
 use crate::replica::{check_download_records, check_update_records, has_stored_version};
@@ -187,6 +187,31 @@ impl Node {
         self.environment.held_datasets.preexisting_digests = preexisting_digests;
         self.environment.held_datasets.unverified_digests = unverified_digests;
         self.environment.held_datasets.digests = Some(digests);
+    }
+
+    /// Returns the datasets that a departure relies on. The driver hashes each, and then calls [`Self::finish_copy_check`].
+    pub fn start_dataset_checks(&mut self) -> Vec<CopyId> {
+        let (now, checks) = (self.environment.now, &mut self.environment.copy_checks);
+        let copies = Vec::from_iter(
+            checks.list_due_copies(now).filter(|it| matches!(it, CopyId::Dataset { .. }) && !checks.is_running(*it)),
+        );
+        copies.iter().for_each(|copy| checks.start_check(*copy, now));
+        copies
+    }
+
+    /// Records that `copy` is intact.
+    pub fn finish_copy_check(&mut self, copy: CopyId) {
+        self.environment.copy_checks.finish_check(copy, self.environment.now);
+    }
+
+    /// Sets what this node tells the ledger about its memory.
+    pub fn set_memory_report(&mut self, report: crate::ledger::MemoryReport) {
+        self.environment.memory_report = Some(report);
+    }
+
+    /// Counts the checkpoints that wait in memory after a failed write.
+    pub fn count_unwritten_checkpoints(&self) -> usize {
+        self.participant.as_ref().map_or(0, Participant::count_unwritten_checkpoints)
     }
 
     /// Records how many more bytes the store can take. The driver calls it before `Input::StorageFinished`.

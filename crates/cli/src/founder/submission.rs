@@ -8,7 +8,7 @@ use shapeshift_node::NodeError;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::Ledger;
-use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::ledger::admission::{AdmissionCommand, FounderAction, Proposal};
 use shapeshift_protocol::message::RecoveryRefusal;
 
 use super::key_changes::write_founder_changes;
@@ -148,6 +148,18 @@ fn fetch_checked_ledger(
     result.map(|()| ledger).with_context(|| format!("cannot {description}"))
 }
 
+/// Applies the ledger's rules, and checks changed settings against the memory of the replicas.
+fn check_new_proposal(ledger: &Ledger, proposal: &Proposal) -> anyhow::Result<()> {
+    let unix_time = get_unix_time();
+    ledger.check_proposal(proposal, unix_time)?;
+    if matches!(proposal.terms.action, FounderAction::Configure(_) | FounderAction::ScheduleChange(_)) {
+        let (mut changed, proposal) = (ledger.clone(), Box::new(proposal.clone()));
+        changed.apply_commands(ledger.index + 1, &[], vec![AdmissionCommand::Execute { proposal, unix_time }.into()]);
+        shapeshift_node::check_replica_memory(ledger, &changed)?;
+    }
+    Ok(())
+}
+
 /// `has_new_id` means that no earlier attempt can have had the ID of `proposal`.
 fn execute_proposal(
     directory: &Path,
@@ -166,7 +178,7 @@ fn execute_proposal(
         Some(record) => bail!("the ID {id} belongs to the pending proposal to {}", record.proposal.terms.action),
         // The caller compares the actions.
         None if ledger.has_executed_proposal(proposal) => Ok(()),
-        None => Ok(ledger.check_proposal(proposal, get_unix_time())?),
+        None => check_new_proposal(ledger, proposal),
     })?;
     let was_executed = has_executed_action(&ledger);
     let record = match record.filter(|record| is_retry(&ledger, record)) {

@@ -268,7 +268,12 @@ fn prepare_dataset_with_distinct_shards(workspace: &Workspace) -> String {
 }
 
 fn read_ledger(workspace: &Workspace) -> Ledger {
-    let records = shapeshift_storage::read_log(&workspace.get_path("voter-1/state").join(LEDGER_LOG_NAME)).unwrap();
+    read_node_ledger(workspace, "voter-1")
+}
+
+pub fn read_node_ledger(workspace: &Workspace, directory: &str) -> Ledger {
+    let records =
+        shapeshift_storage::read_log(&workspace.get_path(directory).join("state").join(LEDGER_LOG_NAME)).unwrap();
     let contents = StoredContents { logs: [(LEDGER_LOG_NAME.to_owned(), records)].into(), ..Default::default() };
     read_stored_ledger(&contents).unwrap().unwrap()
 }

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use shapeshift_data::DatasetManifest;
 
 use crate::checkpoints::propose_action;
-use crate::harness::{NodeEntry, Workspace, copy_directory, send_signal, wait_for, wait_until};
+use crate::harness::{NodeEntry, Process, Workspace, copy_directory, send_signal, wait_for, wait_until};
 use crate::restarts::{get_saved_step, kill_nodes};
 
 fn wait_for_text(workspace: &Workspace, directory: &str, field: &str, text: &str) {
@@ -28,17 +28,45 @@ fn founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter() {
     undo_oversized_settings("training.batch_tokens=2097152", "batches of 2097152 tokens", 200);
 }
 
+/// Restarts all nodes with `--max-memory`.
+fn limit_memory(workspace: &Workspace, max_megabytes: u64) -> (Vec<NodeEntry>, Vec<Process>) {
+    let mut nodes = workspace.read_nodes();
+    nodes.iter_mut().for_each(|node| node.command.push(format!("--max-memory={max_megabytes}MB")));
+    kill_nodes(&nodes);
+    let processes = Vec::from_iter(nodes.iter().map(|node| workspace.restart_node(node)));
+    nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    (nodes, processes)
+}
+
+#[test]
+fn settings_that_exceed_the_memory_of_a_stage_are_refused() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    let (nodes, _processes) = limit_memory(&workspace, 300);
+    wait_until("every memory report", || {
+        let ledger = crate::large_datasets::read_node_ledger(&workspace, &nodes[0].data_dir);
+        ledger.members.keys().all(|id| ledger.get_memory_report(*id).is_some_and(|report| report.megabytes <= 300))
+    });
+    for settings in [
+        "training.batch_tokens=16777216 training.microbatch_sequences=16",
+        "model.sequence_length=1048576 training.batch_tokens=1048576 --from-step 8",
+    ] {
+        workspace.assert_failure(&format!("propose --data-dir cluster configure {settings}"), "lack the memory");
+    }
+    propose_action(&workspace, "configure training.batch_tokens=2048");
+    propose_action(&workspace, "extend --steps 10");
+    workspace.wait_for_status(&nodes[0].data_dir, |status| get_saved_step(status) == 10);
+}
+
+/// The nodes lower their limits after the proposal, which would otherwise be refused.
 fn undo_oversized_settings(settings: &str, expected_reason: &str, max_megabytes: u64) {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
     local.wait_for_output("Rotating and serving");
-    let mut nodes = workspace.read_nodes();
-    nodes.iter_mut().for_each(|node| node.command.push(format!("--max-memory={max_megabytes}MB")));
-    kill_nodes(&nodes);
-    let mut processes = Vec::from_iter(nodes.iter().map(|node| workspace.restart_node(node)));
-    nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
-
     propose_action(&workspace, &format!("configure {settings} --from-step 8"));
+    let (nodes, mut processes) = limit_memory(&workspace, max_megabytes);
+
     propose_action(&workspace, "extend --steps 10");
     wait_for_text(&workspace, &nodes[0].data_dir, "wait_reasons", expected_reason);
     drop(processes.remove(0));

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use self::process::{WorkerFailure, WorkerProcess};
 use self::scheduler::{Scheduler, WorkerLease};
 use super::engine::Query;
-use super::worker::{MAX_MEMORY_BYTES, Operation};
+use super::worker::Operation;
 use super::{CancellationCheck, Grammar, GrammarError, GrammarLocation, GrammarVocabulary, TokenMask};
 use crate::tokenizer::Tokenizer;
 
@@ -141,7 +141,9 @@ impl PooledGrammar {
             Err(WorkerFailure::TimeLimit) => {
                 format!("it needs more CPU time than {MAX_CPU_TIME:?} plus {QUERY_CPU_TIME:?} for each token")
             }
-            Err(WorkerFailure::MemoryLimit) => format!("it needs more than {} MiB of memory", MAX_MEMORY_BYTES >> 20),
+            Err(WorkerFailure::MemoryLimit(max_bytes)) => {
+                format!("it needs more than {} MiB of memory", max_bytes >> 20)
+            }
             Err(WorkerFailure::Crash(status)) => format!("its parser has failed with {status}"),
         };
         let error = GrammarError::Rejected(reason);

@@ -12,16 +12,15 @@ use shapeshift_platform::process::{disable_core_dumps, get_process_cpu_time, low
 use shapeshift_platform::resources::read_resident_bytes;
 
 use super::engine::{CompiledGrammar, IndexedVocabulary, Query};
+use super::memory::{MAX_GRAMMAR_BYTES, MIN_GRAMMAR_BYTES};
 use super::{GrammarError, GrammarVocabulary, TokenMask};
 
 /// The argument for which the executable must call [`run_grammar_worker`].
 pub const GRAMMAR_WORKER_COMMAND: &str = "grammar-worker";
-/// What a worker's grammars may add to its resident memory.
-pub(super) const MAX_MEMORY_BYTES: u64 = 256 << 20;
 pub(super) const TIME_LIMIT_EXIT_CODE: i32 = 71;
 pub(super) const MEMORY_LIMIT_EXIT_CODE: i32 = 72;
 /// llguidance recurses for each reference and each property. The used part counts as memory.
-const STACK_BYTES: usize = 2 * MAX_MEMORY_BYTES as usize;
+const STACK_BYTES: usize = 2 * MAX_GRAMMAR_BYTES as usize;
 const LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// During an operation, a worker sends `None` instead of a [`WorkerResponse`] at this interval.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,6 +45,7 @@ pub(super) enum Operation {
 pub(super) struct WorkerRequest {
     pub(super) released_grammar_ids: Vec<u64>,
     pub(super) max_cpu_time: Duration,
+    pub(super) max_resident_bytes: u64,
     pub(super) operation: Operation,
 }
 
@@ -53,8 +53,9 @@ pub(super) struct WorkerRequest {
 pub(super) struct WorkerResponse {
     pub(super) result: Result<Option<TokenMask>, GrammarError>,
     pub(super) cpu_time: Duration,
-    /// The part of `MAX_MEMORY_BYTES` that is in use.
+    /// What the grammars add to the resident memory, and what they may add.
     pub(super) memory_bytes: u64,
+    pub(super) max_memory_bytes: u64,
 }
 
 pub(super) fn write_message(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
@@ -148,14 +149,18 @@ fn serve_requests(watchdog: &Watchdog) -> io::Result<()> {
     let (mut state, mut base_bytes) = (WorkerState::default(), None);
     let (mut memory_bytes, mut unmeasured_time) = (0, Duration::ZERO);
     loop {
-        let WorkerRequest { released_grammar_ids, max_cpu_time, operation } = read_message(&mut input)?;
+        let WorkerRequest { released_grammar_ids, max_cpu_time, max_resident_bytes, operation } =
+            read_message(&mut input)?;
+        let get_max_bytes = |base_bytes: Option<u64>| {
+            max_resident_bytes.saturating_sub(base_bytes.unwrap_or(0)).clamp(MIN_GRAMMAR_BYTES, MAX_GRAMMAR_BYTES)
+        };
         released_grammar_ids.iter().for_each(|grammar_id| drop(state.grammars.remove(grammar_id)));
         let start_time = get_process_cpu_time();
         watchdog.set_limits(Some(match operation {
             Operation::SetVocabulary(_) => Limits { cpu_time: Duration::MAX, resident_bytes: u64::MAX },
             _ => Limits {
                 cpu_time: start_time + max_cpu_time,
-                resident_bytes: base_bytes.unwrap_or(0) + MAX_MEMORY_BYTES,
+                resident_bytes: base_bytes.unwrap_or(0) + get_max_bytes(base_bytes),
             },
         }));
         let result = state.run_operation(operation);
@@ -168,11 +173,15 @@ fn serve_requests(watchdog: &Watchdog) -> io::Result<()> {
             memory_bytes = resident_bytes.saturating_sub(*base_bytes.get_or_insert(resident_bytes));
             unmeasured_time = Duration::ZERO;
         }
+        let max_memory_bytes = get_max_bytes(base_bytes);
         // The watchdog can miss every one of many short operations.
-        if memory_bytes > MAX_MEMORY_BYTES {
+        if memory_bytes > max_memory_bytes {
             std::process::exit(MEMORY_LIMIT_EXIT_CODE);
         }
-        write_message(&mut io::stdout().lock(), &Some(WorkerResponse { result, cpu_time, memory_bytes }))?;
+        write_message(
+            &mut io::stdout().lock(),
+            &Some(WorkerResponse { result, cpu_time, memory_bytes, max_memory_bytes }),
+        )?;
     }
 }
 

@@ -98,6 +98,13 @@ impl Ledger {
         segments.into_iter().map(count_tokens).fold(0, u64::saturating_add)
     }
 
+    /// Returns the configuration of the unsaved steps, and that after each pending change.
+    pub fn list_future_configs(&self) -> Vec<RunConfig> {
+        let scheduled =
+            self.list_pending_changes().filter_map(|change| Some(self.derive_step_config(change.first_step?)));
+        std::iter::once(self.get_config().clone()).chain(scheduled).collect()
+    }
+
     pub(crate) fn derive_step_config(&self, step: u64) -> RunConfig {
         if self.amendments.schedule.is_empty() && self.amendments.settings.is_empty() {
             return self.get_config().clone();

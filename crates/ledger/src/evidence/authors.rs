@@ -38,6 +38,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
         Command::Lease(LeaseCommand { gateway: member_id, update: Some(_), .. })
         | Command::ReportDatasets { member_id, .. }
         | Command::RequestEviction { member_id, .. }
+        | Command::ReportMemory(member_id, _)
         | Command::Admission(
             AdmissionCommand::RequestAccess(member_id)
             | AdmissionCommand::ReportInvalidTensor { reporter: member_id, .. },

@@ -53,19 +53,37 @@ fn follow_same_curve_with_rotation() {
     }
 }
 
+/// Training with a trained boundary amplifies any rounding difference to about a percent, so a learning rate that differs in
+/// its last bits is the control. Every run has a fold before its first step, as in a cluster.
 #[test]
-#[should_panic(expected = "known issue: a trained boundary amplifies the rounding of the momentum")]
-fn known_issue_trained_boundary_follows_same_curve_with_rotation() {
+fn rotation_changes_the_curve_of_a_trained_boundary_no_more_than_rounding() {
+    const STEP_COUNT: u64 = 100;
     let config =
         ModelConfig { training_precision: TrainingPrecision::F32, ..create_narrow_config(BoundaryKind::Trained) };
-    let compute_difference = |seed| {
-        let [expected, actual] = [0, 2].map(|rotation_step_count| {
-            compute_mean_losses(&config, &OptimizerConfig::default(), rotation_step_count, seed..seed + 1, 100)
-        });
-        actual.iter().zip(expected).map(|(actual, expected)| (actual / expected - 1.0).abs()).fold(0.0, f64::max)
+    let compute_losses = |seed, rotation_step_count, rate_factor: f32| {
+        let mut optimizer = OptimizerConfig::default();
+        optimizer.muon_learning_rate *= rate_factor;
+        let stages = ReferenceTrainer::new(&config, &optimizer, seed, STEP_COUNT).unwrap().get_stages().to_vec();
+        let stages = rotate_stages(&stages, &Seed::derive_stage_seed(77, 0), FoldKind::Boundary);
+        let trainer = ReferenceTrainer::from_stages(stages, &optimizer, 0, STEP_COUNT).unwrap();
+        let mut trainer =
+            trainer.with_emulation(ClusterEmulation { rotation_step_count, ..Default::default() }).unwrap();
+        let batches = (0..STEP_COUNT).map(|step| create_batch(step, 72));
+        Vec::from_iter(batches.map(|(inputs, targets)| trainer.train_step(&inputs, &targets).unwrap()))
     };
-    let difference = (0..8).map(compute_difference).fold(0.0, f64::max);
-    assert!(difference < 0.005, "known issue: a trained boundary amplifies the rounding of the momentum: {difference}");
+    let (mut differences, mut control_differences) = (Vec::new(), Vec::new());
+    for seed in 0..8 {
+        let expected = compute_losses(seed, 0, 1.0);
+        let compare_losses =
+            |losses: Vec<f64>| losses.into_iter().zip(&expected).map(|(loss, expected)| loss / expected - 1.0);
+        differences.extend(compare_losses(compute_losses(seed, 2, 1.0)));
+        control_differences.extend(compare_losses(compute_losses(seed, 0, 1.0 + 2.0 * f32::EPSILON)));
+    }
+    let [size, control_size] =
+        [&differences, &control_differences].map(|it| it.iter().map(|value| value.abs()).sum::<f64>());
+    assert!(size < 1.5 * control_size, "{size} against {control_size}");
+    let mean_difference = differences.iter().sum::<f64>() / differences.len() as f64;
+    assert!(mean_difference.abs() < 0.001, "mean_difference={mean_difference}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shapeshift_data::{DataError, DatasetFile, DatasetManifest, VerifiedReader};
 use shapeshift_platform::files::read_timestamps;
 use shapeshift_protocol::status::DownloadProgress;
@@ -37,13 +38,18 @@ pub(super) const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 /// A store that has served the dataset lacks it once it has answered `AccessDenied` for this long.
 pub(super) const DENIAL_TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// What the ledger says about the other holders of a dataset.
+/// Is called once the dataset has been hashed, and is intact.
+type CheckCallback = Box<dyn FnOnce() + Send + Sync>;
+
+/// What the ledger and the other members require of a [`Replication`].
 #[derive(Default)]
-pub(super) struct LedgerFlags {
+pub(super) struct Requirements {
     /// While it is set, the shards of a large dataset are not downloaded for hashing.
     pub defers_store_verification: AtomicBool,
     /// Whether no other member has had a shard on its disk since this process started.
     pub has_only_store_sources: AtomicBool,
+    /// The checks that departures wait for, each with whether it covers a large dataset.
+    pub check_requests: Mutex<Vec<(bool, CheckCallback)>>,
 }
 
 type TimestampReader = fn(&Path) -> Option<[i64; 4]>;
@@ -65,7 +71,7 @@ pub(crate) struct Replication {
     pub(super) is_source: watch::Sender<bool>,
     /// Whether the object store has every shard with its size, and has yet to serve some of them for hashing.
     pub(super) has_unverified_store: watch::Sender<bool>,
-    pub(super) ledger_flags: Arc<LedgerFlags>,
+    pub(super) requirements: Arc<Requirements>,
     record: StoreRecord,
     /// Since when the object store has answered `AccessDenied`.
     denial_time: Option<Instant>,
@@ -82,6 +88,9 @@ pub(crate) struct Replication {
     pub(super) read_timestamps: TimestampReader,
     /// The keys of `timestamp_hashes` whose batches must be hashed again.
     stale_batches: BTreeSet<usize>,
+    /// Those that the `running_checks` have yet to hash. The copy stays a source meanwhile.
+    unchecked_batches: BTreeSet<usize>,
+    running_checks: Vec<CheckCallback>,
     /// The key of `timestamp_hashes` that `queue_scrub` has selected last.
     scrubbed_index: usize,
     /// The time of the next attempt after a failure of `verify_store_range`, and the delay before it.
@@ -194,7 +203,7 @@ impl Replication {
             keeps_whole_copy: false,
             is_source: watch::Sender::default(),
             has_unverified_store: watch::Sender::default(),
-            ledger_flags: Arc::default(),
+            requirements: Arc::default(),
             queued_store_shard_count: record.verified_shard_count,
             record,
             denial_time: None,
@@ -204,6 +213,8 @@ impl Replication {
             timestamp_hashes: BTreeMap::new(),
             read_timestamps,
             stale_batches: BTreeSet::new(),
+            unchecked_batches: BTreeSet::new(),
+            running_checks: Vec::new(),
             scrubbed_index: 0,
             store_retry: None,
             has_reported_mismatch: false,
@@ -298,6 +309,29 @@ impl Replication {
         }
     }
 
+    /// Starts the requested checks, queues their next batch, and reports those that have passed.
+    fn advance_checks(&mut self) {
+        let (is_source, is_large) = (*self.is_source.borrow(), self.is_large());
+        if is_source && self.unchecked_batches.is_empty() {
+            self.running_checks.drain(..).for_each(|finish_check| finish_check());
+        }
+        for (covers_large_dataset, finish_check) in std::mem::take(&mut *self.requirements.check_requests.lock()) {
+            // The verification of a large store takes days, and is not repeated.
+            if is_source && is_large && !(covers_large_dataset && self.is_complete()) {
+                finish_check();
+                continue;
+            }
+            self.unchecked_batches.extend(self.timestamp_hashes.keys());
+            if !is_large && !self.is_complete() {
+                self.queued_store_shard_count = 0;
+            }
+            self.running_checks.push(finish_check);
+        }
+        if self.stale_batches.is_empty() {
+            self.stale_batches.extend(self.unchecked_batches.pop_first());
+        }
+    }
+
     /// Gives up the absent shards if the next one no longer fits, because other files have taken the free space.
     async fn cancel_copy_without_space(&mut self) {
         let (locations, tokenizer_file) = (self.locations.clone(), self.manifest.get_tokenizer_file());
@@ -330,7 +364,7 @@ impl Replication {
         let Some(file) = self.pending_files.pop_front() else { return Ok(0) };
         let (reader, locations, manifest) = (self.reader.clone(), self.locations.clone(), self.manifest.clone());
         let (copied_file, is_repair) = (file.clone(), self.corrupt_files.contains(&file));
-        let (mut record, flags) = (self.record.clone(), self.ledger_flags.clone());
+        let (mut record, flags) = (self.record.clone(), self.requirements.clone());
         let store_file = move || {
             let directory = &locations.own_directory;
             let mut copy_file = || {
@@ -430,7 +464,7 @@ impl Replication {
     /// Queues the next batch of shards for `verify_store_range`, if one is due. Returns whether all have been queued.
     fn queue_store_batch(&mut self) -> bool {
         let shard_count = self.manifest.training.len() + self.manifest.validation.len();
-        let is_deferred = || self.ledger_flags.defers_store_verification.load(Ordering::Relaxed) && self.is_large();
+        let is_deferred = || self.requirements.defers_store_verification.load(Ordering::Relaxed) && self.is_large();
         if self.queued_store_shard_count < shard_count && !self.sources.has_unverified_ranges() && !is_deferred() {
             let (files, end_index) = list_batch_files(&self.manifest, self.queued_store_shard_count);
             self.sources.queue_files_for_verification(files);
@@ -469,6 +503,7 @@ impl Replication {
                 self.queue_scrub();
                 next_scrub_time = Instant::now() + SCRUB_INTERVAL;
             }
+            self.advance_checks();
             if !self.keeps_whole_copy {
                 self.verified_shard_count = 0;
                 self.timestamp_hashes.clear();

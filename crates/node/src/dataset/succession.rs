@@ -10,12 +10,13 @@ use hex::FromHex;
 use parking_lot::Mutex;
 use shapeshift_data::Dataset;
 use shapeshift_protocol::ledger::MemberId;
+use shapeshift_protocol::message::CopyId;
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Event, Genesis, Input, Ledger, PublicKey};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::replication::LedgerFlags;
+use super::replication::Requirements;
 use super::store_record::StoreRecord;
 use super::{
     DatasetExchange, DatasetLoader, DatasetLocations, DatasetStatus, PeerClient, contains_shard, run_blocking,
@@ -86,7 +87,7 @@ struct TrackedDataset {
     /// See `Replication::has_unverified_store`.
     has_unverified_store: bool,
     /// Shared with the `Replication`.
-    ledger_flags: Arc<LedgerFlags>,
+    requirements: Arc<Requirements>,
     _task: JoinSet<()>,
 }
 
@@ -96,12 +97,12 @@ impl TrackedDataset {
         self.opened_dataset.is_some() || self.status.borrow().wait_reason.is_some()
     }
 
-    /// Updates `ledger_flags` for this node, which is `member_id`.
-    fn update_flags(&self, ledger: &Ledger, digest: Digest, member_id: Option<MemberId>) {
+    /// Updates `requirements` for this node, which is `member_id`.
+    fn update_requirements(&self, ledger: &Ledger, digest: Digest, member_id: Option<MemberId>) {
         let is_needed = must_verify_store(ledger, digest, member_id, self.has_shard == Some(true));
-        self.ledger_flags.defers_store_verification.store(!is_needed, Ordering::Relaxed);
+        self.requirements.defers_store_verification.store(!is_needed, Ordering::Relaxed);
         if ledger.list_shard_holders(digest).any(|id| Some(id) != member_id) {
-            self.ledger_flags.has_only_store_sources.store(false, Ordering::Relaxed);
+            self.requirements.has_only_store_sources.store(false, Ordering::Relaxed);
         }
     }
 }
@@ -233,7 +234,7 @@ impl DatasetTracker {
         let removed_count = state.datasets.extract_if(.., |digest, _| !digests.contains(digest)).count();
         for digest in &digests {
             let tracked = state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
-            tracked.update_flags(ledger, *digest, ledger.find_member_id(&self.identity));
+            tracked.update_requirements(ledger, *digest, ledger.find_member_id(&self.identity));
         }
         if removed_count > 0 {
             state.send_datasets(&self.handle);
@@ -325,9 +326,12 @@ impl DatasetTracker {
         let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
         let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
         let search = poll_local_shards(self.locations.select_dataset(digest), handle.clone(), state.clone());
-        let ledger_flags =
-            Arc::new(LedgerFlags { defers_store_verification: true.into(), has_only_store_sources: true.into() });
-        let shared_flags = ledger_flags.clone();
+        let requirements = Arc::new(Requirements {
+            defers_store_verification: true.into(),
+            has_only_store_sources: true.into(),
+            ..Requirements::default()
+        });
+        let shared_requirements = requirements.clone();
         let mut task = spawn_owned_task(async move {
             wait_for_state(&state, |state| state.may_open_dataset(digest)).await;
             let start_serving = |dataset| {
@@ -347,7 +351,7 @@ impl DatasetTracker {
             }
             let report_corruption =
                 |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
-            replication.ledger_flags = shared_flags;
+            replication.requirements = shared_requirements;
             let [mut is_source, mut has_shard_in_store, mut has_unverified_store] =
                 [&replication.is_source, &replication.has_shard_in_store, &replication.has_unverified_store]
                     .map(watch::Sender::subscribe);
@@ -381,8 +385,18 @@ impl DatasetTracker {
             has_preexisting_shard: false,
             has_shard_in_store: false,
             has_unverified_store: false,
-            ledger_flags,
+            requirements,
             _task: task,
+        }
+    }
+
+    /// Hashes the dataset that `copy` names, and tells the node once it is intact.
+    pub fn check_copy(&self, copy: CopyId) {
+        let CopyId::Dataset { digest, is_last } = copy else { return };
+        let handle = self.handle.clone();
+        let finish_check = move || handle.post_call(move |driver| driver.node.finish_copy_check(copy));
+        if let Some(tracked) = self.state.lock().datasets.get(&digest) {
+            tracked.requirements.check_requests.lock().push((is_last, Box::new(finish_check)));
         }
     }
 

@@ -480,6 +480,23 @@ async fn scrub_finds_a_corrupt_shard_whose_timestamps_are_unchanged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn check_for_a_departure_passes_only_once_every_shard_is_intact() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut replication, path) = open_only_copy(root.path()).await;
+    replication.read_timestamps = |_| None;
+    let (requirements, intact_bytes) = (replication.requirements.clone(), std::fs::read(&path).unwrap());
+    let mut outputs = start_replication(replication);
+    wait_for_value(&mut outputs.is_source, true).await;
+    std::fs::write(&path, vec![0; intact_bytes.len()]).unwrap();
+    let (sender, mut has_passed) = watch::channel(false);
+    requirements.check_requests.lock().push((false, Box::new(move || _ = sender.send_replace(true))));
+    wait_for_value(&mut outputs.is_source, false).await;
+    assert!(tokio::time::timeout(LISTING_TIMEOUT, has_passed.changed()).await.is_err());
+    std::fs::write(path, intact_bytes).unwrap();
+    wait_for_value(&mut has_passed, true).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrupt_shard_of_the_given_directory_is_replaced_only_within_the_disk_limits() {
     for (max_byte_count, min_free_bytes, has_space) in [(None, 0, true), (Some(0), 0, false), (None, u64::MAX, false)] {
         let root = tempfile::tempdir().unwrap();

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use shapeshift_protocol::ledger::MemberId;
+use shapeshift_data::GrammarLimits;
+use shapeshift_protocol::ledger::{MemberId, MemoryReport};
 use shapeshift_protocol::{Genesis, Ledger, MemoryLimits};
 
-use super::api::{MAX_API_BYTES, MIN_API_BYTES, select_api_bytes};
+use super::api::{MAX_API_BYTES, MIN_API_BYTES, RequestMemory, select_api_bytes};
 use super::model::ReplicaWorkload;
+use super::shares::find_max_share;
 use super::{MemoryModel, Processor};
 use crate::resources::{get_available_memory_bytes, get_cgroup_memory_limit, get_total_memory_bytes};
 use crate::settings::{Limits, NodeSettings};
@@ -49,7 +51,11 @@ pub(crate) struct MemoryBudget {
     ledger_measurement_time: Option<Instant>,
     /// The part of its full limits that the API may use.
     pub api_fraction: f64,
+    /// For the tokens of unfinished answers.
+    pub answer_bytes: u64,
     logged_limits: Option<MemoryLimits>,
+    /// Present once the node has a stage.
+    pub report: Option<MemoryReport>,
     /// Present if the budget is below the stage's requirement.
     pub warning: Option<String>,
     /// Present while the node takes no training work.
@@ -76,7 +82,9 @@ impl MemoryBudget {
             ledger_memory_bytes: 0,
             ledger_measurement_time: None,
             api_fraction: 1.0,
+            answer_bytes: u64::MAX,
             logged_limits: None,
+            report: None,
             warning: None,
             wait_reason: None,
         }
@@ -97,8 +105,15 @@ impl MemoryBudget {
         (self.draft_model_bytes, self.has_gpu) = (8 * parameter_count as u64, None);
     }
 
-    /// Follows the largest share that the plans give `member_id`, the `shard_count` of the open datasets, and the ledger's size.
-    pub fn update_workload(&mut self, ledger: &Ledger, member_id: MemberId, shard_count: usize) {
+    /// Follows the largest share that the plans give `member_id`, the `shard_count` of the open datasets, the checkpoints
+    /// that wait in memory, and the ledger's size.
+    pub fn update_workload(
+        &mut self,
+        ledger: &Ledger,
+        member_id: MemberId,
+        shard_count: usize,
+        unwritten_checkpoint_count: usize,
+    ) {
         let Some((genesis, stage_index)) = &self.stage else { return };
         if self.ledger_measurement_time.is_none_or(|time| time.elapsed() >= LEDGER_MEASUREMENT_INTERVAL) {
             self.ledger_measurement_time = Some(Instant::now());
@@ -110,7 +125,8 @@ impl MemoryBudget {
         let counts = stages.map(|stage| stage.get_microbatch_owners().iter().filter(|id| **id == member_id).count());
         let workload = ReplicaWorkload::new(&genesis.config, *stage_index, counts.max().unwrap_or(0), shard_count);
         let published = ledger.checkpoints.list_published().filter(|_| ledger.is_quorum_member(member_id));
-        let workload = ReplicaWorkload { published_model_count: published.count(), ..workload };
+        let workload =
+            ReplicaWorkload { published_model_count: published.count(), unwritten_checkpoint_count, ..workload };
         if std::mem::replace(&mut self.workload, workload) != workload {
             self.has_gpu = None;
         }
@@ -123,19 +139,41 @@ impl MemoryBudget {
         self.has_gpu = Some(has_gpu);
         let processor = Processor::describe_local(&genesis.config, &self.limits, has_gpu);
         let mut model = MemoryModel::new(&genesis.config, *stage_index, processor);
-        // This precedes the workload, since a node that waits has no share.
-        self.wait_reason = self.find_wait_reason(genesis, &model);
-        model.set_workload(self.workload);
         let fixed_bytes = self.draft_model_bytes + self.ledger_memory_bytes;
+        let is_gateway = self.has_api && *stage_index == 0;
+        let select_request_memory = |surplus_bytes| {
+            if is_gateway { RequestMemory::new(&genesis.config, surplus_bytes) } else { RequestMemory::default() }
+        };
+        let min_api_bytes = u64::from(self.has_api) * MIN_API_BYTES + select_request_memory(0).count_bytes();
+        let max_stage_bytes = self.max_bytes.saturating_sub(fixed_bytes + min_api_bytes);
+        let original = MemoryModel::new(genesis.get_original_config(), *stage_index, processor);
+        model.set_workload(self.workload);
+        let max_share = find_max_share(&model, &original, max_stage_bytes);
+        let max_count = *max_share.as_ref().unwrap_or(&u32::MAX);
+        self.wait_reason = max_share.err();
+        model.limit_share(max_count);
+        self.report = Some(MemoryReport {
+            megabytes: u32::try_from(max_stage_bytes / 1_000_000).unwrap_or(u32::MAX),
+            thread_count: u16::try_from(processor.thread_count).unwrap_or(u16::MAX),
+            has_gpu,
+        });
         let [required_bytes, preferred_bytes] =
             [model.estimate_required_bytes(), model.estimate_preferred_bytes()].map(|it| it + fixed_bytes);
         // Other stages serve only the dashboard.
         let max_api_bytes = u64::from(self.has_api) * if *stage_index == 0 { MAX_API_BYTES } else { MIN_API_BYTES };
-        let min_bytes = required_bytes + max_api_bytes.min(MIN_API_BYTES);
+        let min_process_bytes = required_bytes + max_api_bytes.min(MIN_API_BYTES);
+        let min_bytes = required_bytes + min_api_bytes;
         // A shortage at the start may be temporary, and must not delay the run's steps permanently.
-        let default_bytes = self.available_bytes.clamp(min_bytes, preferred_bytes + max_api_bytes);
-        let budget_bytes =
+        let default_bytes = self.available_bytes.min(preferred_bytes + max_api_bytes).max(min_bytes);
+        let total_bytes =
             self.limits.memory_bytes.unwrap_or(default_bytes).min(get_cgroup_memory_limit().unwrap_or(u64::MAX));
+        let request_memory = select_request_memory(self.max_bytes.saturating_sub(min_bytes));
+        if is_gateway {
+            GrammarLimits::set_budget(request_memory.grammar_bytes, genesis.config.model.vocabulary_size);
+            self.answer_bytes = request_memory.answer_bytes;
+        }
+        let budget_bytes =
+            total_bytes.min(self.max_bytes.saturating_sub(request_memory.count_bytes()).max(min_process_bytes));
         let api_bytes = select_api_bytes(budget_bytes, required_bytes, preferred_bytes).min(max_api_bytes);
         self.api_fraction = api_bytes.max(MIN_API_BYTES) as f64 / MAX_API_BYTES as f64;
         // The API's minimum never takes the stage below its requirement.
@@ -144,40 +182,21 @@ impl MemoryBudget {
         let mut limits = model.limit_tapes(model.select_limits(stage_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
         limits.weight_tape_count += model.count_spare_weight_tapes(gpu_bytes);
         let token_count = genesis.config.get_microbatch_tokens();
-        // Under the settings that admission has checked, a node trains even if its budget is below the estimate.
+        limits.max_microbatch_count = max_count;
+        limits.unwritten_checkpoint_count =
+            model.count_max_unwritten_checkpoints(self.max_bytes.saturating_sub(min_bytes));
         limits.microbatch_token_count = if self.wait_reason.is_some() { 0 } else { token_count };
-        self.warning = (budget_bytes < min_bytes).then(|| {
-            let [budget, required] = [budget_bytes, min_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
+        self.warning = (total_bytes < min_bytes).then(|| {
+            let [budget, required] = [total_bytes, min_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
             let api = if self.has_api { " with --http" } else { "" };
             format!("the memory budget is {budget} MB, but the stage can need {required} MB on this device{api}")
         });
         if self.logged_limits.replace(limits) != Some(limits) {
             tracing::info!(budget_bytes, required_bytes, api_bytes, has_gpu, ?limits, "divided the memory budget");
         }
-        BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
+        let process_bytes = if is_gateway { total_bytes.min(budget_bytes + self.answer_bytes) } else { total_bytes };
+        BUDGET_BYTES.store(process_bytes, Ordering::Relaxed);
         shapeshift_model::limit_buffer_pools(limits.pool_byte_count);
         Some(limits)
-    }
-
-    /// Returns why the node cannot train under the settings of a proposal. Voters that ran out of memory at every start
-    /// could not commit the proposal that corrects them.
-    fn find_wait_reason(&self, genesis: &Genesis, model: &MemoryModel) -> Option<String> {
-        let (original, required_bytes) = (genesis.get_original_config(), model.estimate_required_bytes());
-        let (token_count, batch_tokens) =
-            (genesis.config.get_microbatch_tokens(), genesis.config.training.batch_tokens);
-        let (subject, settings) = if token_count > original.get_microbatch_tokens() && required_bytes > self.max_bytes {
-            (format!("microbatches of {token_count}"), "model.sequence_length or training.microbatch_sequences")
-        } else if batch_tokens > original.training.batch_tokens
-            && model.select_limits(self.max_bytes).microbatch_token_count == 0
-        {
-            (format!("batches of {batch_tokens}"), "training.batch_tokens")
-        } else {
-            return None;
-        };
-        let [max, required] = [self.max_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
-        Some(format!(
-            "{subject} tokens need {required} MB of memory, but this node may use {max} MB; raise its limit, or lower \
-             {settings} with `propose configure`"
-        ))
     }
 }

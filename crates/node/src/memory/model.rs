@@ -26,6 +26,8 @@ const MIN_CACHE_BYTES: usize = 16 << 20;
 const MANIFEST_BYTES_PER_SHARD: usize = 640;
 /// A share is rounded up to a multiple of this fraction of the equal one, so that the limits rarely change with a plan.
 const SHARE_FRACTION_DIVISOR: usize = 4;
+/// The required memory covers the tensors of the whole batch, up to this size for one step.
+const MIN_TENSOR_BYTES: usize = 2 << 20;
 /// The resolution of the limits between the minimal and the preferred ones.
 const LEVEL_COUNT: usize = 256;
 
@@ -51,6 +53,8 @@ pub(crate) struct ReplicaWorkload {
     pub shard_count: usize,
     /// The tokens of its share of a batch beyond an equal share.
     pub extra_token_count: usize,
+    /// The checkpoints that wait in memory after a failed write.
+    pub unwritten_checkpoint_count: usize,
     /// The published checkpoints that it may hold.
     pub published_model_count: usize,
 }
@@ -68,12 +72,13 @@ impl ReplicaWorkload {
         let extra_count = if extra_count < microbatch_tokens { 0 } else { extra_count };
         Self {
             shard_count,
-            published_model_count: 0,
             extra_token_count: extra_count.next_multiple_of(equal_count.div_ceil(SHARE_FRACTION_DIVISOR)),
+            ..Self::default()
         }
     }
 }
 
+#[derive(Clone)]
 pub struct MemoryModel<'a> {
     config: &'a RunConfig,
     stage_index: usize,
@@ -138,15 +143,67 @@ impl<'a> MemoryModel<'a> {
         Self { config, stage_index, processor, sizes, encoded_gradient_bytes, version_bytes, update_bytes, workload }
     }
 
+    pub(super) fn get_config(&self) -> &RunConfig {
+        self.config
+    }
+
     pub(crate) fn set_workload(&mut self, workload: ReplicaWorkload) {
         self.workload = workload;
     }
 
-    /// Returns the memory with which the replica delays no step, although it recomputes every tape. It includes the
-    /// published models, and before the first publication the room for one.
+    /// Lowers the workload's share to `max_count` microbatches, because the replica refuses a larger one.
+    pub(super) fn limit_share(&mut self, max_count: u32) {
+        let token_count = (max_count as usize).saturating_mul(self.config.get_microbatch_tokens());
+        let max_extra_count = token_count.saturating_sub(count_equal_share_tokens(self.config, self.stage_index));
+        self.workload.extra_token_count = self.workload.extra_token_count.min(max_extra_count);
+    }
+
+    /// Returns the memory with which the replica delays no step, although it recomputes every tape, and can take
+    /// [`Self::count_required_microbatches`]. It includes the published models, and before the first publication the room
+    /// for one.
     pub fn estimate_required_bytes(&self) -> u64 {
-        let published_model_count = self.workload.published_model_count.max(1);
+        let mut model = self.clone();
+        model.workload.published_model_count = self.workload.published_model_count.max(1);
+        model.estimate_lowest_bytes().max(model.estimate_share_bytes(self.count_required_microbatches()))
+    }
+
+    /// Returns the memory for the workload under the required limits.
+    fn estimate_lowest_bytes(&self) -> u64 {
+        let published_model_count = self.workload.published_model_count;
         self.estimate_peak_bytes(&MemoryLimits { published_model_count, ..self.interpolate_limits(0) })
+    }
+
+    /// Returns the share of a replica whose stage has half of its formation size, so that training outlasts the loss of
+    /// any minority.
+    pub(crate) fn count_required_microbatches(&self) -> u32 {
+        let (config, batch_count) = (self.config, self.config.get_microbatch_count() as usize);
+        let worker_count = config.placement.get_formation_size(self.stage_index).div_ceil(2);
+        let min_count = MIN_TENSOR_BYTES / self.count_row_bytes(config.get_microbatch_tokens()).max(1);
+        batch_count.div_ceil(worker_count).max(min_count).min(batch_count) as u32
+    }
+
+    /// Returns the memory for a share of `microbatch_count` under the required limits.
+    fn estimate_share_bytes(&self, microbatch_count: u32) -> u64 {
+        let mut model =
+            Self { workload: ReplicaWorkload { extra_token_count: usize::MAX, ..self.workload }, ..self.clone() };
+        model.limit_share(microbatch_count);
+        model.estimate_lowest_bytes()
+    }
+
+    /// Returns the largest share that fits in `budget_bytes`, or 0 if an equal one does not.
+    pub(crate) fn count_max_microbatches(&self, budget_bytes: u64) -> u32 {
+        let (mut lower, mut upper) = (0, self.config.get_microbatch_count());
+        while lower < upper {
+            let count = upper - (upper - lower) / 2;
+            (lower, upper) =
+                if self.estimate_share_bytes(count) <= budget_bytes { (count, upper) } else { (lower, count - 1) };
+        }
+        lower
+    }
+
+    /// Returns how many checkpoints may wait in memory after a failed write, with `surplus_bytes` beyond the requirement.
+    pub(crate) fn count_max_unwritten_checkpoints(&self, surplus_bytes: u64) -> usize {
+        self.workload.unwritten_checkpoint_count.max(1) + surplus_bytes as usize / self.version_bytes
     }
 
     /// Returns the memory that the replica may use without `--max-memory`.
@@ -247,6 +304,7 @@ impl<'a> MemoryModel<'a> {
                 self.get_scratch_bytes() / 2,
                 MAX_SCRATCH_BYTES * (3 + processor.thread_count) / 4,
             ),
+            ..MemoryLimits::UNLIMITED
         }
     }
 
@@ -260,16 +318,18 @@ impl<'a> MemoryModel<'a> {
     }
 
     pub fn estimate_peak_bytes(&self, limits: &MemoryLimits) -> u64 {
-        let has_work = limits.microbatch_token_count > 0;
+        let (has_work, closed_step_bytes) = (limits.microbatch_token_count > 0, self.count_closed_step_bytes());
         let parts = [
             BASE_BYTES + self.get_scratch_bytes() + limits.pool_byte_count,
             self.count_version_bytes(limits),
             self.count_pass_bytes(limits),
             self.count_transition_bytes(),
             usize::from(has_work) * self.count_open_steps(limits) * self.count_tensor_bytes(),
+            // Unlike the product with `closed_step_count`, this bound grows with the share.
             usize::from(has_work && self.config.training.verify_work)
-                * limits.closed_step_count
-                * self.count_closed_step_bytes(),
+                * MAX_CLOSED_STEP_BYTES.clamp(closed_step_bytes, MAX_CLOSED_STEP_COUNT * closed_step_bytes),
+            // The first one takes the memory of a transfer, which waits meanwhile.
+            self.workload.unwritten_checkpoint_count.saturating_sub(1) * self.version_bytes,
             limits.cache_byte_count,
             self.workload.shard_count * MANIFEST_BYTES_PER_SHARD,
             // The file and the state of a checkpoint that is being transferred or, without a GPU, the gradient sums of a
@@ -334,9 +394,13 @@ impl<'a> MemoryModel<'a> {
     /// A replica keeps the activations and gradients of both its boundaries until their step is saved. Without a
     /// workload, the count is for an equal share in a stage of the formation size.
     fn count_tensor_bytes(&self) -> usize {
+        self.count_row_bytes(count_equal_share_tokens(self.config, self.stage_index) + self.workload.extra_token_count)
+    }
+
+    /// The tensors of `row_count` tokens.
+    fn count_row_bytes(&self, row_count: usize) -> usize {
         let Self { config, stage_index, .. } = *self;
         let boundary_count = usize::from(stage_index > 0) + usize::from(stage_index + 1 < config.model.stage_count);
-        let row_count = count_equal_share_tokens(config, stage_index) + self.workload.extra_token_count;
         let count_bytes = |bits| get_encoded_byte_count(row_count, config.model.get_activation_width(), bits);
         let boundary_bytes = count_bytes(config.codec.activation_bits) + count_bytes(config.codec.gradient_bits);
         boundary_count * boundary_bytes
@@ -423,18 +487,23 @@ mod tests {
         }
     }
 
-    /// The planner gives a stage's only working replica the whole batch, whatever its budget.
     #[test]
-    #[should_panic(expected = "known issue: the required memory assumes an equal share")]
-    fn known_issue_required_memory_covers_a_share_above_the_equal_one() {
+    fn largest_share_fits_the_budget_and_half_of_a_stage_holds_the_batch() {
         let processor = Processor { thread_count: 4, has_gpu: false, has_bf16: true };
-        let mut config = RunConfig::default();
-        config.training.batch_tokens *= 64;
-        let mut model = MemoryModel::new(&config, 1, processor);
-        let budget_bytes = model.estimate_required_bytes();
-        let microbatch_token_count = config.get_microbatch_tokens();
-        model.set_workload(ReplicaWorkload::new(&config, 1, config.get_microbatch_count() as usize, 0));
-        let peak_bytes = model.estimate_peak_bytes(&MemoryLimits { microbatch_token_count, ..model.select_limits(0) });
-        assert!(peak_bytes <= budget_bytes, "known issue: the required memory assumes an equal share");
+        for (batch_factor, stage_size) in
+            [1, 8, 64, 512].into_iter().flat_map(|factor| [2, 3, 7, 20].map(|it| (factor, it)))
+        {
+            let mut config = RunConfig::default();
+            config.training.batch_tokens *= batch_factor;
+            config.placement.formation_sizes = vec![stage_size; config.model.stage_count];
+            let model = MemoryModel::new(&config, 1, processor);
+            let (required_bytes, batch_count) = (model.estimate_required_bytes(), config.get_microbatch_count());
+            assert!(model.count_max_microbatches(required_bytes) * stage_size.div_ceil(2) as u32 >= batch_count);
+            for budget_bytes in (0..32).map(|index| required_bytes + required_bytes * index / 16) {
+                let max_count = model.count_max_microbatches(budget_bytes);
+                assert!((0..=max_count).step_by(7).all(|count| model.estimate_share_bytes(count) <= budget_bytes));
+                assert!(max_count == batch_count || model.estimate_share_bytes(max_count + 1) > budget_bytes);
+            }
+        }
     }
 }

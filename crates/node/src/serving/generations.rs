@@ -12,6 +12,7 @@ use shapeshift_protocol::metering::{Idempotency, KeyHash};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use super::answer_memory::{AnswerReservation, estimate_choice_bytes};
 use super::backend::{convert_error, convert_requests, convert_tokens, create_payers};
 use super::replay::{ReplayCache, StoredAnswer};
 use super::{Finisher, Inference, PendingRequest};
@@ -56,6 +57,8 @@ struct Generation {
 #[derive(Default)]
 struct Output {
     tokens: Vec<Arc<GeneratedToken>>,
+    /// Covers the `tokens` of all choices of the request.
+    reservation: Option<Arc<AnswerReservation>>,
     charge_template: Option<ChargeTemplate>,
     /// Set with the first tokens.
     finisher: Option<Finisher>,
@@ -267,7 +270,19 @@ fn acquire_slot(inference: &Arc<Inference>, request: &GenerationRequest, authori
 impl Inference {
     /// Submits choices of one HTTP request and runs them until their settlement.
     async fn run_generations(self: Arc<Self>, requests: Vec<NewChoice>, producers: Vec<Producer>) {
-        let Ok(run) = self.get_run() else { return };
+        let (Ok(run), Some((_, payer))) = (self.get_run(), requests.first()) else { return };
+        let account_id = self.keys.lock().get(&payer.key_hash).cloned().unwrap_or_default();
+        let byte_count = requests.iter().map(|(request, _)| estimate_choice_bytes(request)).sum();
+        let result = self.answer_memory.reserve_bytes(account_id, byte_count).map(Arc::new);
+        for (output, _) in &producers {
+            output.send_if_modified(|output| {
+                (output.reservation, output.error) = (result.clone().ok(), result.clone().err());
+                result.is_err()
+            });
+        }
+        if result.map(drop).is_err() {
+            return;
+        }
         let requests =
             convert_requests(requests, &run.get_ngrams(*self.memory_fraction.lock()), self.draft_model.get());
         let pending_requests = self.submit_requests(requests.len(), ServingRequest::GenerateChoices(requests));

@@ -1,6 +1,7 @@
 //! Connects the protocol's inference requests to their callers: the HTTP API, the control socket and the periodic
 //! validation.
 
+mod answer_memory;
 mod backend;
 mod delivery_log;
 mod final_charges;
@@ -75,6 +76,7 @@ pub(crate) struct Inference {
     pub progress_timeout: Mutex<Duration>,
     /// The part of the API's full limits that the memory budget allows.
     pub memory_fraction: Mutex<f64>,
+    pub answer_memory: answer_memory::AnswerMemory,
 }
 
 /// What a node of stage 0 knows once it has the dataset.
@@ -129,6 +131,7 @@ impl Inference {
             max_cache_length: Mutex::new(usize::MAX),
             progress_timeout: ServingConfig::default().progress_timeout.into(),
             memory_fraction: Mutex::new(1.0),
+            answer_memory: Default::default(),
         })
     }
 

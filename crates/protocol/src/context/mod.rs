@@ -6,6 +6,7 @@
 
 mod announced_evictions;
 mod commit_pace;
+mod copy_checks;
 mod gate;
 mod outbox;
 mod pass_delays;
@@ -30,6 +31,7 @@ use shapeshift_model::compute::{Job, JobError};
 use self::announced_evictions::AnnouncedEvictions;
 pub(crate) use self::announced_evictions::{MIN_SHRINK_TIMEOUT, get_refutation_period, get_shrink_timeout};
 pub(crate) use self::commit_pace::CommitPace;
+use self::copy_checks::CopyChecks;
 use self::gate::Gate;
 use self::outbox::Outbox;
 use self::pass_delays::PassDelays;
@@ -100,6 +102,8 @@ pub(crate) struct Environment {
     /// See `Node::set_free_disk_bytes`.
     pub free_disk_bytes: u64,
     pub held_datasets: HeldDatasets,
+    pub copy_checks: CopyChecks,
+    pub memory_report: Option<crate::ledger::MemoryReport>,
     /// Each weight tape of this node has a clone.
     pub weight_tape_marker: Arc<()>,
     pub rejected_message_count: u64,
@@ -152,6 +156,8 @@ impl Environment {
             memory_limits: MemoryLimits::UNLIMITED,
             free_disk_bytes: u64::MAX,
             held_datasets: HeldDatasets::default(),
+            copy_checks: CopyChecks::default(),
+            memory_report: None,
             weight_tape_marker: Arc::default(),
             rejected_message_count: 0,
             outbox: Outbox::new(options.secret_key.get_public_key()),

@@ -11,16 +11,16 @@ use super::Context;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{ControlMessage, Health, Message, Presence};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A departure that keeps waiting asks again after this long.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-const REPLY_LIFETIME: Duration = Duration::from_secs(3);
+pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const REPLY_LIFETIME: Duration = Duration::from_secs(3);
 
 /// When a departure was requested, and the ledger's index at that time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SurveyStart {
     time: Instant,
-    ledger_index: u64,
+    pub(super) ledger_index: u64,
 }
 
 impl SurveyStart {
@@ -81,6 +81,12 @@ impl Context<'_> {
         is_valid.then_some(presence.health)
     }
 
+    /// Whether `member_id` has shown that its copies can replace others, or its reply may be in transit.
+    pub fn may_be_source(&self, start: SurveyStart, member_id: MemberId) -> bool {
+        let is_early = self.now - start.time < RENEWAL_INTERVAL + self.environment.timeout_margin;
+        self.find_presence(start, member_id).map_or(is_early, |health| health.is_source())
+    }
+
     /// Like [`Self::find_presence`], for the coordinator, which also receives the votes of every working validator.
     pub fn find_voting_presence(&self, start: SurveyStart, member_id: MemberId) -> Option<Health> {
         self.find_presence(start, member_id).filter(|_| {
@@ -99,6 +105,7 @@ impl Context<'_> {
 
     /// Forgets the members that no departure has asked for a while.
     pub fn remove_expired_presence(&mut self) {
+        self.remove_expired_checks();
         let (now, lifetime) = (self.now, REPLY_LIFETIME + self.environment.timeout_margin);
         let PresenceSurvey { request_times, replies } = &mut self.environment.presence_survey;
         request_times.retain(|_, time| now - *time < lifetime);

@@ -23,7 +23,7 @@ use crate::io::ConsensusRequest;
 use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
 use crate::message::{Bottleneck, MemberSummary, StageMetrics, StageReport};
-use crate::planning::Planner;
+use crate::planning::{Planner, requires_new_attempt};
 use crate::version::Position;
 
 /// An entry that has not committed by then is considered lost.
@@ -207,14 +207,18 @@ impl Coordinator {
         ledger.list_rotations().for_each(|rotation| self.decide_seeds(ledger, rotation, now, &mut entry));
         if entry.is_empty() && ledger.is_training() && is_review_due {
             let next_step = self.schedule.find_plannable_step(ledger, now, running_step);
+            let performances = self.membership.get_performances();
             let plan = self.planner.decide_plan(
                 ledger,
                 now,
                 next_step,
                 self.schedule.get_step_duration(),
-                &self.membership.get_performances(),
+                &performances,
                 &mut context.environment.rng,
             );
+            if plan.as_ref().is_some_and(|plan| requires_new_attempt(ledger, plan, &performances)) {
+                entry.push(Command::Abort { attempt: ledger.attempt }.into());
+            }
             entry.extend(plan.map(|plan| Command::SetPlan(plan).into()));
             let depth = self.planner.decide_depth(ledger, self.schedule.get_step_duration());
             entry.extend(depth.map(|depth| Command::SetDepth(depth).into()));

@@ -12,6 +12,7 @@ use crate::identity::PublicKey;
 use crate::ledger::checkpoints::Checkpoint;
 use crate::ledger::committee::{Committee, list_keys};
 use crate::ledger::{Ledger, MemberId};
+use crate::message::CopyId;
 
 pub(crate) enum DepartureKind<'a> {
     /// The member has asked to go, and signs ratifications while it waits.
@@ -29,6 +30,8 @@ pub(crate) struct DepartureCheck<'a> {
     pub copies: HeldCopies<'a>,
     /// Whether a member that the ledger lists as live runs, follows the saved version and stays.
     pub is_source: &'a dyn Fn(MemberId) -> bool,
+    /// Whether a member has hashed its copy since the request to depart.
+    pub has_intact_copy: &'a dyn Fn(MemberId, CopyId) -> bool,
     /// Whether a member runs, has a working disk and stays.
     pub is_signer: &'a dyn Fn(MemberId) -> bool,
     /// Whether the run has given up the signature of a member.
@@ -43,6 +46,18 @@ impl DepartureCheck<'_> {
             .or_else(|| self.describe_dataset_shortage())
             .or_else(|| self.describe_quorum_shortage())
             .or_else(|| self.describe_signer_shortage())
+            .or_else(|| self.describe_unchecked_copy())
+    }
+
+    fn describe_unchecked_copy(&self) -> Option<String> {
+        let is_exit = matches!(self.kind, DepartureKind::Exit);
+        let mut copies =
+            self.copies.list_scarce_copies(self.ledger, self.member_ids, is_exit, self.is_source).into_iter();
+        let subject = match copies.find(|(copy, ids)| !ids.iter().any(|id| (self.has_intact_copy)(*id, *copy)))?.0 {
+            CopyId::Checkpoint(position) => format!("the checkpoint of step {}", position.step),
+            CopyId::Dataset { digest, .. } => format!("the dataset {}", hex::encode(digest.0)),
+        };
+        Some(format!("no holder of {subject} has yet hashed its copy and found it intact"))
     }
 
     fn get_stage_index(&self) -> Option<usize> {

@@ -9,7 +9,7 @@ use super::absences::{Absences, ContactLevel};
 use super::departure_rule::count_present_members;
 use super::grace_periods::{GracePeriods, get_grace_period};
 use super::handover::{select_checkpoint_sources, select_dataset_sources};
-use super::missing_inputs::{can_be_live, waive_missing_input};
+use super::missing_inputs::{can_be_live, find_missing_input};
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, MAX_TIMEOUT_MARGIN, decode_margin};
 use crate::context::{
@@ -87,7 +87,7 @@ impl Membership {
         for member in received.report.members.iter_mut().filter(|it| !ledger.has_stage_access(it.member_id)) {
             (member.health.is_current, member.health.missing_input) = (false, None);
         }
-        let missing_input = waive_missing_input(ledger, &mut received.report);
+        let missing_input = find_missing_input(ledger, stage_index, &mut received.report);
         received.report.metrics.missing_input = missing_input.map(|input| (ledger.get_saved_step() + 1, input));
         self.absences.record_contacts(received.time, &received.report.members);
         let supersedes = self.reports.get(&stage_index).is_none_or(|previous| {

@@ -49,6 +49,7 @@ fn list_target_copies<'a>(
     HeldCopies {
         may_hold_saved_version: targets.iter().any(|id| ledger.is_quorum_member(*id) && !lacks_saved_version(*id)),
         checkpoints: ledger.checkpoints.retained.iter().filter(is_held).collect(),
+        datasets: BTreeSet::new(),
     }
 }
 
@@ -93,6 +94,7 @@ fn describe_shortage(
         member_ids: targets,
         copies: list_target_copies(ledger, targets, |_| false),
         is_source: &is_live,
+        has_intact_copy: &|_, _| true,
         is_signer,
         is_lost,
     };
@@ -128,6 +130,7 @@ impl Removal {
             member_ids: targets,
             copies: list_target_copies(ledger, targets, lacks_saved_version),
             is_source: &|id| context.find_presence(start, id).is_some_and(|it| it.is_source()),
+            has_intact_copy: &|id, copy| context.has_intact_copy(start, id, copy),
             is_signer: &|id| context.find_voting_presence(start, id).is_some_and(|it| !it.is_leaving),
             is_lost: &|id| {
                 ledger.admission.is_removed(id)
@@ -208,6 +211,10 @@ impl PendingRemovals {
         self.refusal_time = index.is_none().then_some(now);
         for Removal { targets, survey_start, .. } in self.removals.iter().rev().filter(|_| index.is_none()) {
             context.request_presence(*survey_start, list_successors(ledger, targets));
+            let is_source = |id| context.may_be_source(*survey_start, id);
+            let copies =
+                list_target_copies(ledger, targets, |_| false).list_scarce_copies(ledger, targets, false, &is_source);
+            context.request_copy_checks(*survey_start, copies);
         }
         Some(self.removals.remove(index?).into_command())
     }

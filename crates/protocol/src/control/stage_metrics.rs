@@ -38,11 +38,14 @@ pub(super) fn combine_member_metrics(ledger: &Ledger, view: &StageView) -> Stage
 }
 
 fn describe_missing_input(stage_index: usize, (step, input): (u64, MissingInput)) -> String {
-    let input = match input {
-        MissingInput::Data => "can read the training data",
-        MissingInput::Memory => "has the memory for a microbatch",
+    let cause = match input {
+        MissingInput::Data => format!("no replica of stage {stage_index} can read the training data"),
+        MissingInput::Memory => format!("no replica of stage {stage_index} has the memory for a microbatch"),
+        MissingInput::BatchMemory => {
+            format!("the working replicas of stage {stage_index} lack the memory for the batch")
+        }
     };
-    format!("no replica of stage {stage_index} {input} of step {step}; rotation and serving continue")
+    format!("{cause} of step {step}; rotation and serving continue")
 }
 
 #[derive(Default)]

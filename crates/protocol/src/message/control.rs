@@ -52,6 +52,10 @@ pub enum ControlMessage {
     PresenceRequest { ledger_index: u64 },
     /// The answer, once the sender's disk has that index.
     Presence(Presence),
+    /// Like a `PresenceRequest`, to one of the few members that would keep `copy`.
+    CopyCheckRequest { copy: CopyId, ledger_index: u64 },
+    /// The answer, once the sender has hashed its copy.
+    IntactCopy { copy: CopyId, ledger_index: u64 },
     /// To the validators of stage 0, from one that would object to the eviction of these validators, which are not live.
     /// Each has the age of its last vote in milliseconds.
     VoteWitness(Vec<(MemberId, u32)>),
@@ -71,6 +75,17 @@ pub struct Refutation {
     pub member_id: MemberId,
     /// Of the announcement's nonce.
     pub signature: Signature,
+}
+
+/// Data that a member holds without reading it regularly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CopyId {
+    Checkpoint(Position),
+    /// A large one is hashed only if it `is_last`, because two copies hardly lose the same shard between two scrubs.
+    Dataset {
+        digest: Digest,
+        is_last: bool,
+    },
 }
 
 /// The state of a member's process and disk.
@@ -169,6 +184,8 @@ pub enum MissingInput {
     Data,
     /// The memory for one microbatch.
     Memory,
+    /// The working replicas of a stage cannot hold a batch together. Only the coordinator finds this.
+    BatchMemory,
 }
 
 /// Measurements for the planner.
@@ -205,6 +222,9 @@ pub struct Performance {
     /// The mean time from the submission of a recent pass to its result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass_delay_milliseconds: Option<u32>,
+    /// The largest share that the member's memory allows, if that is less than a batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_microbatch_count: Option<u32>,
 }
 
 /// The time from the arrival of a replica's last tensor of a step to the end of its last pass.

@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::admission::{AdmissionMessage, ExpiryNotice, VoterMessage};
 pub use self::control::{
-    AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport,
-    MemberSummary, MissingInput, PassLag, Performance, Presence, Refutation, SeedName, StageReport,
+    AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, CopyId, Health, Heartbeat,
+    MemberReport, MemberSummary, MissingInput, PassLag, Performance, Presence, Refutation, SeedName, StageReport,
 };
 pub use self::feed::{
     Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry, Snapshot, SnapshotKind, SnapshotTransfer,

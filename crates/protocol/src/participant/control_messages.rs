@@ -85,6 +85,10 @@ impl Participant {
                 self.answer_presence_request(environment, sender, ledger_index)
             }
             ControlMessage::Presence(presence) => context.record_presence(sender, presence),
+            ControlMessage::CopyCheckRequest { copy, ledger_index } => {
+                context.answer_check_request(sender, copy, ledger_index)
+            }
+            ControlMessage::IntactCopy { copy, ledger_index } => context.record_intact_copy(sender, copy, ledger_index),
             ControlMessage::LeadObjection => {
                 self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))
             }

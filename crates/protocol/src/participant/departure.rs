@@ -8,7 +8,7 @@ use crate::context::{Context, Environment, SurveyStart};
 use crate::control::{
     DepartureCheck, DepartureKind, describe_removal_wait, is_signing_member, list_removal_targets, list_successors,
 };
-use crate::held_copies::describe_sourceless_dataset;
+use crate::held_copies::{HeldCopies, describe_sourceless_dataset};
 use crate::io::StoredContents;
 use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
@@ -64,6 +64,9 @@ impl Participant {
         if self.departure_barrier.is_passed && ledger.is_quorum_member(member_id) {
             let start = *self.departure.survey_start.get_or_insert(SurveyStart::new(ledger, now));
             context.request_presence(start, list_successors(ledger, &[member_id].into()));
+            let (copies, is_source) = (self.list_departing_copies(context), |id| context.may_be_source(start, id));
+            let copies = copies.list_scarce_copies(ledger, &[member_id].into(), true, &is_source);
+            context.request_copy_checks(start, copies);
         }
         self.departure.wait_reason = self.describe_handover_wait(context, &|_| false);
         let public_key = context.environment.public_key;
@@ -87,6 +90,13 @@ impl Participant {
         self.process.get_context(environment).answer_presence_request(sender, ledger_index, health);
     }
 
+    fn list_departing_copies<'a>(&self, context: &Context<'a>) -> HeldCopies<'a> {
+        let (ledger, held_datasets) = (context.ledger, &context.environment.held_datasets);
+        let datasets =
+            &held_datasets.list_needed_digests(ledger, context.member_id) - &held_datasets.unverified_digests;
+        HeldCopies { datasets, ..self.replica.list_held_copies(ledger, context.stage_index) }
+    }
+
     /// An exit permits the deletion of the directory, so for it no member `is_lost`: that member may yet return.
     pub(super) fn describe_handover_wait(
         &self,
@@ -94,7 +104,7 @@ impl Participant {
         is_lost: &dyn Fn(MemberId) -> bool,
     ) -> Option<String> {
         let Context { ledger, member_id, stage_index, .. } = *context;
-        let mut copies = self.replica.list_held_copies(ledger, stage_index);
+        let mut copies = self.list_departing_copies(context);
         // A first voter without a ledger starts from the genesis, which lists no checkpoint.
         let has_copies = copies.may_hold_saved_version
             || self.departure.had_archives
@@ -135,6 +145,9 @@ impl Participant {
             copies,
             // No save relies on an open member, so it asks nobody.
             is_source: &|id| !is_vetted || find_presence(id).is_some_and(|health| health.is_source()),
+            has_intact_copy: &|id, copy| {
+                !is_vetted || self.departure.survey_start.is_some_and(|start| context.has_intact_copy(start, id, copy))
+            },
             is_signer: &|id| find_presence(id).is_some_and(|health| !health.is_leaving),
             is_lost,
         };

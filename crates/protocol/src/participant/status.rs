@@ -10,6 +10,10 @@ use crate::ledger::metering::format_unix_time;
 use crate::status::Status;
 
 impl Participant {
+    pub fn count_unwritten_checkpoints(&self) -> usize {
+        self.replica.count_unwritten_checkpoints()
+    }
+
     pub fn get_status(&self, environment: &Environment) -> Status {
         let ledger = self.get_ledger();
         let coordinator = self

@@ -3,6 +3,7 @@
 use super::cost_model::{Assignment, CostModel, ReplicaCost, count_microbatches};
 use super::long_steps::choose_round_count;
 use super::regional_routes::PreviousOwners;
+use super::share_limits::limit_shares;
 use super::steady_state::PeriodBounds;
 use super::{shards, simulation};
 use crate::ledger::{Interleaving, Plan, Share, StagePlan};
@@ -31,6 +32,7 @@ pub(super) fn list_previous_owners(model: &CostModel, plan: &Plan) -> PreviousOw
 
 impl Candidate {
     pub fn new(model: &CostModel, assignment: Assignment) -> Self {
+        let assignment = limit_shares(model, assignment);
         let stages = assignment.iter().enumerate();
         let weights = stages.map(|(stage_index, owners)| {
             if model.overlaps_steps() {
@@ -89,13 +91,17 @@ impl Candidate {
                 is_active: true,
             });
             let min_seconds = stage.iter().map(ReplicaCost::get_service_seconds).fold(f64::INFINITY, f64::min);
-            let get_weight =
-                |replica: &ReplicaCost| (MAX_TAKEOVER_WEIGHT * min_seconds / replica.get_service_seconds()) as u8;
+            let get_weight = |(replica, count): (&ReplicaCost, &usize)| {
+                // A replica that cannot double its share takes over less.
+                let spare_fraction =
+                    model.get_max_count(replica).saturating_sub(*count) as f64 / (*count).max(1) as f64;
+                (MAX_TAKEOVER_WEIGHT * min_seconds / replica.get_service_seconds() * spare_fraction.min(1.0)) as u8
+            };
             StagePlan {
                 revision: 0,
                 shares: shares.collect(),
                 load: model.predict_stage_load(stage_index, owners),
-                takeover_weights: stage.iter().map(get_weight).collect(),
+                takeover_weights: stage.iter().zip(&counts).map(get_weight).collect(),
                 interleaving: round_count.map(|round_count| Interleaving {
                     round_count,
                     rotation: (stage_index % usize::from(round_count.get())) as u8,

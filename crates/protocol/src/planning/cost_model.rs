@@ -1,5 +1,7 @@
 //! What one microbatch costs at each replica and on each link.
 
+use std::collections::BTreeMap;
+
 use shapeshift_model::{ReductionCodec, RowCoding, get_encoded_byte_count};
 
 use crate::config::RunConfig;
@@ -101,9 +103,15 @@ pub(super) struct CostModel {
     pub stale_fractions: Vec<f64>,
     /// Whether so many replicas fail that shorter repairs outweigh slower steps.
     pub has_frequent_departures: bool,
+    /// The largest share of each replica that cannot hold a whole batch.
+    pub max_counts: BTreeMap<MemberId, usize>,
 }
 
 impl CostModel {
+    pub fn get_max_count(&self, replica: &ReplicaCost) -> usize {
+        self.max_counts.get(&replica.member_id).copied().unwrap_or(usize::MAX)
+    }
+
     pub fn overlaps_steps(&self) -> bool {
         self.lags.iter().any(|lag| *lag > 0)
     }

@@ -258,6 +258,7 @@ impl MeasurementHistory {
             });
             replicas.collect()
         });
+        let get_max_count = |id: &MemberId| Some((*id, performances.get(id)?.max_microbatch_count? as usize));
         CostModel {
             stages: stages.collect(),
             microbatch_count: config.get_microbatch_count() as usize,
@@ -266,6 +267,7 @@ impl MeasurementHistory {
             lags: list_lags(config, *ledger.get_depth_range().end()),
             stale_fractions: list_stale_fractions(config),
             has_frequent_departures: false,
+            max_counts: all_members.iter().filter_map(get_max_count).collect(),
         }
     }
 }

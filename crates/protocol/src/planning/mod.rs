@@ -19,6 +19,7 @@ mod regional_routes;
 mod regions;
 mod routes;
 mod shards;
+mod share_limits;
 mod simulation;
 mod speed_estimate;
 mod steady_state;
@@ -37,6 +38,8 @@ pub(crate) use self::link_survey::LinkSurvey;
 use self::long_steps::{Slowdowns, choose_round_count, has_long_steps};
 use self::measurements::{MeasurementHistory, Performances};
 pub use self::projection::{MachineSpeed, project_step_seconds};
+use self::share_limits::limit_shares;
+pub(crate) use self::share_limits::{can_hold_batch, has_excessive_share, requires_new_attempt};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use self::steady_state::PeriodBounds;
 use crate::config::Routing;
@@ -114,7 +117,15 @@ impl Planner {
         };
         // A plan that was proposed before a rollback and committed after it starts later than the next step.
         let lacks_plan = ledger.plans.first().is_none_or(|plan| plan.first_step > ledger.get_saved_step() + 1);
-        if lacks_plan || ledger.plans.iter().any(is_depleted) {
+        // An open member with an excessive share is quarantined instead, so that it cannot abort steps at will.
+        let lacks_memory = |index| {
+            let replicas = || ledger.get_available_replicas(index).map(|id| (id, performances.get(&id).copied()));
+            let is_excessive = |(id, performance): (_, Option<_>)| {
+                ledger.is_quorum_member(id) && performance.is_some_and(|it| has_excessive_share(ledger, id, it))
+            };
+            replicas().any(is_excessive) && can_hold_batch(ledger, replicas().map(|(_, performance)| performance))
+        };
+        if lacks_plan || ledger.plans.iter().any(is_depleted) || stage_indices().any(lacks_memory) {
             let is_everyone_back = stage_indices().all(|index| get_available(index) == ledger.replicas[index]);
             let is_settled = now - *self.deficit_time.get_or_insert(now) >= SETTLING_TIME;
             return (is_everyone_back || is_settled).then(|| {
@@ -186,7 +197,7 @@ impl Planner {
 
 fn build_plan(model: &CostModel, candidate: Candidate, first_step: u64) -> Plan {
     let mut plan = candidate.build_plan(model, first_step);
-    if model.is_uniform() {
+    if model.is_uniform() && model.max_counts.is_empty() {
         plan.stages.iter_mut().for_each(|stage| stage.takeover_weights.clear());
     }
     plan
@@ -206,7 +217,10 @@ fn choose_candidate(model: &CostModel, routing: Routing, current: Option<&Plan>,
     }
     if has_long_steps(model) {
         let balanced = long_steps::balance_stages(model);
-        return Candidate { assignment: routes::add_probes(model, balanced.assignment), ..balanced };
+        return Candidate {
+            assignment: limit_shares(model, routes::add_probes(model, balanced.assignment)),
+            ..balanced
+        };
     }
     let mut best_seconds = best.predict_step_seconds(model);
     let mut assignments = vec![routes::assign_proportional_ranges(model)];

@@ -53,6 +53,7 @@ pub fn project_step_seconds(config: &RunConfig, stages: &[Vec<MachineSpeed>], ro
         lags: list_lags(config, config.get_max_depth()),
         stale_fractions: list_stale_fractions(config),
         has_frequent_departures: false,
+        max_counts: Default::default(),
     };
     let candidate = choose_candidate(&model, config.training.routing, None, &mut ChaCha8Rng::seed_from_u64(0));
     candidate.predict_step_seconds(&model)

@@ -16,7 +16,9 @@ use super::disk_format::{get_stem, parse_segment_name};
 use crate::context::Context;
 use crate::event::Event;
 use crate::io::{CHECKPOINT_PREFIX, JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::ledger::Ledger;
 use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
+use crate::message::CopyId;
 use crate::version::{Digest, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,6 +38,14 @@ pub(crate) struct ArchiveKey {
 }
 
 impl ArchiveKey {
+    /// Whether this is a periodic checkpoint that no rollback needs.
+    pub(super) fn is_periodic(self, ledger: &Ledger) -> bool {
+        let position = self.version.position;
+        self.generation_number.is_none()
+            && ledger.checkpoints.find_checkpoint(position).is_some_and(|it| it.kind == CheckpointKind::Periodic)
+            && !ledger.is_rollback_checkpoint(position)
+    }
+
     fn get_file_name(self) -> String {
         let prefix = self.generation_number.map_or(CHECKPOINT_PREFIX.to_owned(), |number| format!("recovery{number}"));
         format!("{prefix}-{}{ARCHIVE_SUFFIX}", get_stem(self.version))
@@ -94,6 +104,8 @@ pub(super) struct Archive {
     write_failures: BTreeMap<ArchiveKey, (Instant, String)>,
     /// The digest that is being loaded, and its file unless the bytes came from elsewhere.
     load: Option<(Digest, Option<ArchiveKey>)>,
+    /// Present if `load` only checks its file.
+    checked_copy: Option<CopyId>,
     load_failure_time: Option<Instant>,
     read_failures: BTreeMap<ArchiveKey, ReadFailure>,
     /// Each with the time of its last use.
@@ -137,8 +149,8 @@ impl Archive {
         self.files.keys().copied().find(|key| key.version.digest == digest && self.has_file(*key))
     }
 
-    pub fn has_write_failure(&self) -> bool {
-        !self.write_failures.is_empty()
+    pub fn list_write_failures(&self) -> impl Iterator<Item = ArchiveKey> {
+        self.write_failures.keys().copied()
     }
 
     /// Returns the error of the last failed write, or else that of a failed read.
@@ -172,8 +184,17 @@ impl Archive {
         let interval = if self.has_file(key) { RETRY_INTERVAL } else { UNREADABLE_RETRY_INTERVAL };
         if self.can_load(context.now) && self.read_failures.get(&key).is_none_or(|it| context.now - it.time >= interval)
         {
-            self.load = Some((key.version.digest, Some(key)));
+            (self.load, self.checked_copy) = (Some((key.version.digest, Some(key))), None);
             context.environment.read_file(key.get_file_name());
+        }
+    }
+
+    /// Starts the check of `copy`, which has the file `key`, unless the archive is busy. The caller polls.
+    pub fn check_file(&mut self, context: &mut Context, key: ArchiveKey, copy: CopyId) {
+        if self.has_file(key) && self.load.is_none() && self.write.is_none_or(|(written_key, _)| written_key != key) {
+            self.start_read(context, key);
+            self.checked_copy = Some(copy);
+            context.environment.copy_checks.start_check(copy, context.now);
         }
     }
 
@@ -267,7 +288,13 @@ impl Archive {
             ArchiveJobResult::Decoded(result) => match (self.load.take(), result) {
                 (Some((digest, key)), Ok(state)) => {
                     self.files.extend(key.map(|key| (key, true)));
-                    self.loaded_states.insert(digest, (state, context.now));
+                    match self.checked_copy.take().filter(|_| key.is_some()) {
+                        Some(copy) => {
+                            context.environment.copy_checks.finish_check(copy, context.now);
+                            context.free_buffers(state);
+                        }
+                        None => drop(self.loaded_states.insert(digest, (state, context.now))),
+                    }
                 }
                 (Some((_, Some(key))), Err(JobError::Model(error))) => {
                     let reason = format!("{} is damaged: {error}", key.get_file_name());
@@ -334,17 +361,23 @@ impl Archive {
     }
 
     /// Frees the checkpoints that this node could not write and that are complete without it. The newest remains, so
-    /// that its retries show when the disk has space again.
+    /// that its retries show when the disk has space again. Beyond the memory limit, it frees periodic ones too.
     fn drop_redundant_states(&mut self, context: &mut Context) {
+        let is_unused = |key: &ArchiveKey| {
+            !self.loaded_states.contains_key(&key.version.digest)
+                && self.write.is_none_or(|(written_key, _)| written_key != *key)
+        };
         let is_redundant = |key: &ArchiveKey| {
             let checkpoint = context.ledger.checkpoints.find_checkpoint(key.version.position);
             key.generation_number.is_none()
                 && checkpoint
                     .is_some_and(|it| it.is_complete && !context.ledger.is_rollback_checkpoint(it.saved.position))
-                && !self.loaded_states.contains_key(&key.version.digest)
-                && self.write.is_none_or(|(written_key, _)| written_key != *key)
+                && is_unused(key)
         };
-        let keys = Vec::from_iter(self.write_failures.keys().rev().skip(1).copied().filter(is_redundant));
+        let mut keys = Vec::from_iter(self.write_failures.keys().rev().skip(1).copied().filter(is_redundant));
+        if keys.is_empty() && self.write_failures.len() > context.environment.memory_limits.unwritten_checkpoint_count {
+            keys.extend(self.list_write_failures().find(|key| key.is_periodic(context.ledger) && is_unused(key)));
+        }
         keys.into_iter().for_each(|key| context.free_buffers(self.unwritten_states.remove(&key)));
     }
 

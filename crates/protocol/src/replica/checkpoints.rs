@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::held_copies::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
 use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand, CheckpointKind};
 use crate::ledger::{Command, Ledger, MemberId};
+use crate::message::CopyId;
 use crate::version::{Position, Version};
 
 /// Newcomers download a checkpoint while their stage has fewer available holders than this.
@@ -17,6 +18,8 @@ const TARGET_HOLDER_COUNT: usize = 6;
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The rate that is assumed for that download.
 const DOWNLOAD_BYTES_PER_SECOND: u64 = 1_000_000;
+/// Every checkpoint is read again after this time, so that a damaged one is replaced before its other holders crash.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A report that was proposed this long ago is either in the ledger or lost.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -67,6 +70,29 @@ impl Replica {
             may_hold_saved_version: self.persistence.has_unread_segments()
                 || ledger.get_saved_version(stage_index).is_some_and(is_held),
             checkpoints: checkpoints.filter(|checkpoint| has_file(checkpoint.get_version(stage_index))).collect(),
+            datasets: Default::default(),
+        }
+    }
+
+    pub fn count_unwritten_checkpoints(&self) -> usize {
+        self.archive.list_write_failures().count()
+    }
+
+    /// Reads the next checkpoint on which a departure relies, or whose scrub is due. A damaged one is deleted.
+    fn check_next_checkpoint(&mut self, context: &mut Context) {
+        let Context { ledger, now, .. } = *context;
+        if now >= *self.scrub_time.get_or_insert(now + SCRUB_INTERVAL) {
+            self.scrub_time = None;
+            for copy in ledger.checkpoints.retained.iter().map(|it| CopyId::Checkpoint(it.saved.position)) {
+                context.environment.copy_checks.request_check(copy, ledger.index, now);
+            }
+        }
+        for copy in Vec::from_iter(context.environment.copy_checks.list_due_copies(now)) {
+            if let CopyId::Checkpoint(position) = copy
+                && let Some(checkpoint) = ledger.checkpoints.find_checkpoint(position)
+            {
+                self.archive.check_file(context, get_key(context, checkpoint), copy);
+            }
         }
     }
 
@@ -79,9 +105,18 @@ impl Replica {
             && !ledger.is_rollback_checkpoint(checkpoint.saved.position)
     }
 
-    /// Whether a copy of `checkpoint` would only take memory, because this node's writes fail and others hold it.
-    fn awaits_disk_space(&self, checkpoint: &Checkpoint) -> bool {
-        checkpoint.is_complete && self.archive.has_write_failure()
+    /// Whether a copy of `checkpoint` would only take memory, because this node's writes fail and others hold it, or
+    /// because the memory has no room for a further unwritten one.
+    fn awaits_disk_space(&self, context: &Context, checkpoint: &Checkpoint) -> bool {
+        let (ledger, mut failures) = (context.ledger, self.archive.list_write_failures());
+        if checkpoint.is_complete {
+            return failures.next().is_some();
+        }
+        // A periodic checkpoint yields its memory to any other.
+        let is_periodic = checkpoint.kind == CheckpointKind::Periodic;
+        let failure_count = failures.filter(|key| is_periodic || !key.is_periodic(ledger)).count();
+        failure_count >= context.environment.memory_limits.unwritten_checkpoint_count
+            && !ledger.is_rollback_checkpoint(checkpoint.saved.position)
     }
 
     /// Deletes the expendable checkpoints that can no longer count this member as a holder.
@@ -105,7 +140,7 @@ impl Replica {
             if !self.archive.contains_version(key)
                 && ledger.is_quorum_member(context.member_id)
                 && !self.is_expendable(ledger, checkpoint)
-                && !self.awaits_disk_space(checkpoint)
+                && !self.awaits_disk_space(context, checkpoint)
             {
                 self.archive_version(context, key);
             }
@@ -133,6 +168,7 @@ impl Replica {
                 self.archive.store_state(key, state);
             }
         }
+        self.check_next_checkpoint(context);
         let is_missing = |checkpoint: &&Checkpoint| {
             !self.archive.contains_version(get_key(context, checkpoint))
                 && ledger.get_checkpoint_holders(checkpoint, stage_index).any(|holder| *holder != member_id)
@@ -153,7 +189,8 @@ impl Replica {
                 let shortage_time = previous_times.get(&checkpoint.saved.position).copied().unwrap_or(context.now);
                 self.checkpoint_shortage_times.insert(checkpoint.saved.position, shortage_time);
                 let is_designated = is_designated_holder(context, checkpoint, shortage_time);
-                designated.extend((is_designated && !self.awaits_disk_space(checkpoint)).then_some(checkpoint));
+                designated
+                    .extend((is_designated && !self.awaits_disk_space(context, checkpoint)).then_some(checkpoint));
             }
         }
         let missing = required.clone().find(is_missing).or_else(|| designated.into_iter().min_by_key(get_rank));

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use crate::context::Context;
 use crate::ledger::Command;
+use crate::message::CopyId;
 use crate::version::Digest;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -13,6 +14,8 @@ pub(super) struct DatasetReporter {
     pub open_digests: Vec<Digest>,
     /// Those of `open_digests` of which this node reads some files from its peers.
     pub partial_digests: Vec<Digest>,
+    /// Those of `open_digests` that have no files, and thus pass every check.
+    pub in_memory_digests: Vec<Digest>,
     report_time: Option<Instant>,
 }
 
@@ -20,6 +23,13 @@ impl DatasetReporter {
     pub fn send_due_report(&mut self, context: &mut Context) {
         let Context { ledger, member_id, now, .. } = *context;
         context.environment.held_datasets.record_peer_copies(ledger, member_id);
+        let checks = &mut context.environment.copy_checks;
+        let is_in_memory =
+            |copy: &_| matches!(copy, CopyId::Dataset { digest, .. } if self.in_memory_digests.contains(digest));
+        for copy in Vec::from_iter(checks.list_due_copies(now).filter(is_in_memory)) {
+            checks.start_check(copy, now);
+            checks.finish_check(copy, now);
+        }
         let is_recent = self.report_time.is_some_and(|time| now - time < REPORT_INTERVAL);
         if is_recent || !context.is_registered() || !ledger.can_report_datasets(member_id) {
             return;

@@ -11,6 +11,7 @@ mod checkpoints;
 mod dataset_reports;
 mod deletion;
 mod disk_format;
+mod memory_reports;
 mod persistence;
 mod retention;
 mod seeds;
@@ -75,9 +76,11 @@ pub(crate) struct Replica {
     checkpoint_transfer: CheckpointTransfer,
     last_checkpoint_report: checkpoints::LastReport,
     checkpoint_shortage_times: checkpoints::ShortageTimes,
+    scrub_time: Option<Instant>,
     /// The version that a recovery has last asked this replica to keep.
     recovery_key: Option<(ArchiveKey, Instant)>,
     dataset_reporter: DatasetReporter,
+    memory_reporter: memory_reports::MemoryReporter,
     trainer: Trainer,
     seeds: SeedExchange,
     source: TransferSource,
@@ -103,7 +106,9 @@ impl Replica {
             checkpoint_transfer: CheckpointTransfer::default(),
             last_checkpoint_report: None,
             checkpoint_shortage_times: Default::default(),
+            scrub_time: None,
             dataset_reporter: DatasetReporter::default(),
+            memory_reporter: Default::default(),
             trainer: Trainer::default(),
             seeds: SeedExchange::default(),
             source: TransferSource::default(),
@@ -122,6 +127,8 @@ impl Replica {
         let get_digest =
             |dataset: &Dataset| Digest(dataset.get_digest().unwrap_or(context.ledger.genesis.dataset_digest));
         self.dataset_reporter.open_digests = datasets.iter().map(|dataset| get_digest(dataset)).collect();
+        let in_memory = datasets.iter().filter(|dataset| dataset.get_manifest().is_none());
+        self.dataset_reporter.in_memory_digests = in_memory.map(|dataset| get_digest(dataset)).collect();
         self.trainer.set_datasets(datasets.into_iter().map(|dataset| (get_digest(&dataset), dataset)).collect());
         self.reconcile_with_ledger(context);
     }
@@ -170,6 +177,7 @@ impl Replica {
         self.update_archive(context);
         self.maintain_checkpoints(context);
         self.dataset_reporter.send_due_report(context);
+        self.memory_reporter.send_due_report(context);
         self.trainer.handle_tick(context);
         self.partners.handle_tick(context);
     }
@@ -374,6 +382,8 @@ impl Replica {
                 uplink_bytes_per_second: context.environment.uplink_bytes_per_second.map(|rate| rate as f32),
                 pass_lag: self.trainer.pass_lag.filter(|_| is_measured),
                 pass_delay_milliseconds: context.environment.pass_delays.compute_mean_milliseconds(context.now),
+                max_microbatch_count: Some(context.environment.memory_limits.max_microbatch_count)
+                    .filter(|count| *count < context.ledger.get_config().get_microbatch_count()),
                 is_advancing: self.trainer.is_advancing(context.now),
                 awaited_result: self.trainer.find_awaited_result(context),
                 withholding_members: self.trainer.verifier.list_withholding_members(),

@@ -10,11 +10,11 @@ use shapeshift_platform::process::{create_own_command, detach_from_terminal, was
 
 use super::supervisor::Supervisor;
 use super::{GrammarDefinition, GrammarReference};
-use crate::grammar::GrammarVocabulary;
 use crate::grammar::worker::{
     GRAMMAR_WORKER_COMMAND, MEMORY_LIMIT_EXIT_CODE, Operation, TIME_LIMIT_EXIT_CODE, WorkerRequest, WorkerResponse,
     read_message, write_message,
 };
+use crate::grammar::{GrammarLimits, GrammarVocabulary};
 
 /// A worker without grammars is stopped if it retains more memory than this.
 const MAX_UNUSED_BYTES: u64 = 64 << 20;
@@ -23,7 +23,8 @@ const MAX_UNUSED_BYTES: u64 = 64 << 20;
 #[derive(PartialEq)]
 pub(super) enum WorkerFailure {
     TimeLimit,
-    MemoryLimit,
+    /// With the number of bytes that its grammars were allowed.
+    MemoryLimit(u64),
     Crash(ExitStatus),
     /// It could not start, or it was killed or has stopped responding.
     Unavailable(String),
@@ -43,6 +44,7 @@ pub(super) struct WorkerProcess {
     vocabulary: Option<Arc<GrammarVocabulary>>,
     grammars: HashMap<u64, GrammarReference>,
     memory_bytes: u64,
+    max_memory_bytes: u64,
 }
 
 impl WorkerProcess {
@@ -53,7 +55,7 @@ impl WorkerProcess {
         // Huge pages would double the resident memory of an ordinary worker.
         let mut child = command.env("MIMALLOC_ALLOW_THP", "0").spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both streams are piped");
-        let (vocabulary, grammars, memory_bytes) = Default::default();
+        let (vocabulary, grammars, memory_bytes, max_memory_bytes) = Default::default();
         Ok(Self {
             supervisor: Supervisor::start_thread(child)?,
             input,
@@ -61,6 +63,7 @@ impl WorkerProcess {
             vocabulary,
             grammars,
             memory_bytes,
+            max_memory_bytes,
         })
     }
 
@@ -100,9 +103,10 @@ impl WorkerProcess {
     ) -> Result<WorkerResponse, WorkerFailure> {
         let released_grammars = self.grammars.extract_if(|_, grammar| grammar.strong_count() == 0);
         let released_grammar_ids = released_grammars.map(|(grammar_id, _)| grammar_id).collect();
-        let request = WorkerRequest { released_grammar_ids, max_cpu_time, operation };
+        let max_resident_bytes = GrammarLimits::get_limits().resident_bytes;
+        let request = WorkerRequest { released_grammar_ids, max_cpu_time, max_resident_bytes, operation };
         let response = self.exchange_messages(&request).map_err(|_| self.read_failure())?;
-        self.memory_bytes = response.memory_bytes;
+        (self.memory_bytes, self.max_memory_bytes) = (response.memory_bytes, response.max_memory_bytes);
         Ok(response)
     }
 
@@ -124,7 +128,9 @@ impl WorkerProcess {
     fn read_failure(&mut self) -> WorkerFailure {
         match self.supervisor.kill_process() {
             Some(status) if status.code() == Some(TIME_LIMIT_EXIT_CODE) => WorkerFailure::TimeLimit,
-            Some(status) if status.code() == Some(MEMORY_LIMIT_EXIT_CODE) => WorkerFailure::MemoryLimit,
+            Some(status) if status.code() == Some(MEMORY_LIMIT_EXIT_CODE) => {
+                WorkerFailure::MemoryLimit(self.max_memory_bytes)
+            }
             Some(status) if !was_killed(status) => WorkerFailure::Crash(status),
             _ => WorkerFailure::Unavailable("the worker was killed or has stopped responding".into()),
         }

@@ -8,9 +8,8 @@ use parking_lot::Mutex;
 
 use super::GrammarDefinition;
 use super::process::WorkerProcess;
-use crate::grammar::{CancellationCheck, GrammarError};
+use crate::grammar::{CancellationCheck, GrammarError, GrammarLimits};
 
-const MAX_WORKER_COUNT: usize = 4;
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after a grammar has exceeded a limit, its account's compilations count as those of `Client::Violators`.
 const VIOLATION_DURATION: Duration = Duration::from_secs(60);
@@ -101,8 +100,8 @@ impl SchedulerState {
     }
 
     /// Serves the client with the fewest leases, then the least recently served one, and its oldest waiter.
-    fn find_next_waiter(&self) -> Option<usize> {
-        let free_count = MAX_WORKER_COUNT - self.leases.len();
+    fn find_next_waiter(&self, worker_count: usize) -> Option<usize> {
+        let free_count = worker_count.saturating_sub(self.leases.len());
         let is_ready = |waiter: &Waiter| {
             !self.leases.contains_key(&waiter.grammar.id) && self.count_leases(&waiter.client) < free_count
         };
@@ -113,8 +112,8 @@ impl SchedulerState {
     }
 
     /// Prefers a worker that holds `grammar`, and then one whose exit would delay no other account.
-    fn take_worker(&mut self, grammar: &GrammarDefinition) -> Option<WorkerProcess> {
-        let (workers, can_start) = (&self.idle_workers, self.idle_workers.len() + self.leases.len() < MAX_WORKER_COUNT);
+    fn take_worker(&mut self, grammar: &GrammarDefinition, worker_count: usize) -> Option<WorkerProcess> {
+        let (workers, can_start) = (&self.idle_workers, self.idle_workers.len() + self.leases.len() < worker_count);
         let index = (workers.iter().position(|worker| worker.has_grammar(grammar.id)))
             .or_else(|| workers.iter().rposition(|worker| !worker.serves_other_account(&grammar.account_id)))
             .or((!can_start).then_some(0));
@@ -122,10 +121,12 @@ impl SchedulerState {
     }
 
     fn assign_workers(&mut self) {
-        while let Some(index) = self.find_next_waiter() {
+        let worker_count = GrammarLimits::get_limits().worker_count;
+        self.idle_workers.truncate(worker_count.saturating_sub(self.leases.len()));
+        while let Some(index) = self.find_next_waiter(worker_count) {
             let Waiter { client, grammar, sender, .. } = self.waiters.remove(index);
             // The waiter keeps its receiver until it has left `waiters`.
-            let _ = sender.send(self.take_worker(&grammar));
+            let _ = sender.send(self.take_worker(&grammar, worker_count));
             self.event_count += 1;
             self.last_lease_numbers.insert(client.clone(), self.event_count);
             self.leases.insert(grammar.id, client);

@@ -17,6 +17,7 @@ use self::withholding::MIN_INCIDENT_DURATION;
 pub(super) use self::withholding::{WithholdingIncidents, find_blocked_links};
 use crate::ledger::{Ledger, MemberId, QuarantineCause};
 use crate::message::StageReport;
+use crate::planning::can_hold_batch;
 use crate::responsiveness::CONFIRMATION_DURATION;
 
 /// How long after the last evidence a member with late heartbeats stays a suspect. Each recurrence doubles it.
@@ -184,7 +185,9 @@ impl Quarantines {
             let others: BTreeSet<_> = others.collect();
             // A save that needs a straggler's vote waits for it with or without work.
             let has_gain = || {
+                let find_member = |id: &MemberId| report.members.iter().find(|member| member.member_id == *id);
                 ledger.count_quorum_members(&others) >= ledger.get_quorum_size(ledger.members[&member_id].stage_index)
+                    && can_hold_batch(ledger, others.iter().map(|id| Some(&find_member(id)?.performance)))
                     && (!ledger.is_available(member_id)
                         || is_step_shorter_without(ledger, report, timing, member_id, &others))
             };

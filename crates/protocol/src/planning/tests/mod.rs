@@ -49,6 +49,7 @@ fn create_model(
         lags: vec![0; stage_count],
         stale_fractions: Vec::new(),
         has_frequent_departures: false,
+        max_counts: Default::default(),
     }
 }
 

@@ -37,7 +37,7 @@ enum Progress {
     Taped(Option<(TapeId, usize)>),
     Accumulating,
     Summed,
-    /// A local error, such as a lost device. The next retry tries again.
+    /// A local error, such as a lost device or a share that exceeds the memory. The next retry tries again.
     Failed,
 }
 
@@ -222,7 +222,7 @@ impl Pipeline {
         }
         let batch = self.microbatches.entry(index).or_default();
         let slot = &mut batch.received[kind as usize];
-        if slot.is_some() {
+        if slot.is_some() || scope.routes.exceeds_memory(context) {
             return;
         }
         (*slot, batch.checksums[kind as usize]) = (Some((sender, bytes)), Some(checksums));
@@ -299,6 +299,10 @@ impl Pipeline {
         let (batch, weights) = (self.microbatches.entry(index).or_default(), scope.weights.find_weights(index));
         let gradient = batch.get_received(TensorKind::Gradient).filter(|_| batch.has_output());
         if !matches!((&batch.progress, &gradient), (Progress::Waiting, _) | (Progress::Taped(_), Some(_))) {
+            return;
+        }
+        if gradient.is_none() && scope.routes.exceeds_memory(context) {
+            batch.progress = Progress::Failed;
             return;
         }
         let activation = batch.get_received(TensorKind::Activation);
@@ -465,6 +469,9 @@ impl Pipeline {
 
     /// Asks the present owners in the neighboring stages for the tensors that this node is waiting for.
     pub fn request_missing_tensors(&mut self, context: &mut Context, scope: &StepScope) {
+        if scope.routes.exceeds_memory(context) {
+            return;
+        }
         let mut requests = BTreeMap::<(MemberId, TensorKind), Vec<u32>>::new();
         for &index in &scope.routes.owned_indices {
             let batch = self.microbatches.entry(index).or_default();

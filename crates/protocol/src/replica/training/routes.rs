@@ -61,6 +61,11 @@ impl Routes {
         self.stages.get(&stage_index).map_or(&[], |(_, owners)| owners)
     }
 
+    /// Whether this node's memory is too small for its share. The coordinator then takes the share away.
+    pub fn exceeds_memory(&self, context: &Context) -> bool {
+        self.owned_indices.len() > context.environment.memory_limits.max_microbatch_count as usize
+    }
+
     pub fn is_owned(&self, microbatch_index: u32) -> bool {
         self.ownership.get(microbatch_index as usize) == Some(&true)
     }
