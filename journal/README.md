@@ -172,6 +172,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Showing that each test fails on 0.2.0](faults-of-0.2.0.md)
 - [Checking real histories without trusting clocks](history-checker.md)
 - [Checking the promises from outside](promise-check.md)
+- [Statements that contradicted each other or followed a failure](statements.md)
 - [Review of the tests that changed after 0.3.0](changed-tests.md)
 
 ## Code and tools

@@ -39,7 +39,6 @@ step: round trips add up over the stages and are divided by the depth, and any o
 | A downlink of 1.5 Mbit/s | Downlink of stage 2, 894 to 1,226 ms |
 | An uplink of 1.5 Mbit/s, declared as 100 | **Wrong:** downlink of stage 2, once of stage 1 |
 
-The last case is open (`known_issue_slow_uplink_is_named_despite_a_far_too_high_uplink_option`). The uplink's time follows the node's estimate, which short bursts apparently do not correct. Reception times by the
-sender's stage would not depend on it. A tensor of one packet has no reception time, and the CPU time of the network thread is in no resource.
+The last case is [fixed](bugs/overstated-uplink-hides-bottleneck.md) by reception times for each sender's stage. A tensor of one packet has no reception time, and the CPU time of the network thread is in no resource.
 
 The plan still carries `StageLoad`, which nothing reads now.

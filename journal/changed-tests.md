@@ -244,3 +244,7 @@ These changes came with the fixes of memory limits, and have had no independent 
 | `known_issue_trained_boundary_follows_same_curve_with_rotation` | Its bound of 0.5% [fails without any rotation too](bugs/loss-of-approximations.md). The replacement compares rotation with a control, and bounds the bias |
 | `known_issue_required_memory_covers_a_share_above_the_equal_one` | It required memory for a whole batch. Its replacements require that no replica gets more than it can hold, and that half of a stage holds the batch |
 | `founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter`, and the same for sequences | The nodes lower their limits after the proposal, which would now be refused |
+
+`deposit_to_an_unknown_account_is_not_reported_as_executed` expected "cannot verify" for the correct name after one resealing. That name [now resolves](bugs/former-signers-test-names.md), so
+it expects the exact answer. `replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed` replaces a founder twice to reach the same limit, with unchanged
+assertions, and copies `founder-changes.txt` as the manual requires. Neither has had an independent check.

@@ -61,9 +61,6 @@ For the same reason `https://` relay URLs are refused: they would suggest a veri
 its only gain is hiding the node's IP address. It sends every byte through the relay's link, and iroh retries hole
 punching every 100 ms on each of the node's outbound connections.
 
-## Throttled UDP (open)
+## Throttled UDP
 
-`status` names `--relay-only` after heavy loss, but the node does not switch. Two designs were read, and neither was built. iroh's `PathSelector` is an
-unstable feature, and runs only when a path opens or closes. A restart as a relay-only node needs a trigger that a throttled peer or a
-full link cannot cause, or else all of that peer's neighbors move their tensors to one relay.
-`test_known_issue_throttled_udp_uses_the_relay` is the expected failure.
+A throttled path [moves to the relay](bugs/throttled-udp.md).

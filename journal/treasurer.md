@@ -24,7 +24,7 @@ the appointment.
 | --- | --- |
 | Revoke every API key | The founders remove it and add new keys |
 | Add an API key, and so spend a balance | Only in accounts that a treasurer created, whose first key it knew anyway |
-| Fill the ledger's 4,096 accounts, which are never deleted | Its quota, by default 1,000 keys |
+| Fill the ledger's 4,096 accounts | Its quota, by default 1,000 keys. They are [reclaimed](bugs/stolen-treasurer-fills-accounts.md) once their keys are revoked |
 | Store a name that no founder can decrypt | The founders' commands then create no account until `propose reseal-names`, which renames it to its ID |
 
 ## A name that both create

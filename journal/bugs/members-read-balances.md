@@ -2,7 +2,7 @@
 
 **Found by** the project itself ([account-names.md](../account-names.md)).
 
-**Symptom.** Any member's disk has every balance, quota and API key hash, under opaque IDs. A replaced founder's key can still test names.
+**Symptom.** Any member's disk has every balance, quota and API key hash, under opaque IDs.
 
 **Why it stays.** Every node applies every entry, and the rules for reservations, charges and reversals compare amounts with balances and quotas. These options were
 examined against the code, and none was built:
@@ -17,5 +17,4 @@ examined against the code, and none was built:
 
 A former founder keeps whatever it could once decrypt.
 
-**Test.** `known_issues::known_issue_open_member_cannot_read_balances`. An account keeps the ID of its first sealed name, which the replaced key can derive
-from a guess: `known_issues::known_issue_replaced_founder_cannot_test_account_names`.
+**Test.** `known_issues::known_issue_open_member_cannot_read_balances`. The tests of names have [their own file](former-signers-test-names.md).

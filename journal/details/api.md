@@ -93,7 +93,7 @@ An answer is complete only if it has a `finish_reason`. A stream that fails ends
 `finish_reason` nor `[DONE]`, and the `openai` client raises `APIError`. A request without `stream` gets an error status
 and no partial text.
 
-Only tokens that were written to the client's connection are charged, and an answer that ends in an error is free.
+Only tokens that were written to the client's connection are charged, and an answer that ends in an error is free, except for the choices that a stream has completed.
 Disconnecting cancels the generation. Each choice then pays for its prompt and the tokens up to then, or nothing if none
 was written, as before the response to a request without `stream`. Such [unpaid work](serving.md#unpaid-work) is limited. The
 charge commits just after the response. `shapeshift usage` waits for it in the gateway's directory or a local

@@ -72,8 +72,8 @@ accepts any client, and can limit each client's rate. A relay-only node opens no
 and publishes only its relay, so only the operators of its allowed relays learn its IP address.
 The upload limit covers messages and their packet headers, but not acknowledgements.
 
-`status` names an unreachable relay, a missing IPv4 or IPv6 route, and a loss of over 10% on direct paths. A node whose UDP is
-throttled stays on those paths until it restarts with `--relay-only`.
+`status` names an unreachable relay, a missing IPv4 or IPv6 route, and a loss of over 10% on direct paths. A throttled path
+[moves to the relay](../bugs/throttled-udp.md) after about 10 s, and returns if that does not help.
 
 Two port-preserving NATs get a direct path. Two symmetric NATs, or a network that blocks UDP, stay on the relay. After a
 restart or an address change, messages flowed again within 4 s in `pytest -s tests/python/test_home_networks.py`, which

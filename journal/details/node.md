@@ -43,7 +43,7 @@ Pass these to `node`, or to `shapeshift limit --data-dir DIR` at any time; `none
 | `--max-upload RATE` | Unlimited | A rate such as `20mbit`, including packet headers. The node gets less work to match. |
 | `--max-memory SIZE` | What the stage can use of the available memory | A budget such as `8GB`. The node recomputes and waits to stay within it. |
 | `--max-disk SIZE` | What is free | The node draws only stages that fit, and treats the limit as a full disk. In stage 0, it copies a large dataset only if that fits too, and a small one regardless. |
-| `--max-monthly-traffic SIZE` | Unlimited | Upload plus download between nodes in a calendar month, without `--dataset-url` and `--http`. At 99% the node pauses until the next month. |
+| `--max-monthly-traffic SIZE` | Unlimited | Upload plus download between nodes in a calendar month, and the response bodies of `--dataset-url`. `--http` does not count, because any client could then pause a gateway. At 99% the node pauses until the next month. |
 | `--schedule INTERVALS` | All day | Local times such as `22:00-07:00,12:00-13:00`. At all others the node pauses. |
 
 The check comes before the invitation is spent, so you can use the same token on a larger machine. An
@@ -99,7 +99,7 @@ lines.
 ## Leaving and returning
 
 Ctrl-C or SIGTERM hands the node's work to the other replicas and then exits, within 30 s. A second signal skips the handover;
-a gateway still stores its charges first.
+a gateway still stores its charges first, for up to 30 s more.
 It exits with 0 once the run no longer needs it, also while the run forms. Only members that answer it after the signal count, and only
 with a disk that has synced the ledger of that time.
 

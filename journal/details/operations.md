@@ -11,8 +11,9 @@ output lists each factor and its evidence. `configs/` also has a 1B and a 3B mod
 100 Mbit/s and 80 ms. Memory is what admission will require, and the step time is the planner's prediction.
 A GPU with too little memory for its stage is an error. Churn, faults,
 packet loss and machines whose CPU is busy are left out. Set `model.vocabulary_size` to the tokenizer's size, because no
-dataset is read. With overlapped steps, 73% of a downlink counts as usable. The estimate was 15% below to 35% above the
-rates of four small [runs](../rehearsal.md#the-estimate), and 51% above an earlier build on [32 stages of the real size](../whole-collective.md#32-stages-of-three-replicas).
+dataset is read. With overlapped steps, 73% of a downlink counts as usable. [Performance](../../docs/reference/performance.md#the-8b-model) has the present
+estimate's error at the real size. Earlier versions of it were 15% below to 35% above the rates of four small [runs](../rehearsal.md#the-estimate), and 51% above
+a build before 0.5.0 on [32 stages of the real size](../whole-collective.md#32-stages-of-three-replicas).
 
 ## Formation
 
@@ -97,8 +98,8 @@ member of stage 0 shows a notice while a dataset is missing. From its first step
    `genesis.json`.
 3. If the run has accounts, a remaining founder runs `propose reseal-names --data-dir DIR`, so that the new key can read
    their names. Other remaining founders should sign it, because the new key cannot check that each account keeps its name.
-   Until then no account can be created and no further key replaced. The old key can still
-   test a guessed name. A proposal that creates an account, and was written for the earlier founders, has to be proposed again.
+   Until then no account can be created, no further key replaced, and no account found without `--data-dir`. The old key can still
+   test guesses of the names that exist, but of no later one. A proposal that creates an account, and was written for the earlier founders, has to be proposed again.
 
 ## Outcomes of proposals
 
@@ -168,7 +169,7 @@ for good:
 
 | Lost | Way forward |
 | --- | --- |
-| Majorities, but a quorum of the validators and one voter of stage 0 remain | The survivors continue after `membership.eviction_timeout`, or at once after `propose remove` of the lost identities. |
+| Majorities, but a quorum of the validators and one voter of stage 0 remain | The survivors continue after a quarter of `membership.eviction_timeout` and at least 10 s, if two operators of the stage hold the saved version, or at once after `propose remove` of the lost identities. |
 | That quorum | A recovery: the founders sign a restart of the ledger. It also ends a fork. |
 
 1. Start every surviving node. `--dry-run` changes nothing. It prints the newest ledger of each history, its holders in

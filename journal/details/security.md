@@ -9,7 +9,7 @@ The exact rules and measurements behind the [security design](../../docs/design/
 | Invitations | Joining spends a signed, single-use invitation that expires. An open one needs one founder. A vetted one names its invitee and needs a majority of founders, or a vetter that they have confined to some stages. A machine's needs its operator. | The number of identities, and who is vetted |
 | One stage for life | The validators draw the stage of an [operator](../../docs/reference/operations.md#operators) or an open identity after its invitation is spent. It never changes, and all the operator's machines inherit it. | A coalition holds at most one stage per operator or open identity |
 | Guarded stages | Every stage goes only to vetted identities, unless the founders list it in `placement.unguarded_stages`. `init` opens none by default. `local` and `audit` open stage 1 of three or more, as does an older genesis that lacks the setting. | A full copy needs at least one operator per guarded stage |
-| Pacing | In one epoch, new and returning members receive at most a quarter of the stages. The others wait, which triggers a rotation. | Identities that download and leave |
+| Pacing | In one epoch, new and returning members receive at most a quarter of the stages. The others wait, which triggers a rotation. A stage below `minimum_stage_size`, and the further machines of an operator with an active one, are exempt. | Identities that download and leave |
 
 ### Open members
 

@@ -173,7 +173,7 @@ gateways cannot exceed a quota or a balance. An answer whose account has no free
 | --- | --- |
 | Complete answer | The prompt and the delivered tokens, at the prices of the reservation |
 | The client disconnects or times out | The prompt and the tokens that were written; nothing if none was |
-| Refusal or error | Nothing |
+| Refusal or error | Only the choices that a stream has completed |
 | A gateway that stops cuts the response after 1 s | Only the choices that a stream has completed |
 | The gateway is [lost](#lost-gateways) before the charge commits | As above; nothing for an unfinished answer |
 | [Retries](api.md#retries) with one `Idempotency-Key` | The prompt once, and the longest completion |

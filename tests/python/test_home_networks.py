@@ -97,8 +97,7 @@ def test_relay_carries_traffic_and_may_restart(echo_peer: str, exit_stack: ExitS
     deployment.wait_for_echoes("relayed")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="known issue: throttled UDP does not switch to the relay")
-def test_known_issue_throttled_udp_uses_the_relay(echo_peer: str, exit_stack: ExitStack) -> None:
+def test_throttled_udp_uses_the_relay(echo_peer: str, exit_stack: ExitStack) -> None:
     deployment = Deployment(echo_peer, exit_stack, Nat.PORT_PRESERVING, Nat.PORT_PRESERVING)
     deployment.wait_for_echoes("direct")
     rule = "meta l4proto udp limit rate over 25 kbytes/second drop"

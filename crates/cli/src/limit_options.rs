@@ -40,11 +40,12 @@ pub struct LimitOptions {
     /// use of the available memory]
     #[arg(long, value_name = "SIZE")]
     max_memory: Option<LimitValue<ByteCount>>,
-    /// The disk space for the stage, such as 20GB. [default: what is free]
+    /// The disk space for the stage, such as 20GB. Stage 0 copies a dataset of up to 256 MiB regardless.
+    /// [default: what is free]
     #[arg(long, value_name = "SIZE")]
     max_disk: Option<LimitValue<ByteCount>>,
-    /// The upload and download of one calendar month, such as 1TB. The node then pauses until the next month.
-    /// [default: unlimited]
+    /// The upload and download of one calendar month, such as 1TB, without the clients of --http. The node then pauses
+    /// until the next month. [default: unlimited]
     #[arg(long, value_name = "SIZE")]
     max_monthly_traffic: Option<LimitValue<ByteCount>>,
     /// The local times at which the node works, such as 22:00-07:00,12:00-13:00. It pauses at all others.

@@ -71,6 +71,8 @@ pub struct Genesis {
     run_id: [u8; 32],
     /// This genesis before the last replacement of a founder.
     previous: Option<Box<Self>>,
+    /// The number of replacements of a founder that have renewed the keys of the account names' tags.
+    name_key_generation: u32,
     /// The configuration in `json`, once proposals have changed it.
     original_config: Option<Box<RunConfig>>,
 }
@@ -125,6 +127,7 @@ impl Genesis {
             run_id: compute_run_id(json.get()),
             json,
             previous: None,
+            name_key_generation: 0,
             original_config: None,
         }
     }
@@ -146,6 +149,7 @@ impl Genesis {
             json: RawValue::from_string(json)?,
             run_id,
             previous: None,
+            name_key_generation: 0,
             original_config: None,
         })
     }
@@ -162,10 +166,15 @@ impl Genesis {
         self.original_config.as_deref().unwrap_or(&self.config)
     }
 
-    pub(crate) fn replace_founder(&self, founder_index: usize, key: PublicKey) -> Self {
+    pub(crate) fn replace_founder(&self, founder_index: usize, key: PublicKey, renews_name_keys: bool) -> Self {
         let mut amended = Self { previous: Some(Box::new(self.clone())), ..self.clone() };
         amended.contents.founders[founder_index] = key;
+        amended.name_key_generation += u32::from(renews_name_keys);
         amended
+    }
+
+    pub(crate) fn get_name_key_generation(&self) -> u32 {
+        self.name_key_generation
     }
 
     /// Returns this genesis with each set of founders that it has had, newest first.

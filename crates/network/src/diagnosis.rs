@@ -16,7 +16,7 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than the interval between two dials.
 const MISSING_ROUTE_RETENTION: Duration = Duration::from_secs(20);
 /// Longer than the start of a burst, in which the congestion controller itself causes loss.
-const LOSS_WINDOW: Duration = Duration::from_secs(10);
+pub(crate) const LOSS_WINDOW: Duration = Duration::from_secs(10);
 const MIN_LOST_PACKET_COUNT: u64 = 30;
 const MIN_LOSS_PERCENTAGE: u64 = 10;
 /// A throttled node soon gets no work, and its few remaining packets pass.
@@ -40,6 +40,12 @@ pub enum NetworkProblem {
     HeavyLoss(u64),
 }
 
+/// Returns the percentage of lost packets in one [`LOSS_WINDOW`], if it is heavy.
+pub(crate) fn find_heavy_loss(sent_count: u64, lost_count: u64) -> Option<u64> {
+    let percentage = 100 * lost_count / sent_count.max(lost_count).max(1);
+    (lost_count >= MIN_LOST_PACKET_COUNT && percentage >= MIN_LOSS_PERCENTAGE).then_some(percentage)
+}
+
 #[derive(Default)]
 struct State {
     relay_outage_start: Option<Instant>,
@@ -59,8 +65,7 @@ impl State {
     fn record_packet_counts(&mut self, now: Instant, packet_counts: [u64; 2], has_direct_path: bool) {
         let Some((_, start_counts)) = self.loss_window.replace((now, packet_counts)) else { return };
         let [sent_count, lost_count] = [0, 1].map(|index| packet_counts[index].saturating_sub(start_counts[index]));
-        let percentage = 100 * lost_count / sent_count.max(lost_count).max(1);
-        if has_direct_path && lost_count >= MIN_LOST_PACKET_COUNT && percentage >= MIN_LOSS_PERCENTAGE {
+        if has_direct_path && let Some(percentage) = find_heavy_loss(sent_count, lost_count) {
             self.heavy_loss = Some((percentage, now));
         }
     }

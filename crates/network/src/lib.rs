@@ -30,6 +30,7 @@ mod session;
 mod statistics;
 mod stream;
 mod successor_probe;
+mod throttling;
 mod timers;
 
 pub use address::{format_emulated_address, is_emulated_address, is_relay_url, validate_address};

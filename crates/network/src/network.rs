@@ -32,6 +32,7 @@ use crate::{
     receive_buffer::ReceiveBudget,
     scheduler::Scheduler,
     successor_probe,
+    throttling::ThrottlingMonitor,
     timers::{Timer, Timers},
 };
 
@@ -236,6 +237,11 @@ impl Network {
         (self.shared.scheduler.take_tensor_duration(), self.shared.reception_timer.take_duration())
     }
 
+    /// Returns for how long each peer's [`Priority::Tensor`] messages have been arriving since the previous call.
+    pub fn take_reception_durations(&self) -> impl Iterator<Item = (PeerId, Duration)> + use<> {
+        self.shared.reception_timer.take_peer_durations().into_iter()
+    }
+
     /// Lists what is known to be wrong with this node's own network.
     pub fn list_problems(&self) -> Vec<NetworkProblem> {
         self.shared.diagnosis.list_problems(self.shared.relay_url.as_deref())
@@ -294,9 +300,13 @@ async fn run_maintenance(shared: Arc<Shared>) {
         let [earliest, latest] = MAINTENANCE_INTERVALS.map(|interval| start_time + interval);
         shared.timers.create_timer(earliest, latest)
     };
+    let mut throttling_monitor = ThrottlingMonitor::default();
     while shared.cancellation.run_until_cancelled(create_timer()).await.is_some() {
         shared.peers.check_peers(&shared);
-        shared.relay_url.iter().for_each(|url| shared.diagnosis.sample_relay(&shared, url));
+        if let Some(url) = &shared.relay_url {
+            shared.diagnosis.sample_relay(&shared, url);
+            throttling_monitor.check_paths(&shared);
+        }
     }
     shared.peers.clear();
     shared.endpoint.close().await;

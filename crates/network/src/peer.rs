@@ -17,6 +17,7 @@ use crate::{
     network::Shared,
     queue::{Outgoing, SendQueue},
     session::Session,
+    throttling::PathSample,
 };
 
 const MAX_PEER_COUNT: usize = 16_384;
@@ -418,6 +419,32 @@ impl PeerTable {
             }
         };
         state.active_peers.iter().filter_map(|id| Some((*id, describe_link(state.peers.get(id)?)))).collect()
+    }
+
+    /// Describes the current connections that have a path through a relay.
+    pub fn sample_relayable_paths(&self) -> HashMap<PeerId, PathSample> {
+        let state = self.state.lock();
+        let sample_path = |peer: &Peer| {
+            let session = peer.sessions.first().filter(|session| session.connection.has_relay_path())?;
+            let statistics = session.connection.stats();
+            let sent = statistics.udp_tx;
+            Some(PathSample {
+                creation_time: session.creation_time,
+                direct_address: session.connection.get_selected_address(),
+                totals: [sent.datagrams, statistics.lost_packets, sent.bytes, statistics.lost_bytes],
+                has_backlog: peer.has_queued_messages() || session.get_unsent_tensor_bytes() > 0,
+            })
+        };
+        state.active_peers.iter().filter_map(|id| Some((*id, sample_path(state.peers.get(id)?)?))).collect()
+    }
+
+    /// Replaces the connections to a connected peer. The messages in flight are lost.
+    pub fn reconnect_peer(&self, shared: &Arc<Shared>, id: PeerId) {
+        let mut state = self.state.lock();
+        if let Some(peer) = state.peers.get(&id).filter(|peer| !peer.sessions.is_empty()) {
+            peer.sessions.iter().for_each(|session| session.close("path changed"));
+            state.request_connection(shared, id);
+        }
     }
 
     pub fn get_remote_ip(&self, id: PeerId) -> Option<std::net::IpAddr> {

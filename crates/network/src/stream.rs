@@ -140,7 +140,7 @@ pub(crate) async fn read_messages(
     let budget = &shared.receive_budgets[priority as usize];
     loop {
         let mut header = reader.read_header().await?;
-        let reception = (priority == Priority::Tensor).then(|| shared.reception_timer.start_transfer());
+        let reception = (priority == Priority::Tensor).then(|| shared.reception_timer.start_transfer(session.peer));
         let mut length = header.get_length();
         if header.is_announcement() {
             let mut announcement = ReceiveBuffer::new(budget, length);

@@ -65,13 +65,14 @@ pub(crate) fn check_memory_limits(config: &RunConfig, stage_index: usize, limits
     check_fixed_memory_limits(model.estimate_restoration_bytes(), limits)
 }
 
-/// Refuses new `limits` under which the member in `directory` could not start, or could not store its stage.
+/// Refuses new `limits` under which the member in `directory` could not work, or could not store its stage.
 pub(crate) fn check_changed_limits(
     directory: &NodeDirectory,
     identity: &PublicKey,
     previous_limits: &Limits,
-    limits: &Limits,
+    settings: &NodeSettings,
 ) -> Result<(), NodeError> {
+    let limits = &settings.limits;
     shapeshift_network::validate_rate("--max-upload in bit/s", limits.upload_bits_per_second)?;
     let memory_bytes = limits.memory_bytes.filter(|_| limits.memory_bytes != previous_limits.memory_bytes);
     let disk_bytes = limits.disk_bytes.filter(|_| limits.disk_bytes != previous_limits.disk_bytes);
@@ -79,8 +80,11 @@ pub(crate) fn check_changed_limits(
         let Some(node) = StoppedNode::read(directory)? else { return Ok(()) };
         let Some(stage_index) = node.get_stage_index(identity) else { return Ok(()) };
         let config = node.ledger.get_config();
-        let model = MemoryModel::new(config, stage_index, Processor::describe_local(config, limits, false));
-        check_resource("memory for loading alone", model.estimate_restoration_bytes(), "--max-memory", memory_bytes)?;
+        let gpu = settings.device.find_gpu(config.count_stage_parameters(stage_index) as usize);
+        let processor =
+            Processor::describe_local(config, limits, gpu.is_some() || settings.get_emulated_gpu().is_some());
+        let required_bytes = MemoryModel::new(config, stage_index, processor).estimate_required_bytes();
+        check_resource("memory", required_bytes, "--max-memory", memory_bytes)?;
         check_resource("disk space", estimate_working_bytes(config, stage_index), "--max-disk", disk_bytes)?;
     }
     Ok(())

@@ -232,7 +232,8 @@ impl Driver {
             (links, self.state.incompatibility) = self.transport.sample_links(self.settings.uplink_bits_per_second);
             self.handle_input(links);
             let (uplink_duration, downlink_duration) = self.transport.network.take_tensor_durations();
-            self.node.record_link_durations(uplink_duration, downlink_duration);
+            let receptions = self.transport.network.take_reception_durations().map(|(peer, it)| (PublicKey(peer), it));
+            self.node.record_link_durations(uplink_duration, downlink_duration, receptions);
             if let Some(ledger) = self.node.get_ledger()
                 && let Some(member_id) = ledger.find_member_id(&self.identity)
             {

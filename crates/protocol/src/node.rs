@@ -238,10 +238,25 @@ impl Node {
         self.environment.timeout_margin
     }
 
-    /// Records for how long the links have carried tensors since the previous call.
-    pub fn record_link_durations(&mut self, uplink_duration: Duration, downlink_duration: Duration) {
-        self.environment.resource_monitor.add_busy_duration(crate::message::Resource::Uplink, uplink_duration);
-        self.environment.resource_monitor.add_busy_duration(crate::message::Resource::Downlink, downlink_duration);
+    /// Records for how long the links have carried tensors since the previous call, in all and from each sender.
+    pub fn record_link_durations(
+        &mut self,
+        uplink_duration: Duration,
+        downlink_duration: Duration,
+        receptions: impl Iterator<Item = (PublicKey, Duration)>,
+    ) {
+        let find_stage = |identity: PublicKey| {
+            let ledger = self.get_ledger()?;
+            ledger.get_member_stage(ledger.find_member_id(&identity)?)
+        };
+        let own_stage = find_stage(self.environment.public_key);
+        let receptions = Vec::from_iter(receptions.filter_map(|(peer, it)| Some((find_stage(peer)?, own_stage?, it))));
+        let monitor = &mut self.environment.resource_monitor;
+        monitor.add_busy_duration(crate::message::Resource::Uplink, uplink_duration);
+        monitor.add_busy_duration(crate::message::Resource::Downlink, downlink_duration);
+        for (sender_stage, own_stage, duration) in receptions {
+            monitor.add_reception_duration(sender_stage, own_stage, duration);
+        }
     }
 
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.

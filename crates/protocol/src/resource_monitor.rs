@@ -14,6 +14,7 @@ struct Window {
     start_time: Instant,
     first_step: u64,
     start_durations: BusyDurations,
+    reception_durations: [Duration; 3],
     /// The least sample, because queues only add delay, and they count as the time of their link.
     round_trip_time: Option<Duration>,
 }
@@ -30,6 +31,14 @@ pub(crate) struct ResourceMonitor {
 impl ResourceMonitor {
     pub fn add_busy_duration(&mut self, resource: Resource, duration: Duration) {
         self.busy_durations[resource as usize] += duration;
+    }
+
+    pub fn add_reception_duration(&mut self, sender_stage: usize, own_stage: usize, duration: Duration) {
+        if let Some((window, index)) =
+            self.window.as_mut().zip(ResourceTimes::find_reception_index(sender_stage, own_stage))
+        {
+            window.reception_durations[index] += duration;
+        }
     }
 
     pub fn record_round_trip(&mut self, sample: Duration) {
@@ -49,18 +58,26 @@ impl ResourceMonitor {
         if step == previous_step || self.window.as_ref().is_some_and(|it| now - it.start_time < MIN_WINDOW_DURATION) {
             return self.times;
         }
-        let next =
-            Window { start_time: now, first_step: step, start_durations: self.busy_durations, round_trip_time: None };
+        let next = Window {
+            start_time: now,
+            first_step: step,
+            start_durations: self.busy_durations,
+            reception_durations: Default::default(),
+            round_trip_time: None,
+        };
         self.times = self.window.replace(next).map(|window| {
+            let step_count = (step - window.first_step) as f64;
             let get_duration = |resource: Resource| match resource as usize {
                 _ if resource == Resource::Latency => window.round_trip_time.unwrap_or_default(),
                 index => {
                     let duration = self.busy_durations[index] - window.start_durations[index];
-                    duration.min(now - window.start_time).div_f64((step - window.first_step) as f64)
+                    duration.min(now - window.start_time).div_f64(step_count)
                 }
             };
+            let to_microseconds = |duration: Duration| duration.as_micros().try_into().unwrap_or(u32::MAX);
             ResourceTimes(
-                Resource::ALL.map(|resource| get_duration(resource).as_micros().try_into().unwrap_or(u32::MAX)),
+                Resource::ALL.map(get_duration).map(to_microseconds),
+                window.reception_durations.map(|duration| to_microseconds(duration.div_f64(step_count))),
             )
         });
         self.times

@@ -57,7 +57,8 @@ pub enum Command {
     Devices(devices::Arguments),
     /// Show the saved step, the epoch, the stages and the reasons for any wait.
     Status(status::Arguments),
-    /// Pass fixed inputs through the live cluster, and print the log-probabilities of the newest saved version.
+    /// Pass fixed inputs through the live cluster, and print the log-probabilities of the newest saved version, or after a
+    /// divergence those of the checkpoint that answers.
     Probe(probe::Arguments),
     /// Continue a prompt with the live cluster.
     Generate(generate::Arguments),

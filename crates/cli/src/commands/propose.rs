@@ -440,7 +440,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 Some(_) => FounderAction::ScheduleChange(ScheduledChange { first_step, settings, mixture: None }),
             }
         }
-        Action::ReplaceFounder { old_key, new_key } => FounderAction::ReplaceFounder { old_key, new_key },
+        Action::ReplaceFounder { old_key, new_key } => FounderAction::ReplaceFounderAndNameKeys { old_key, new_key },
         Action::ResealNames => {
             let ledger = fetch_or_read_ledger(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?;
             let actions = founders.create_resealing_actions(&ledger)?;

@@ -313,7 +313,10 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
                 tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
                 return Ok(None);
             }
-            if matches!(proposal.terms.action, FounderAction::ReplaceFounder { .. }) {
+            if matches!(
+                proposal.terms.action,
+                FounderAction::ReplaceFounder { .. } | FounderAction::ReplaceFounderAndNameKeys { .. }
+            ) {
                 write_founder_changes(&ledger, directory)?;
             }
             return Ok(Some(ledger));

@@ -65,8 +65,7 @@ fn names_a_slow_uplink() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an overstated --uplink hides a slow uplink")]
-fn known_issue_slow_uplink_is_named_despite_a_far_too_high_uplink_option() {
+fn slow_uplink_is_named_despite_a_far_too_high_uplink_option() {
     let workspace = Workspace::new();
     let _processes = start_slow_run(&workspace, &["/supervision/link/uplink_bits_per_second"], json!(1_500_000));
     let mut step = 0;
@@ -78,10 +77,7 @@ fn known_issue_slow_uplink_is_named_despite_a_far_too_high_uplink_option() {
                 && bottleneck["milliseconds"].as_u64() > Some(MIN_MILLISECONDS)
         });
         let bottleneck = &status["bottleneck"];
-        assert!(
-            bottleneck["stage_index"] == 1 && bottleneck["resource"] == "uplink",
-            "known issue: an overstated --uplink hides a slow uplink: {bottleneck}"
-        );
+        assert!(bottleneck["stage_index"] == 1 && bottleneck["resource"] == "uplink", "{bottleneck}");
         step = status["saved_step"].as_u64().unwrap();
     }
 }

@@ -130,6 +130,30 @@ fn trains_on_ranges_from_an_unreliable_http_server_without_copying_shards() {
 }
 
 #[test]
+fn monthly_traffic_includes_the_downloads_from_a_store() {
+    let workspace = Workspace::new();
+    let ((directory, _), listener) = (prepare_large_dataset(&workspace), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (_nodes, served_bytes) = (start_run(&workspace, &listener, 40), Arc::new(Mutex::new(0)));
+    let server_bytes = served_bytes.clone();
+    std::thread::spawn(move || {
+        let served = listener.incoming().flatten().filter_map(|stream| serve_range(stream, &directory, false));
+        served.for_each(|(_, length)| *server_bytes.lock().unwrap() += length as u64)
+    });
+    workspace.wait_for_status("voter-2", |status| status["saved_step"] == 40);
+    let expected_bytes = *served_bytes.lock().unwrap();
+    // The status is newer than the count, so its traffic between nodes is at least that of the count.
+    let count_store_bytes = |name: &str| {
+        let total_bytes = workspace.query_json("limit", name).unwrap()["monthly_traffic_bytes"].as_u64().unwrap();
+        let status = workspace.query_json("status", name).unwrap();
+        total_bytes
+            .saturating_sub(["uplink_bytes", "downlink_bytes"].map(|it| status[it].as_u64().unwrap()).iter().sum())
+    };
+    wait_until("the count of the downloads", || {
+        ["voter-0", "voter-1", "voter-2"].map(count_store_bytes).iter().sum::<u64>() >= expected_bytes * 9 / 10
+    });
+}
+
+#[test]
 fn status_says_when_the_manifest_exceeds_the_memory_budget() {
     let workspace = Workspace::new();
     let (directory, mut manifest) = prepare_large_dataset(&workspace);

@@ -36,6 +36,13 @@ fn nodes_stay_within_the_lowest_budget_that_admission_accepts() {
     let error = workspace.run_command(&format!("node {options}")).stderr;
     let megabytes = parse_required_megabytes(&String::from_utf8(error).unwrap());
 
+    let is_refused = |node: &crate::harness::NodeEntry| {
+        let command = format!("limit --data-dir {} --threads 1 --max-memory {}MB", node.data_dir, megabytes * 3 / 4);
+        node.kill_process();
+        String::from_utf8(workspace.run_command(&command).stderr).unwrap().contains("but --max-memory is")
+    };
+    assert!(nodes.iter().any(is_refused), "`limit` accepts less than the {megabytes} MB that admission requires");
+
     let _processes = nodes.clone().map(|mut node| {
         node.kill_process();
         node.command.extend(["--threads=1".into(), format!("--max-memory={megabytes}MB")]);

@@ -491,12 +491,7 @@ fn deposit_to_an_unknown_account_is_not_reported_as_executed() {
     for action in ["pause", &run.prepare_replacement("founder-0"), "reseal-names"] {
         run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
         run.workspace.assert_failure(&misspelled, "another action was already executed");
-        let expected_error = if action == "reseal-names" {
-            "cannot verify which account"
-        } else {
-            "already executed, so nothing has changed"
-        };
-        run.workspace.assert_failure(&original, expected_error);
+        run.workspace.assert_failure(&original, "already executed, so nothing has changed");
     }
 }
 
@@ -509,12 +504,17 @@ fn replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed()
     });
     run.workspace.run_successfully(&original);
     run.workspace.assert_failure(&misspelled, "another action was already executed");
-    for action in [&run.prepare_replacement("founder-0"), "reseal-names"] {
-        run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
+    // An account keeps its name from before the last replacement only.
+    for old_name in ["founder-0", "successor-of-founder-0"] {
+        for action in [&run.prepare_replacement(old_name), "reseal-names"] {
+            run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
+        }
     }
     for command in [&misspelled, &original] {
         run.workspace.assert_failure(command, "cannot verify which account");
     }
+    let [source, target] = ["node/founder-changes.txt", "founder-changes.txt"].map(|it| run.workspace.get_path(it));
+    std::fs::copy(source, target).unwrap();
     for (name, expected_error) in
         [("alice", "already executed, so nothing has changed"), ("alcie", "another action was already executed")]
     {

@@ -31,7 +31,7 @@ impl Ledger {
             FounderAction::Resume => self.resume_training(),
             FounderAction::SetLearningRate(change) => self.change_learning_rate(*change)?,
             FounderAction::Configure(settings) => self.change_settings(settings)?,
-            FounderAction::ReplaceFounder { .. } => {
+            FounderAction::ReplaceFounder { .. } | FounderAction::ReplaceFounderAndNameKeys { .. } => {
                 self.metering.check_founder_replacement(borrow_run_view!(self))?;
                 self.replace_founder(proposal).map(|()| self.metering.require_resealing())?
             }

@@ -65,8 +65,8 @@ impl Ledger {
             // The digests that release 0.3.0 recorded cover the billing key.
             let has_same_effect = own_effect == *effect || self.compute_action_digests(action).0 == *effect;
             let has_other_account = match (own_account, action.get_sealed_name()) {
-                // A name that a replaced founder has sealed matches no account once the names are resealed.
-                (None, Some(name)) => self.metering.get_sealed_names().iter().any(|(account_id, stored_name)| {
+                // A name that earlier founders have sealed matches no account once its last comparable name is replaced.
+                (None, Some(name)) => self.metering.list_matchable_names().any(|(account_id, stored_name)| {
                     Some(compute_account_digest(account_id)) == *account
                         && stored_name.is_comparable_with(name, &self.genesis)
                 }),

@@ -104,6 +104,8 @@ pub enum FounderAction {
     AppointTreasurer(Option<Box<TreasurerAppointment>>),
     /// `treasurer` signs this in place of the founders. `nonce` distinguishes equal commands.
     Treasury { treasurer: PublicKey, command: Box<TreasuryCommand>, nonce: [u8; 16] },
+    /// Like `ReplaceFounder`, but later account names have tags under keys that no earlier founder or treasurer knows.
+    ReplaceFounderAndNameKeys { old_key: PublicKey, new_key: PublicKey },
 }
 
 impl FounderAction {
@@ -320,7 +322,9 @@ impl fmt::Display for FounderAction {
                 )
             }
             Self::Configure(settings) => write!(formatter, "change the settings {settings:?}"),
-            Self::ReplaceFounder { old_key, new_key } => write!(formatter, "replace founder {old_key} with {new_key}"),
+            Self::ReplaceFounder { old_key, new_key } | Self::ReplaceFounderAndNameKeys { old_key, new_key } => {
+                write!(formatter, "replace founder {old_key} with {new_key}")
+            }
             Self::ResealNames(names) => {
                 write!(formatter, "encrypt {} account names for the present founders", names.len())
             }

@@ -87,8 +87,10 @@ impl AmendmentRefusal {
 impl Genesis {
     /// Returns this genesis after `proposal`, which replaces a founder.
     pub fn apply_founder_change(&self, proposal: &Proposal) -> Result<Self, AmendmentRefusal> {
-        let FounderAction::ReplaceFounder { old_key, new_key } = proposal.terms.action else {
-            return Err(AmendmentRefusal::OtherAction);
+        let (old_key, new_key, renews_name_keys) = match proposal.terms.action {
+            FounderAction::ReplaceFounder { old_key, new_key } => (old_key, new_key, false),
+            FounderAction::ReplaceFounderAndNameKeys { old_key, new_key } => (old_key, new_key, true),
+            _ => return Err(AmendmentRefusal::OtherAction),
         };
         proposal.verify_signatures(self)?;
         let index =
@@ -100,7 +102,7 @@ impl Genesis {
         if self.list_founder_sets().count() > MAX_FOUNDER_CHANGE_COUNT {
             return Err(AmendmentRefusal::TooManyFounderChanges);
         }
-        Ok(self.replace_founder(index, new_key))
+        Ok(self.replace_founder(index, new_key, renews_name_keys))
     }
 
     pub fn has_had_founder(&self, key: &PublicKey) -> bool {

@@ -360,4 +360,122 @@ mod treasury {
         add_key(&mut ledger, "bob", "b").unwrap();
         assert_eq!(list_balances(&ledger, 3), [("bob".into(), 0)].into());
     }
+
+    /// Replaces founder 2 as `propose replace-founder` does, and reseals every name.
+    fn replace_founder_and_reseal(ledger: &mut Ledger, id: u8, old_index: u8, new_index: u8) {
+        let names =
+            ledger.metering.names.values().map(|it| (it.clone(), it.decrypt_name(&ledger.genesis, &create_key(0))));
+        let names = Vec::from_iter(names);
+        let [old_key, new_key] = [old_index, new_index].map(|index| create_key(index).get_public_key());
+        execute_founder_action(ledger, id, FounderAction::ReplaceFounderAndNameKeys { old_key, new_key }).unwrap();
+        let sealer = NameSealer::new(&ledger.genesis, &create_key(1));
+        let pairs = names.into_iter().map(|(old_name, text)| (old_name, sealer.seal_name(&text.unwrap()).unwrap()));
+        let action = FounderAction::ResealNames(pairs.collect());
+        execute_founder_action(ledger, id + 1, action).unwrap();
+    }
+
+    /// A founder learns the keys of every author whose name it decrypts, and a treasurer those of founder 0.
+    fn can_test_name(earlier: &Ledger, ledger: &Ledger, name: &str) -> bool {
+        let mut sealers = (0..2).map(|index| NameSealer::new(&earlier.genesis, &create_key(index)));
+        sealers.any(|sealer| ledger.metering.find_account_id(&sealer.seal_name(name).unwrap()).is_some())
+    }
+
+    #[test]
+    fn keys_from_before_a_founders_replacement_test_no_later_name() {
+        let mut ledger = create_ledger();
+        for (id, old_index, name) in [(10, 2, "bob"), (20, 3, "carol"), (30, 4, "dave")] {
+            let earlier = ledger.clone();
+            replace_founder_and_reseal(&mut ledger, id, old_index, old_index + 1);
+            apply_update(&mut ledger, 0, &create_update(name, Some(name))).unwrap();
+            assert!(can_test_name(&ledger, &ledger, name) && !can_test_name(&earlier, &ledger, name), "{name}");
+        }
+        assert_eq!(list_balances(&ledger, 5).len(), 3);
+        let decoded = Ledger::from_bytes(&ledger.to_bytes()).unwrap();
+        assert!(can_test_name(&decoded, &decoded, "dave"));
+    }
+
+    #[test]
+    fn stored_replacement_of_an_earlier_release_keeps_the_keys() {
+        let (earlier, mut ledger) = (create_ledger(), create_ledger());
+        let [old_key, new_key] = [2, 3].map(|index| create_key(index).get_public_key());
+        execute_founder_action(&mut ledger, 1, FounderAction::ReplaceFounder { old_key, new_key }).unwrap();
+        apply_update(&mut ledger, 0, &create_update("bob", Some("b"))).unwrap();
+        assert!(can_test_name(&earlier, &ledger, "bob"));
+    }
+
+    #[test]
+    fn deposit_from_before_a_renewal_of_the_keys_reaches_its_account_once() {
+        let mut ledger = create_ledger();
+        apply_update(&mut ledger, 0, &create_update("alice", Some("a"))).unwrap();
+        let create_deposit = |ledger: &Ledger| {
+            let name = NameSealer::new(&ledger.genesis, &create_key(0)).seal_name("alice").unwrap();
+            let update = Box::new(create_update("alice", None).replace_member(name));
+            FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: false })
+        };
+        let old_deposit = create_deposit(&ledger);
+        for (id, old_index) in [(10, 2), (20, 3)] {
+            replace_founder_and_reseal(&mut ledger, id, old_index, old_index + 1);
+            if id == 10 {
+                execute_founder_action(&mut ledger, 1, old_deposit.clone()).unwrap();
+            }
+            for action in [old_deposit.clone(), create_deposit(&ledger)] {
+                let terms = ProposalTerms { id: [1; 16], expires_at: 0, action: action.clone() };
+                assert!(!ledger.has_executed_other_action(&Proposal::new(&ledger.genesis, terms)), "id={id}");
+                let _ = execute_founder_action(&mut ledger, 1, action);
+            }
+            assert_eq!(list_balances(&ledger, 1), [("alice".into(), 200)].into());
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: only the replacement of a founder renews the keys of the tags")]
+    fn known_issue_removed_treasurer_cannot_test_later_names() {
+        let mut ledger = create_ledger();
+        let (appointment, key) = (create_appointment(&ledger, 1), create_key(TREASURER_INDEX));
+        execute_founder_action(&mut ledger, 1, appointment).unwrap();
+        let FounderAction::AppointTreasurer(Some(appointment)) = create_appointment(&ledger, 1) else { unreachable!() };
+        execute_founder_action(&mut ledger, 2, FounderAction::AppointTreasurer(None)).unwrap();
+        apply_update(&mut ledger, 1, &create_update("alice", Some("a"))).unwrap();
+        let guess = appointment.sealer.open_sealer(&ledger.genesis, &key).unwrap().seal_name("alice").unwrap();
+        assert_eq!(
+            ledger.metering.find_account_id(&guess),
+            None,
+            "known issue: only the replacement of a founder renews the keys of the tags"
+        );
+    }
+
+    #[test]
+    fn full_ledger_reclaims_only_a_treasurers_accounts_without_keys_and_history() {
+        let mut ledger = create_ledger();
+        let appointment = create_appointment(&ledger, 9);
+        execute_founder_action(&mut ledger, 1, appointment).unwrap();
+        let [_, funded_id, closed_id, _] = ["keyed", "funded", "closed", "unused"].map(|name| {
+            add_key(&mut ledger, name, name).unwrap();
+            ledger.metering.get_member(&KeyHash::from_api_key(name)).unwrap().to_owned()
+        });
+        ledger.metering.add_deposit(&closed_id, 5).unwrap();
+        ledger.metering.close_period(1, None).unwrap();
+        ledger.metering.accounts.get_mut(&closed_id).unwrap().balance = 0;
+        ledger.metering.add_deposit(&funded_id, 5).unwrap();
+        for name in ["funded", "closed", "unused"] {
+            execute_command(&mut ledger, TREASURER_INDEX, TreasuryCommand::RevokeKey(KeyHash::from_api_key(name)))
+                .unwrap();
+        }
+        let filler_ids = (4..registry::MAX_ACCOUNT_COUNT).map(|index| (index.to_string(), Account::default()));
+        ledger.metering.accounts.extend(filler_ids);
+
+        assert!(add_key(&mut ledger, "duplicate", "keyed").is_err());
+        apply_update(&mut ledger, 0, &create_update("alice", Some("a"))).unwrap();
+        assert_eq!(
+            apply_update(&mut ledger, 0, &create_update("bob", Some("b"))),
+            Err(MeteringError::CapacityExceeded)
+        );
+        let names =
+            ledger.metering.names.values().map(|name| name.decrypt_name(&ledger.genesis, &create_key(0)).unwrap());
+        assert_eq!(
+            std::collections::BTreeSet::from_iter(names),
+            ["alice", "closed", "funded", "keyed"].map(String::from).into()
+        );
+        assert_eq!(ledger.metering.accounts.len(), registry::MAX_ACCOUNT_COUNT);
+    }
 }

@@ -189,6 +189,9 @@ pub struct Metering {
     /// The accounts whose names are sealed for earlier founders.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     outdated_name_ids: Vec<String>,
+    /// By account ID, the name before the last renewal of the tags' keys. Proposals from before then still match it.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    previous_names: BTreeMap<String, SealedName>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     hosting: hosting::Hosting,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]

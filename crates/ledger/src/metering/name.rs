@@ -64,7 +64,12 @@ fn compute_tag<const LENGTH: usize>(domain: &str, key: &[u8; 32], name: &str) ->
 }
 
 fn derive_shared_key(genesis: &Genesis, secret_key: &SecretKey, peer: &PublicKey) -> Option<[u8; 32]> {
-    Some(compute_digest("shapeshift name key v1", &(genesis.nonce, secret_key.compute_shared_secret(peer)?)))
+    let secret = secret_key.compute_shared_secret(peer)?;
+    // Whoever has decrypted a name knows its author's keys, but not `secret`.
+    Some(match genesis.get_name_key_generation() {
+        0 => compute_digest("shapeshift name key v1", &(genesis.nonce, secret)),
+        generation => compute_digest("shapeshift name key v2", &(genesis.nonce, generation, secret)),
+    })
 }
 
 /// Returns the number of founders that have been replaced, or nothing for the first founders.
@@ -86,8 +91,11 @@ impl<'a> NameSealer<'a> {
     pub fn new(genesis: &'a Genesis, author: &SecretKey) -> Self {
         // A founder whose public key is invalid cannot sign either, and gets a key that only the author knows.
         let derive_key = |founder| {
-            derive_shared_key(genesis, author, founder).unwrap_or_else(|| {
-                compute_digest("shapeshift unshared name key v1", &(genesis.nonce, author.to_bytes(), founder))
+            derive_shared_key(genesis, author, founder).unwrap_or_else(|| match genesis.get_name_key_generation() {
+                0 => compute_digest("shapeshift unshared name key v1", &(genesis.nonce, author.to_bytes(), founder)),
+                generation => {
+                    author.derive_secret("shapeshift unshared name key v2", &(genesis.nonce, generation, founder))
+                }
             })
         };
         Self {
@@ -195,10 +203,16 @@ impl SealedName {
     }
 
     /// Whether equal names are certain to have a common tag. They have none if an author is not among the founders for
-    /// whom the other has sealed.
+    /// whom the other has sealed, or if the keys were renewed between them.
     pub(crate) fn is_comparable_with(&self, other: &Self, genesis: &Genesis) -> bool {
-        self.author == other.author
-            || (self.has_slot_for(&other.author, genesis) && other.has_slot_for(&self.author, genesis))
+        self.find_key_generation(genesis) == other.find_key_generation(genesis)
+            && (self.author == other.author
+                || (self.has_slot_for(&other.author, genesis) && other.has_slot_for(&self.author, genesis)))
+    }
+
+    pub(super) fn find_key_generation(&self, genesis: &Genesis) -> u32 {
+        let set = self.split_ciphertext().map_or(&[][..], |(_, set)| set);
+        genesis.list_founder_sets().find(|it| set == encode_founder_set(it)).map_or(0, Genesis::get_name_key_generation)
     }
 
     fn has_slot_for(&self, founder: &PublicKey, genesis: &Genesis) -> bool {

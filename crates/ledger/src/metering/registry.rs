@@ -1,6 +1,6 @@
 //! Finds, creates and changes accounts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{Account, AccountUpdate, Metering, MeteringError, NameSealer, SealedName, validate_name};
@@ -17,8 +17,13 @@ impl Metering {
         &self.names
     }
 
+    /// Returns every account's ID with its name, and again with its name before the last renewal of the tags' keys.
+    pub(crate) fn list_matchable_names(&self) -> impl Iterator<Item = (&String, &SealedName)> {
+        self.names.iter().chain(&self.previous_names)
+    }
+
     pub(crate) fn find_account_id(&self, member: &SealedName) -> Option<String> {
-        self.names.iter().find_map(|(id, name)| name.is_same_name(member).then(|| id.clone()))
+        self.list_matchable_names().find_map(|(id, name)| name.is_same_name(member).then(|| id.clone()))
     }
 
     pub(super) fn find_account_mut(&mut self, member: &SealedName) -> Result<&mut Account, MeteringError> {
@@ -100,7 +105,36 @@ impl Metering {
         if !may_create {
             return Err(MeteringError::UnconfirmedName);
         }
-        self.insert_sealed_account(update)
+        let is_full = self.accounts.len() >= MAX_ACCOUNT_COUNT && !run.awaits_upgrade;
+        match is_full.then(|| self.find_unused_account_id()).flatten() {
+            Some(account_id) => self.replace_unused_account(&account_id, update),
+            None => self.insert_sealed_account(update),
+        }
+    }
+
+    /// Returns an account that a treasurer has created, and that has no key, no funds and no history.
+    fn find_unused_account_id(&self) -> Option<String> {
+        let key_owners = BTreeSet::from_iter(self.members_by_key.values());
+        let is_unused = |(account_id, account): &(&String, &Account)| {
+            self.is_treasury_account(account_id)
+                && !key_owners.contains(account_id)
+                && **account == Account { rollback_count: account.rollback_count, ..Account::default() }
+                && !self.closings.has_amounts(account_id)
+        };
+        self.accounts.iter().find(is_unused).map(|(account_id, _)| account_id.clone())
+    }
+
+    fn replace_unused_account(
+        &mut self,
+        account_id: &str,
+        update: &AccountUpdate<SealedName>,
+    ) -> Result<(), MeteringError> {
+        let account = self.accounts.remove_entry(account_id);
+        self.insert_sealed_account(update).inspect_err(|_| self.accounts.extend(account))?;
+        self.names.remove(account_id);
+        self.previous_names.remove(account_id);
+        self.remove_treasury_account(account_id);
+        Ok(())
     }
 
     pub(crate) fn insert_sealed_account(&mut self, update: &AccountUpdate<SealedName>) -> Result<(), MeteringError> {
@@ -143,7 +177,12 @@ impl Metering {
         let new_names: BTreeMap<_, _> =
             names.iter().map(find_account).collect::<Option<_>>().ok_or(MeteringError::UnknownAccount)?;
         self.outdated_name_ids.retain(|account_id| !new_names.contains_key(account_id));
-        self.names.extend(new_names);
+        for (account_id, new_name) in new_names {
+            let generation = new_name.find_key_generation(run.genesis);
+            let old_name = self.names.insert(account_id.clone(), new_name);
+            let old_name = old_name.filter(|name| name.find_key_generation(run.genesis) != generation);
+            self.previous_names.extend(old_name.map(|name| (account_id, name)));
+        }
         Ok(())
     }
 

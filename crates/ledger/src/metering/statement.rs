@@ -66,6 +66,11 @@ impl Collection for Closings {
 }
 
 impl Closings {
+    /// Whether any closing has recorded a balance or a request of the account.
+    pub(super) fn has_amounts(&self, account_id: &str) -> bool {
+        self.changes.iter().any(|closing| closing.accounts.get(account_id).is_some_and(|row| *row != [0; 5]))
+    }
+
     /// Returns all rows at the end of `period`.
     fn compute_totals(&self, period: u64) -> Closing {
         let mut totals = Closing::default();

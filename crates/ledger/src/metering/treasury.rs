@@ -136,6 +136,11 @@ impl Metering {
         self.treasury.created_ids.contains(account_id)
     }
 
+    pub(super) fn remove_treasury_account(&mut self, account_id: &str) {
+        self.treasury.created_ids.remove(account_id);
+        self.treasury.labels.remove(account_id);
+    }
+
     /// Applies a command whose signature the caller has verified.
     pub(crate) fn apply_treasury_command(
         &mut self,

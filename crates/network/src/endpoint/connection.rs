@@ -1,6 +1,9 @@
 //! An established connection of either endpoint.
 
-use std::{net::IpAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use noq::{AcceptUni, ConnectionError, ConnectionStats, OpenUni, PathId, Side, VarInt};
 
@@ -65,6 +68,15 @@ impl Connection {
             }
         };
         Some(address.ip().to_canonical())
+    }
+
+    /// Returns the remote address of iroh's selected path, unless that is relayed.
+    pub fn get_selected_address(&self) -> Option<SocketAddr> {
+        let Self::Traversing(connection) = self else { return None };
+        match *connection.paths().iter().find(|path| path.is_selected())?.remote_addr() {
+            iroh::TransportAddr::Ip(address) => Some(address),
+            _ => None,
+        }
     }
 
     pub fn is_traversing(&self) -> bool {

@@ -6,6 +6,7 @@
 mod connection;
 mod direct;
 mod jumbo;
+mod path_selector;
 mod resolver;
 mod runtime;
 mod socket;
@@ -18,6 +19,7 @@ pub(crate) use connection::Connection;
 use direct::DirectEndpoint;
 use iroh::{EndpointAddr, EndpointId, TransportAddr, Watcher, endpoint::ConnectOptions};
 use parking_lot::Mutex;
+use path_selector::ThrottlingAwareSelector;
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -114,6 +116,7 @@ pub(crate) struct Endpoint {
     traversing: OnceCell<iroh::Endpoint>,
     config: NetworkConfig,
     controller_factory: ControllerFactory,
+    pub path_selector: Arc<ThrottlingAwareSelector>,
 }
 
 impl Endpoint {
@@ -125,12 +128,12 @@ impl Endpoint {
     ) -> Result<Self, NetworkError> {
         let local_id = *iroh::SecretKey::from_bytes(&config.secret_key).public().as_bytes();
         let controller_factory = build_controller_factory(config.congestion_control, estimator.clone());
-        let (mut direct, mut traversing) = (None, None);
+        let (mut direct, mut traversing, path_selector) = (None, None, Arc::default());
         if config.uses_plain_quic() {
             let endpoint = DirectEndpoint::bind(config, &local_id, emulator, &controller_factory, estimator, timers);
             direct = Some(endpoint.map_err(|error| NetworkError::from_bind_error(config.listen, &error))?);
         } else {
-            traversing = Some(traversing::bind_endpoint(config, &controller_factory).await?);
+            traversing = Some(traversing::bind_endpoint(config, &controller_factory, &path_selector).await?);
         }
         Ok(Self {
             local_id,
@@ -138,6 +141,7 @@ impl Endpoint {
             traversing: OnceCell::new_with(traversing),
             config: config.clone(),
             controller_factory,
+            path_selector,
         })
     }
 
@@ -170,7 +174,7 @@ impl Endpoint {
         let bind_free_port = async || {
             let listen = SocketAddr::new(self.config.listen.ip(), 0);
             let config = NetworkConfig { listen, advertise: Vec::new(), ..self.config.clone() };
-            traversing::bind_endpoint(&config, &self.controller_factory).await
+            traversing::bind_endpoint(&config, &self.controller_factory, &self.path_selector).await
         };
         let target = EndpointAddr::from_parts(EndpointId::from_bytes(&peer)?, addresses.iter().cloned());
         let endpoint = self.traversing.get_or_try_init(bind_free_port).await?;
@@ -205,7 +209,7 @@ impl Endpoint {
     pub async fn bind_temporary_endpoint(&self) -> Result<iroh::Endpoint, NetworkError> {
         let (secret_key, advertise) = (rand::random(), Vec::new());
         let config = NetworkConfig { secret_key, advertise, is_relay_only: true, ..self.config.clone() };
-        traversing::bind_endpoint(&config, &self.controller_factory).await
+        traversing::bind_endpoint(&config, &self.controller_factory, &self.path_selector).await
     }
 
     /// Dials this node's key at its relay from `temporary_endpoint`.

@@ -1,6 +1,9 @@
 //! QUIC with relays and hole punching: iroh, without public relays, fallback DNS servers, port mapping or discovery.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+};
 
 use iroh::{
     Endpoint, RelayMode, SecretKey,
@@ -8,12 +11,15 @@ use iroh::{
     endpoint::{BindOpts, Builder, NetReportConfig, PortmapperConfig, QuicTransportConfig},
 };
 
-use super::{ALPN, ControllerFactory, apply_transport_settings, resolver::ReloadingResolver, tls};
+use super::{
+    ALPN, ControllerFactory, ThrottlingAwareSelector, apply_transport_settings, resolver::ReloadingResolver, tls,
+};
 use crate::{NetworkConfig, NetworkError, address, relay};
 
 pub(super) async fn bind_endpoint(
     config: &NetworkConfig,
     controller_factory: &ControllerFactory,
+    path_selector: &Arc<ThrottlingAwareSelector>,
 ) -> Result<Endpoint, NetworkError> {
     // The latency probe of the configured relay selects it even when UDP is blocked.
     let mut report_config = NetReportConfig::minimal();
@@ -29,6 +35,7 @@ pub(super) async fn bind_endpoint(
         .dns_resolver(DnsResolver::custom(ReloadingResolver::default()))
         .ca_tls_config(relay::build_client_tls_config())
         .transport_config(apply_transport_settings!(QuicTransportConfig::builder(), controller_factory).build())
+        .path_selector(path_selector.clone())
         .clear_ip_transports()
         .relay_mode(RelayMode::Custom(relay.into_iter().collect()));
     for (address, is_required) in list_bind_addresses(config) {

@@ -50,7 +50,7 @@ pub(super) fn store_changes(
     let mut settings = NodeSettings::read(directory)?;
     let previous_limits = settings.limits.clone();
     changes.into_iter().for_each(|change| change.apply_to(&mut settings));
-    check_changed_limits(directory, identity, &previous_limits, &settings.limits)?;
+    check_changed_limits(directory, identity, &previous_limits, &settings)?;
     settings.write(directory)?;
     Ok(settings)
 }

@@ -141,7 +141,9 @@ impl ControlMonitor {
     /// Returns this process's traffic.
     fn count_traffic(&self) -> u64 {
         let (traffic, mut state) = (self.network.get_traffic(), self.controls.state.lock());
-        let byte_count = state.counted_bytes.max(traffic.wire_sent_bytes + traffic.wire_received_bytes);
+        let byte_count = state
+            .counted_bytes
+            .max(traffic.wire_sent_bytes + traffic.wire_received_bytes + crate::dataset::get_downloaded_bytes());
         let new_bytes = byte_count - std::mem::replace(&mut state.counted_bytes, byte_count);
         state.traffic.add_bytes(Local::now(), new_bytes);
         byte_count

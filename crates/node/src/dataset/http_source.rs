@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -38,6 +39,13 @@ struct AccessDenied(String);
 
 pub(super) fn is_access_denied(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|cause| cause.is::<AccessDenied>())
+}
+
+static DOWNLOADED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the size of all response bodies that this process has received from stores.
+pub(crate) fn get_downloaded_bytes() -> u64 {
+    DOWNLOADED_BYTES.load(Ordering::Relaxed)
 }
 
 /// The value of `--dataset-url`.
@@ -145,6 +153,7 @@ impl HttpSource {
 async fn read_body(mut response: Response, max_byte_count: u64) -> io::Result<Option<Vec<u8>>> {
     let mut bytes = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+        DOWNLOADED_BYTES.fetch_add(chunk.len() as u64, Ordering::Relaxed);
         bytes.extend_from_slice(&chunk);
         if bytes.len() as u64 > max_byte_count {
             return Ok(None);

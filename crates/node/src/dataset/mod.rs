@@ -28,6 +28,7 @@ use walkdir::WalkDir;
 
 pub(crate) use self::copy_budget::CopyBudget;
 pub use self::http_source::HttpSource;
+pub(crate) use self::http_source::get_downloaded_bytes;
 pub(crate) use self::peer_client::PeerClient;
 use self::remote::RemoteSources;
 use self::replication::Replication;

@@ -11,17 +11,43 @@ const BROADCAST_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_AGE: Duration = Duration::from_secs(10);
 /// A slow sender also prolongs each reception, so a downlink counts only beyond this multiple of the senders' time.
 const MIN_DOWNLINK_RATIO: f64 = 1.5;
+/// Receptions that take this many times as long as comparable ones have a slower link.
+const MIN_ASYMMETRY: f64 = 3.0;
 /// Writes overlap the next steps, so a disk limits them only if it is busy for this part of a step.
 const MIN_DISK_FRACTION: f64 = 0.75;
 
 /// A step waits for every replica's passes and tensors, but only for the disks of a majority.
 pub(super) fn combine_resource_times(members: impl Iterator<Item = ResourceTimes> + Clone) -> Option<ResourceTimes> {
     members.clone().next()?;
-    Some(ResourceTimes(Resource::ALL.map(|resource| {
+    let busy_times = Resource::ALL.map(|resource| {
         let mut times = Vec::from_iter(members.clone().map(|times| times.0[resource as usize]));
         times.sort_unstable();
         times[if matches!(resource, Resource::Disk | Resource::Latency) { times.len() / 2 } else { times.len() - 1 }]
-    })))
+    });
+    Some(ResourceTimes(
+        busy_times,
+        [0, 1, 2].map(|index| members.clone().map(|times| times.1[index]).fold(0, u32::max)),
+    ))
+}
+
+/// A stage's own uplink time follows its estimate of the rate, which a far too high `--uplink` falsifies. Activations and
+/// their gradients have similar sizes, so a boundary that is slow in one direction has a slow sender or a slow receiver.
+/// It is the one whose replicas are also slow among each other.
+fn correct_uplink_times(stages: &[ResourceTimes]) -> Vec<ResourceTimes> {
+    let get_time = |sender: usize, receiver: usize| {
+        ResourceTimes::find_reception_index(sender, receiver).map_or(0.0, |index| f64::from(stages[receiver].1[index]))
+    };
+    let mut corrected_stages = stages.to_vec();
+    for (sender, receiver) in (1..stages.len()).flat_map(|index| [(index - 1, index), (index, index - 1)]) {
+        if get_time(sender, receiver) > MIN_ASYMMETRY * get_time(receiver, sender)
+            && get_time(sender, sender) > MIN_ASYMMETRY * get_time(receiver, receiver)
+        {
+            let [own_time, receiver_time] = [sender, receiver].map(|it| stages[it].0[Resource::Downlink as usize]);
+            let uplink_time = &mut corrected_stages[sender].0[Resource::Uplink as usize];
+            *uplink_time = own_time.max(receiver_time.min(get_time(sender, receiver) as u32)).max(*uplink_time);
+        }
+    }
+    corrected_stages
 }
 
 /// `depth` steps are in flight, in each of which a replica has `microbatch_count` microbatches.
@@ -31,6 +57,7 @@ fn find_bottleneck(
     depth: f64,
     microbatch_count: f64,
 ) -> Option<Bottleneck> {
+    let stages = correct_uplink_times(stages);
     let get_seconds = |stage_index: usize, resource: Resource| {
         let seconds = stages[stage_index].get_seconds(resource);
         let mut senders = stages.iter().take(stage_index + 2).skip(stage_index.saturating_sub(1));
@@ -104,7 +131,7 @@ mod tests {
     const TYPICAL_STAGE: [u32; 5] = [20, 30, 35, 10, 40];
 
     fn find_resource(stages: [[u32; 5]; 4], step_seconds: f64, depth: f64) -> (usize, Resource) {
-        let stages = stages.map(|milliseconds| ResourceTimes(milliseconds.map(|time| time * 1000)));
+        let stages = stages.map(|milliseconds| ResourceTimes(milliseconds.map(|time| time * 1000), [0; 3]));
         let bottleneck = find_bottleneck(&stages, step_seconds, depth, 8.0).unwrap();
         (bottleneck.stage_index, bottleneck.resource)
     }
@@ -122,6 +149,26 @@ mod tests {
     fn blame_a_slow_sender_for_long_receptions() {
         let stages = [TYPICAL_STAGE, [20, 30, 950, 10, 40], [20, 900, 400, 10, 40], [20, 30, 950, 10, 40]];
         assert_eq!(find_resource(stages, 1.0, 1.0), (2, Resource::Uplink));
+    }
+
+    #[test]
+    fn tell_a_slow_uplink_from_a_slow_downlink_without_the_senders_estimate() {
+        for (slow_index, resource) in (0..4).flat_map(|index| [(index, Resource::Uplink), (index, Resource::Downlink)])
+        {
+            let stages = [0_usize, 1, 2, 3].map(|receiver| {
+                let receptions = [0, 1, 2].map(|index| match (receiver + index).checked_sub(1).filter(|it| *it < 4) {
+                    Some(sender) if slow_index == if resource == Resource::Uplink { sender } else { receiver } => {
+                        600_000
+                    }
+                    sender => sender.map_or(0, |_| 10_000),
+                });
+                let mut busy_times = TYPICAL_STAGE.map(|time| time * 1000);
+                busy_times[Resource::Downlink as usize] = receptions.iter().sum();
+                ResourceTimes(busy_times, receptions)
+            });
+            let bottleneck = find_bottleneck(&stages, 2.0, 1.0, 8.0).unwrap();
+            assert_eq!((bottleneck.stage_index, bottleneck.resource), (slow_index, resource));
+        }
     }
 
     #[test]

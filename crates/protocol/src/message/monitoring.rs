@@ -38,9 +38,10 @@ pub enum Resource {
 }
 
 /// Microseconds by [`Resource`]: for how long it was busy in a step, or for `Latency` the mean round trip to the peers in
-/// the same and the neighboring stages.
+/// the same and the neighboring stages. Then the summed microseconds of a step's receptions from the previous, the same
+/// and the next stage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ResourceTimes(pub [u32; 5]);
+pub struct ResourceTimes(pub [u32; 5], pub [u32; 3]);
 
 /// The stage and the resource that take the longest part of a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +61,11 @@ impl Resource {
 }
 
 impl ResourceTimes {
+    /// Returns the index of the receptions from `sender_stage` in `receiver_stage`, if they are the same or neighbors.
+    pub fn find_reception_index(sender_stage: usize, receiver_stage: usize) -> Option<usize> {
+        (sender_stage + 1).checked_sub(receiver_stage).filter(|index| *index < 3)
+    }
+
     pub fn get_seconds(&self, resource: Resource) -> f64 {
         f64::from(self.0[resource as usize]) / 1e6
     }
