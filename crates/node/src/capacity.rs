@@ -15,8 +15,8 @@ use crate::stopped::StoppedNode;
 
 /// The ledger, the history and the log on disk.
 const BASE_BYTES: u64 = 64 << 20;
-/// The stored ledger, its replacement, and the entries after it.
-const LEDGER_COPY_COUNT: u64 = 3;
+/// The stored ledger, its replacement, the entries after it, and its reserve for a full disk.
+const LEDGER_COPY_COUNT: u64 = 6;
 
 /// Checks everything that a first voter needs, for each of `stages`.
 pub(crate) fn check_capacity(

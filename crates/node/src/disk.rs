@@ -11,6 +11,9 @@ use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
 use crate::handle::NodeHandle;
 use crate::resources::get_available_disk_bytes;
 
+/// The space for entries and votes that a validator keeps, so that it still votes on a full disk.
+const LOG_RESERVE_BYTES: usize = 256 << 10;
+
 /// The sending side of the storage thread. The thread ends once this is dropped and its queue is empty.
 pub(crate) struct StorageThread {
     requests: mpsc::Sender<DiskRequest>,
@@ -32,6 +35,7 @@ impl StorageThread {
         byte_limit: Option<u64>,
         handle: NodeHandle,
     ) -> io::Result<Self> {
+        [LEDGER_LOG_NAME, VOTE_LOG_NAME].iter().for_each(|name| store.reserve_log_space(name, LOG_RESERVE_BYTES));
         let vote_requests = start_vote_thread(store.split_log(VOTE_LOG_NAME), handle.clone())?;
         let (requests, receiver) = mpsc::channel();
         let mut store = LimitedStore::new(store, contents, byte_limit.unwrap_or(u64::MAX));
@@ -143,7 +147,9 @@ impl<F: FileSystem> LimitedStore<F> {
             StorageRequest::AppendLog { name, record, .. } => (name, Some(record.len() as u64), true),
             StorageRequest::Delete { name } => (name, None, false),
         };
-        added_bytes.map(|added_bytes| self.check_limit(name, added_bytes)).transpose()?;
+        if let Some(Err(error)) = added_bytes.map(|added_bytes| self.check_limit(name, added_bytes)) {
+            return self.store.execute_in_reserve(&request).and_then(Result::ok).ok_or(error);
+        }
         if let StorageRequest::WriteFile { parts, reserved_snapshot_count: Some(count), .. } = &request {
             self.check_working_space(name, count_bytes(parts), *count)?;
         }
@@ -153,8 +159,12 @@ impl<F: FileSystem> LimitedStore<F> {
         Ok(())
     }
 
+    fn count_used_bytes(&self) -> u64 {
+        self.byte_counts.values().sum::<u64>() + self.store.count_reserved_bytes()
+    }
+
     fn count_free_bytes(&self) -> u64 {
-        (self.byte_limit.saturating_sub(self.byte_counts.values().sum()))
+        (self.byte_limit.saturating_sub(self.count_used_bytes()))
             .min(get_available_disk_bytes(self.store.get_directory()).unwrap_or(u64::MAX))
     }
 
@@ -181,7 +191,7 @@ impl<F: FileSystem> LimitedStore<F> {
 
     /// A replaced file exists beside its replacement until the rename, so both count.
     fn check_limit(&self, name: &str, added_bytes: u64) -> Result<(), String> {
-        let used_bytes: u64 = self.byte_counts.values().sum();
+        let used_bytes = self.count_used_bytes();
         if used_bytes + added_bytes <= self.byte_limit {
             return Ok(());
         }

@@ -45,6 +45,9 @@ struct Arguments {
     /// Ends every seed with two vetted replicas in some stages.
     #[arg(long)]
     lost_stage_majorities: bool,
+    /// Lets validators with full disks vote from their reserved space.
+    #[arg(long)]
+    log_reserves: bool,
     /// Runs another scenario, in which restores and recoveries give several histories. It takes no other scenario's option.
     #[arg(long)]
     rival_histories: bool,
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
         lying_coordinator,
         departures,
         lost_stage_majorities,
+        log_reserves,
         rival_histories,
         planted_bug,
     } = Arguments::parse();
@@ -83,6 +87,7 @@ fn main() -> ExitCode {
             forges_commands: lying_coordinator,
             deletes_leavers: departures,
             loses_stage_majorities: lost_stage_majorities,
+            reserves_log_space: log_reserves,
             adds_operator_machines: operator_machines,
         },
     );

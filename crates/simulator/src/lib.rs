@@ -84,6 +84,8 @@ pub struct Options {
     pub deletes_leavers: bool,
     /// Ends every run with two vetted replicas in some stages, and without the founders.
     pub loses_stage_majorities: bool,
+    /// Lets full disks overwrite the reserves of the ledger and the votes. Otherwise they copy on write, and take nothing.
+    pub reserves_log_space: bool,
 }
 
 impl Options {

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::compute::{Backend, JobError};
 use shapeshift_protocol::MemoryLimits;
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::Signer;
 use shapeshift_protocol::io::{
@@ -36,6 +37,9 @@ use crate::spool::SimulatedSpool;
 use crate::unrounded_sums::RecordingBackend;
 use crate::vote_signer::VoteSigner;
 use crate::{Options, Statistics};
+
+/// See [`Options::reserves_log_space`].
+const LOG_RESERVE_BYTES: usize = 64 << 10;
 
 /// The period of consensus, fault injection and the liveness check.
 const WORLD_TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -236,7 +240,10 @@ impl World {
     /// Starts a process from the machine's disk, without a tick timer.
     pub fn create_process(&mut self, index: MachineIndex, options: NodeOptions) -> Result<&mut Node, Box<dyn Error>> {
         self.delete_vote_log(index);
-        let (store, contents) = Store::open(self.machines[index].disk.clone())?;
+        let (mut store, contents) = Store::open(self.machines[index].disk.clone())?;
+        if self.options.reserves_log_space {
+            [LEDGER_LOG_NAME, VOTE_LOG_NAME].iter().for_each(|name| store.reserve_log_space(name, LOG_RESERVE_BYTES));
+        }
         let contents = contents.into();
         self.record_stored_commits(index, &contents);
         let mut node = Node::new(options, self.mutate_contents(contents), self.get_instant())?;

@@ -77,6 +77,12 @@ fn keep_every_promise_with_several_machines_an_operator() {
 }
 
 #[test]
+fn keep_every_promise_while_full_disks_use_their_reserves() {
+    let (_, failures) = simulate_seeds(0..60, Options { reserves_log_space: true, ..Options::default() });
+    assert_eq!(failures, [], "replay with the example `simulate --log-reserves --trace --first-seed N`");
+}
+
+#[test]
 fn keep_every_promise_when_stages_lose_their_majorities() {
     let (totals, failures) = simulate_seeds(0..40, Options { loses_stage_majorities: true, ..Options::default() });
     assert_eq!(failures, [], "replay with the example `simulate --lost-stage-majorities --trace --first-seed N`");

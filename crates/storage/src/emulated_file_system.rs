@@ -16,7 +16,7 @@ pub struct DiskConditions {
     pub sync_latency: Duration,
     /// Write rate of each file system; `None` is unlimited.
     pub write_bytes_per_second: Option<NonZeroU64>,
-    /// Whether writes fail with `ENOSPC`.
+    /// Whether writes fail with `ENOSPC`, as on a file system that copies on write.
     pub is_full: bool,
 }
 
@@ -40,6 +40,17 @@ impl DiskEmulator {
     /// Replaces the conditions for later operations.
     pub fn set_conditions(&self, conditions: DiskConditions) {
         *self.conditions.lock().unwrap_or_else(PoisonError::into_inner) = conditions;
+    }
+
+    fn emulate_write(&self, byte_count: usize) -> io::Result<()> {
+        let conditions = self.get_conditions();
+        if conditions.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if let Some(rate) = conditions.write_bytes_per_second {
+            thread::sleep(Duration::from_secs_f64(byte_count as f64 / rate.get() as f64));
+        }
+        Ok(())
     }
 
     /// Subjects `inner` to this emulator's conditions.
@@ -73,14 +84,13 @@ impl<F: FileSystem> FileSystem for EmulatedFileSystem<F> {
     }
 
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let conditions = self.emulator.get_conditions();
-        if conditions.is_full {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        if let Some(rate) = conditions.write_bytes_per_second {
-            thread::sleep(Duration::from_secs_f64(bytes.len() as f64 / rate.get() as f64));
-        }
+        self.emulator.emulate_write(bytes.len())?;
         self.inner.append_file(name, bytes)
+    }
+
+    fn overwrite_file(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.emulator.emulate_write(bytes.len())?;
+        self.inner.overwrite_file(name, offset, bytes)
     }
 
     fn truncate_file(&self, name: &str, byte_count: u64) -> io::Result<()> {

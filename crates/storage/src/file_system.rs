@@ -18,6 +18,8 @@ pub trait FileSystem: Send + 'static {
     fn count_file_bytes(&self, name: &str) -> io::Result<u64>;
     /// Appends `bytes`, creating the file if necessary. A failed call may have appended a prefix of `bytes`.
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Replaces the bytes at `offset`, which must exist. That needs no free space, unless the file system copies on write.
+    fn overwrite_file(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Shortens a file to `byte_count` bytes.
     fn truncate_file(&self, name: &str, byte_count: u64) -> io::Result<()>;
     /// Makes a file's contents durable.

@@ -9,6 +9,7 @@ mod file_system;
 mod log_format;
 mod memory_file_system;
 mod os_file_system;
+mod reserve;
 mod spool;
 mod store;
 

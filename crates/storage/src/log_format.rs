@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub(crate) const FORMAT_VERSION: u32 = 1;
 const MAGIC: [u8; 4] = *b"SSLG";
 /// Size of the file header and of each record header.
-const HEADER_BYTE_COUNT: usize = 16;
+pub(crate) const HEADER_BYTE_COUNT: usize = 16;
 
 /// The valid prefix of a log file.
 #[derive(Debug, Default)]
@@ -49,11 +49,12 @@ pub(crate) fn encode_records(file_byte_count: usize, records: &[impl AsRef<[u8]>
     bytes
 }
 
-fn decode_record(file: &Bytes, offset: usize) -> Option<Bytes> {
+/// Decodes the record at `offset`, which was encoded for a file of `base_offset + offset` bytes.
+pub(crate) fn decode_record(file: &Bytes, base_offset: usize, offset: usize) -> Option<Bytes> {
     let (length, remainder) = file.get(offset..)?.split_first_chunk::<8>()?;
     let (checksum, remainder) = remainder.split_first_chunk::<8>()?;
     let payload = remainder.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
-    (compute_checksum(offset, payload) == *checksum).then(|| file.slice_ref(payload))
+    (compute_checksum(base_offset.wrapping_add(offset), payload) == *checksum).then(|| file.slice_ref(payload))
 }
 
 /// Decodes `file` up to its first incomplete or corrupt record.
@@ -65,7 +66,7 @@ pub(crate) fn decode_log(file: &Bytes) -> Result<DecodedLog, UnsupportedVersion>
         Some(version) => return Err(UnsupportedVersion(version)),
     }
     let mut log = DecodedLog { records: Vec::new(), valid_byte_count: HEADER_BYTE_COUNT };
-    while let Some(record) = decode_record(file, log.valid_byte_count) {
+    while let Some(record) = decode_record(file, 0, log.valid_byte_count) {
         log.valid_byte_count += HEADER_BYTE_COUNT + record.len();
         log.records.push(record);
     }

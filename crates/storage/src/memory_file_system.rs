@@ -19,6 +19,8 @@ struct Inode {
     synced_byte_count: usize,
     /// The durable contents before an unsynced truncation, which a power loss may restore.
     bytes_before_truncation: Option<Vec<u8>>,
+    /// The offset and the previous bytes of each unsynced overwrite, of which a power loss may restore any part.
+    overwritten_ranges: Vec<(usize, Vec<u8>)>,
     /// The number of further reads that fail as at a bad sector.
     failing_read_count: usize,
 }
@@ -27,9 +29,18 @@ impl Inode {
     fn mark_synced(&mut self) {
         self.synced_byte_count = self.bytes.len();
         self.bytes_before_truncation = None;
+        self.overwritten_ranges.clear();
     }
 
     fn discard_unsynced_writes(&mut self, rng: &mut impl Rng) {
+        while let Some((offset, previous)) = self.overwritten_ranges.pop() {
+            let split_index = rng.random_range(0..=previous.len());
+            let ranges = [0..0, 0..split_index, split_index..previous.len(), 0..previous.len()];
+            let range = ranges[rng.random_range(0..ranges.len())].clone();
+            if let Some(target) = self.bytes.get_mut(offset + range.start..offset + range.end) {
+                target.copy_from_slice(&previous[range]);
+            }
+        }
         if let Some(bytes) = self.bytes_before_truncation.take().filter(|_| rng.random()) {
             self.bytes = bytes;
         } else if self.synced_byte_count < self.bytes.len() {
@@ -162,6 +173,12 @@ impl MemoryFileSystem {
         }
         Ok(disk)
     }
+
+    fn begin_write(&self, name: &str) -> io::Result<MutexGuard<'_, Disk>> {
+        let disk = self.begin_operation()?;
+        let is_unwritable = disk.unwritable_prefix.is_some_and(|prefix| name.starts_with(prefix));
+        if is_unwritable { Err(io::ErrorKind::StorageFull.into()) } else { Ok(disk) }
+    }
 }
 
 impl FileSystem for MemoryFileSystem {
@@ -188,10 +205,7 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let mut disk = self.begin_operation()?;
-        if disk.unwritable_prefix.is_some_and(|prefix| name.starts_with(prefix)) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        let mut disk = self.begin_write(name)?;
         if !disk.directory.contains_key(name) {
             let number = disk.inodes.last_key_value().map_or(0, |(number, _)| number + 1);
             disk.inodes.insert(number, Inode::default());
@@ -200,6 +214,15 @@ impl FileSystem for MemoryFileSystem {
         let free_count = disk.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(disk.get_byte_count()));
         disk.get_inode(name)?.bytes.extend_from_slice(&bytes[..bytes.len().min(free_count)]);
         if bytes.len() > free_count { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn overwrite_file(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut disk = self.begin_write(name)?;
+        let (inode, offset) = (disk.get_inode(name)?, offset as usize);
+        let target = inode.bytes.get_mut(offset..offset + bytes.len()).ok_or(io::ErrorKind::InvalidInput)?;
+        inode.overwritten_ranges.push((offset, target.to_vec()));
+        target.copy_from_slice(bytes);
+        Ok(())
     }
 
     fn truncate_file(&self, name: &str, byte_count: u64) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! The operating system's file system.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use shapeshift_platform::files;
@@ -63,6 +63,12 @@ impl FileSystem for OsFileSystem {
 
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         files::create_private_options().append(true).create(true).open(self.directory.join(name))?.write_all(bytes)
+    }
+
+    fn overwrite_file(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut file = OpenOptions::new().write(true).open(self.directory.join(name))?;
+        file.seek(io::SeekFrom::Start(offset))?;
+        file.write_all(bytes)
     }
 
     fn truncate_file(&self, name: &str, byte_count: u64) -> io::Result<()> {

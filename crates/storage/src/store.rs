@@ -1,6 +1,7 @@
 //! Crash-safe files and logs in one directory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use shapeshift_platform::files::is_device_error;
 
 use crate::log_format::{FORMAT_VERSION, UnsupportedVersion, decode_log, encode_records};
+use crate::reserve::{LogReserve, parse_reserve_name};
 use crate::{FileSystem, StorageError};
 
 /// A file with this suffix is not read with its directory, but only by [`Store::read_file`].
@@ -71,20 +73,41 @@ struct LogState {
 pub struct Store<F> {
     file_system: Arc<F>,
     logs: BTreeMap<String, LogState>,
+    reserves: BTreeMap<String, LogReserve>,
 }
 
 /// Reads a directory without modifying it.
 pub fn read_contents(file_system: &impl FileSystem) -> Result<Contents, StorageError> {
-    scan_directory(file_system).map(|(contents, _)| contents)
+    let (mut contents, _) = scan_directory(file_system)?;
+    apply_reserves(&mut contents);
+    Ok(contents)
 }
 
 /// Reads the valid records of the log at `path` without locking its directory. A missing log has none.
 pub fn read_log(path: &Path) -> Result<Vec<Bytes>, StorageError> {
-    let bytes = match std::fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        result => result.map_err(|source| StorageError::Io { operation: "read", path: path.to_owned(), source })?,
+    let read_file = |path: PathBuf| match std::fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+        result => result.map(Bytes::from).map_err(|source| StorageError::Io { operation: "read", path, source }),
     };
-    Ok(decode_log(&bytes.into()).map_err(|error| describe_version_error(path.to_owned(), error))?.records)
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    if let (_, Some(records)) = LogReserve::read_files(&name, |name| read_file(path.with_file_name(name)))? {
+        return Ok(records);
+    }
+    let log = decode_log(&read_file(path.to_owned())?);
+    Ok(log.map_err(|error| describe_version_error(path.to_owned(), error))?.records)
+}
+
+/// Takes the reserves' files out of `contents`, and replaces the logs that they supersede.
+fn apply_reserves(contents: &mut Contents) -> BTreeMap<String, LogReserve> {
+    let names =
+        BTreeSet::from_iter(contents.files.keys().filter_map(|name| parse_reserve_name(name).map(str::to_owned)));
+    let read_reserve = |name: String| {
+        let take_file = |name: &str| Ok::<_, Infallible>(contents.files.remove(name).unwrap_or_default());
+        let Ok((reserve, records)) = LogReserve::read_files(&name, take_file);
+        contents.logs.extend(records.map(|records| (name.clone(), records)));
+        (name, reserve)
+    };
+    names.into_iter().map(read_reserve).collect()
 }
 
 fn describe_version_error(path: PathBuf, UnsupportedVersion(version): UnsupportedVersion) -> StorageError {
@@ -158,6 +181,10 @@ fn read_or_mark_corrupt(file_system: &impl FileSystem, name: &str, names: &[Stri
     file_system.read_file(name).or_else(|_| Ok(vec![0; file_system.count_file_bytes(name)? as usize]))
 }
 
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 fn validate_name(name: &str, is_log_expected: Option<bool>) -> Result<(), StorageError> {
     let requirement = if matches!(name, "" | "." | "..") || name.contains('/') {
         "expected one path component"
@@ -176,22 +203,54 @@ impl<F: FileSystem> Store<F> {
     ///
     /// The returned contents are durable, even if the process that wrote them died before it synced.
     pub fn open(file_system: F) -> Result<(Self, Contents), StorageError> {
-        let mut store = Self { file_system: Arc::new(file_system), logs: BTreeMap::new() };
+        let mut store = Self { file_system: Arc::new(file_system), logs: BTreeMap::new(), reserves: BTreeMap::new() };
         let contents = store.reload_contents()?;
         Ok((store, contents))
     }
 
     /// Reads the directory again, as [`open`](Self::open) does.
     pub fn reload_contents(&mut self) -> Result<Contents, StorageError> {
-        let contents;
+        let mut contents;
         (contents, self.logs) = scan_directory(&*self.file_system)?;
+        // Only this store writes its reserves, so it keeps what it knows of them.
+        self.reserves = apply_reserves(&mut contents).into_iter().chain(std::mem::take(&mut self.reserves)).collect();
         self.sync_existing_files().map_err(|source| describe_error(&*self.file_system, "sync", "", source))?;
         Ok(contents)
     }
 
     /// Returns a store through which another thread writes the log `name`. This one must not change that log any more.
     pub fn split_log(&mut self, name: &str) -> Self {
-        Self { file_system: self.file_system.clone(), logs: self.logs.remove_entry(name).into_iter().collect() }
+        let logs = self.logs.remove_entry(name).into_iter().collect();
+        Self {
+            file_system: self.file_system.clone(),
+            logs,
+            reserves: self.reserves.remove_entry(name).into_iter().collect(),
+        }
+    }
+
+    /// Keeps disk space in which the log `name` can be replaced, and extended by `min_byte_count` bytes, once the disk is
+    /// full. In that space, an append fails after an error or a restart, until the log is replaced.
+    pub fn reserve_log_space(&mut self, name: &str, min_byte_count: usize) {
+        self.reserves.entry(name.to_owned()).or_default().min_byte_count = min_byte_count;
+    }
+
+    /// Returns the reserved space of all logs, without the part that does not depend on their sizes.
+    pub fn count_reserved_bytes(&self) -> u64 {
+        self.reserves.values().map(|reserve| reserve.count_variable_bytes() as u64).sum()
+    }
+
+    /// Executes `request` in the reserved space of its log. Returns `None` if it would need other space.
+    pub fn execute_in_reserve(&mut self, request: &StorageRequest) -> Option<Result<(), StorageError>> {
+        match request {
+            StorageRequest::ReplaceLog { name, records } => {
+                let result = self.reserves.get_mut(name)?.replace_records(&*self.file_system, name, records);
+                Some(result.map_err(|source| describe_error(&*self.file_system, "write", name, source)))
+            }
+            StorageRequest::AppendLog { name, .. } if self.reserves.get(name)?.is_in_use => {
+                Some(self.execute_request(request))
+            }
+            _ => None,
+        }
     }
 
     /// Returns the directory's path.
@@ -234,9 +293,20 @@ impl<F: FileSystem> Store<F> {
     /// Creates or replaces a log atomically and durably.
     pub fn replace_log(&mut self, name: &str, records: &[Bytes]) -> Result<(), StorageError> {
         validate_name(name, Some(true))?;
-        self.write_log(name, &encode_records(0, records))
-            .and_then(|()| self.sync_log_name(name))
-            .map_err(|source| describe_error(&*self.file_system, "write", name, source))
+        let bytes = encode_records(0, records);
+        let result = self.write_log(name, &bytes).and_then(|()| self.sync_log_name(name));
+        let file_system = &*self.file_system;
+        let result = match (result, self.reserves.get_mut(name)) {
+            (Ok(()), Some(reserve)) => {
+                reserve.extend_files(file_system, name, bytes.len());
+                reserve.release_files(file_system, name)
+            }
+            (Err(error), Some(reserve)) if is_out_of_space(&error) => {
+                reserve.replace_records(file_system, name, records)
+            }
+            (result, _) => result,
+        };
+        result.map_err(|source| describe_error(file_system, "write", name, source))
     }
 
     /// Appends one record, creating the log if necessary. With `sync`, it and all earlier records become durable.
@@ -247,9 +317,11 @@ impl<F: FileSystem> Store<F> {
     /// Appends several records with one write. A power loss before the sync may keep any prefix of them.
     pub fn append_records(&mut self, name: &str, records: &[impl AsRef<[u8]>], sync: bool) -> Result<(), StorageError> {
         validate_name(name, Some(true))?;
-        self.repair_log(name)
-            .and_then(|()| self.extend_log(name, records, sync))
-            .map_err(|source| describe_error(&*self.file_system, "append to", name, source))
+        let result = match self.reserves.get_mut(name).filter(|reserve| reserve.is_in_use) {
+            Some(reserve) => reserve.append_records(&*self.file_system, name, records, sync),
+            None => self.repair_log(name).and_then(|()| self.extend_log(name, records, sync)),
+        };
+        result.map_err(|source| describe_error(&*self.file_system, "append to", name, source))
     }
 
     /// Deletes a file or log durably. Deleting a missing one succeeds.
@@ -257,7 +329,8 @@ impl<F: FileSystem> Store<F> {
         validate_name(name, None)?;
         let result = self.file_system.remove_file(name).and_then(|()| {
             self.logs.remove(name);
-            self.file_system.sync_directory()
+            self.file_system.sync_directory()?;
+            self.reserves.get_mut(name).map_or(Ok(()), |reserve| reserve.release_files(&*self.file_system, name))
         });
         result.map_err(|source| describe_error(&*self.file_system, "delete", name, source))
     }
@@ -267,7 +340,7 @@ impl<F: FileSystem> Store<F> {
         for name in &names {
             if name.ends_with(TEMPORARY_SUFFIX) {
                 self.file_system.remove_file(name)?;
-            } else if name.ends_with(LOG_SUFFIX) {
+            } else if name.ends_with(LOG_SUFFIX) || parse_reserve_name(name).is_some() {
                 self.file_system.sync_file(name)?;
             }
         }

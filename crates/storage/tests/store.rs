@@ -3,11 +3,11 @@
 use std::os::unix::fs::PermissionsExt;
 
 use bytes::Bytes;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_storage::{
-    Contents, DiskConditions, DiskEmulator, FileSystem, MemoryFileSystem, OsFileSystem, StorageError, Store,
-    read_contents,
+    Contents, DiskConditions, DiskEmulator, FileSystem, MemoryFileSystem, OsFileSystem, StorageError, StorageRequest,
+    Store, read_contents, read_log,
 };
 
 const LOG: &str = "updates.log";
@@ -172,4 +172,78 @@ fn file_with_a_bad_sector_is_corrupt_and_a_transient_error_loses_nothing() {
     let damaged = read_after_errors([0, usize::MAX]).unwrap();
     assert_eq!(damaged.files, intact.files);
     assert!(damaged.logs[LOG].is_empty() && damaged.truncated_logs.contains(LOG), "{damaged:?}");
+}
+
+/// Random writes of a reserved log, while the disk fills and empties, calls fail and the power is lost.
+#[test]
+fn reserved_log_is_writable_on_a_full_disk_and_keeps_its_synced_records() {
+    let mut full_write_count = 0;
+    for seed in 0..300 {
+        let (mut rng, disk) = (ChaCha8Rng::seed_from_u64(seed), MemoryFileSystem::new());
+        let open_reserved_store = || {
+            let mut store = open_store(&disk);
+            store.reserve_log_space(LOG, 2000);
+            store
+        };
+        let mut store = open_reserved_store();
+        store.replace_log(LOG, &[]).unwrap();
+        // The states that a power loss may leave, of which the last is the present one after a successful call.
+        let (mut possible_states, mut can_append, mut is_full) = (vec![Vec::<Bytes>::new()], true, false);
+        for _ in 0..60 {
+            if rng.random_ratio(1, 6) {
+                (is_full, can_append) = (!is_full, false);
+                disk.set_capacity(is_full.then_some(0));
+            }
+            let is_faulty = rng.random_ratio(1, 4);
+            disk.set_operation_limit(is_faulty.then(|| rng.random_range(0..10)));
+            let (is_append, sync) = (can_append && rng.random(), rng.random());
+            // Few distinct records make it likely that stale bytes look like valid ones.
+            let records =
+                Vec::from_iter((0..rng.random_range(1..3)).map(|_| Bytes::from(vec![rng.random_range(0..3); 8])));
+            let result = if is_append {
+                for record in &records {
+                    possible_states.push([possible_states.last().unwrap().clone(), vec![record.clone()]].concat());
+                }
+                store.append_records(LOG, &records, sync)
+            } else {
+                possible_states.push(records.clone());
+                store.replace_log(LOG, &records)
+            };
+            assert!(is_faulty || result.is_ok(), "seed={seed}: {result:?}");
+            (can_append, full_write_count) =
+                (result.is_ok(), full_write_count + usize::from(is_full && result.is_ok()));
+            if result.is_ok() && (sync || !is_append) {
+                possible_states.drain(..possible_states.len() - 1);
+            }
+            if rng.random_ratio(1, 5) {
+                disk.crash(&mut rng);
+                let contents = read_contents(&disk).unwrap();
+                assert!(contents.files.is_empty() && possible_states.contains(&contents.logs[LOG]), "seed={seed}");
+                (store, possible_states, can_append) = (open_reserved_store(), vec![contents.logs[LOG].clone()], false);
+            }
+        }
+    }
+    assert!(full_write_count > 1000, "full_write_count={full_write_count}");
+}
+
+#[test]
+fn reserve_supersedes_a_real_log_until_its_next_replacement() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state");
+    let (mut store, _) = Store::open(OsFileSystem::open(&path).unwrap()).unwrap();
+    store.reserve_log_space(LOG, 100);
+    store.replace_log(LOG, &["a".into()]).unwrap();
+    let create_request = |record: Bytes| StorageRequest::ReplaceLog { name: LOG.to_owned(), records: vec![record] };
+    store.execute_in_reserve(&create_request("b".into())).unwrap().unwrap();
+    store.append_log(LOG, b"c", true).unwrap();
+    assert!(is_disk_full(store.execute_in_reserve(&create_request(vec![0; 200].into())).unwrap().unwrap_err()));
+    assert_eq!(read_log(&path.join(LOG)).unwrap(), ["b", "c"]);
+
+    store.replace_log(LOG, &["d".into()]).unwrap();
+    for name in ["updates.log.reserve0", "updates.log.reserve1"] {
+        let bytes = std::fs::read(path.join(name)).unwrap();
+        std::fs::write(path.join(name), b"damaged").unwrap();
+        assert_eq!(read_log(&path.join(LOG)).unwrap(), ["d"]);
+        std::fs::write(path.join(name), bytes).unwrap();
+    }
 }

@@ -273,6 +273,12 @@ impl TestCluster {
         &self.world.machines[index].disk
     }
 
+    /// Sets [`Options::reserves_log_space`], and restarts every node.
+    pub fn reserve_log_space(&mut self) {
+        self.world.options.reserves_log_space = true;
+        (0..self.nodes.len()).for_each(|index| self.restart_node(index));
+    }
+
     /// Sets the mean time that a job takes.
     pub fn set_job_duration(&mut self, index: usize, duration: Duration) {
         self.world.machines[index].job_duration = duration;

@@ -89,12 +89,24 @@ fn validators_whose_disks_fill_in_succession_stop_neither_the_ledger_nor_admissi
 }
 
 #[test]
-#[should_panic(expected = "known issue: a validator with a full disk cannot vote")]
-fn known_issue_ledger_commits_while_half_of_the_validators_have_full_disks() {
+fn ledger_commits_while_half_of_the_validators_have_full_disks() {
     let mut cluster = form_cluster(&[3, 3], DEFAULT_TIMEOUT);
+    cluster.reserve_log_space();
+    cluster.wait_for_steps(2);
     cluster.list_replicas(1).into_iter().for_each(|index| fill_disk(&cluster, index));
     cluster.run_for(Duration::from_secs(3));
-    assert!(cluster.pass_read_barrier(0), "known issue: a validator with a full disk cannot vote");
+    assert!(cluster.pass_read_barrier(0));
+
+    // These are more entries than a vote log can hold beyond the durable ledger.
+    (0..6).for_each(|index| fill_disk(&cluster, index));
+    (1..=300).for_each(|count| cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 + count }));
+    cluster.run_for(Duration::from_secs(2));
+    (0..6).for_each(|index| cluster.restart_node(index));
+    assert!(cluster.pass_read_barrier(0));
+    assert_eq!(cluster.get_status(0).total_steps, 20_300);
+
+    (0..6).for_each(|index| cluster.get_file_system(index).set_capacity(None));
+    cluster.wait_for_steps(2);
 }
 
 /// Each outage is tolerable alone, and lasts long enough for early evictions.
