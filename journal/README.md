@@ -66,6 +66,7 @@ the code of its time; [docs/](../docs) describes the present.
 ## Durability and recovery
 
 - [Recovery as a signed restart](signed-restart.md)
+- [Verified restarts](verified-restarts.md)
 - [Checking offers, tokens and transfer files when they are used](check-at-use.md)
 - [The bytes and the time of a join](state-transfer.md)
 - [Checkpoints, rollbacks and divergence](checkpoints.md)

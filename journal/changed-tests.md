@@ -248,3 +248,11 @@ These changes came with the fixes of memory limits, and have had no independent 
 `deposit_to_an_unknown_account_is_not_reported_as_executed` expected "cannot verify" for the correct name after one resealing. That name [now resolves](bugs/former-signers-test-names.md), so
 it expects the exact answer. `replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed` replaces a founder twice to reach the same limit, with unchanged
 assertions, and copies `founder-changes.txt` as the manual requires. Neither has had an independent check.
+
+Three expected failures became ordinary tests with the setup that their fix needs, and have had no independent check.
+
+| Test | Change |
+| --- | --- |
+| `first_voter_cannot_omit_the_entries_after_the_signed_ledger` | Its proposal names the committee, as `propose recover --data-dir` does, and the replica must not follow at all |
+| `newcomer_refuses_a_false_ledger_of_a_former_committee` | Its invitation has the anchor of `invite --data-dir`. The newcomer must also join afterward |
+| `ledger_commits_while_half_of_the_validators_have_full_disks` | Its nodes reserve space as real ones do. It continues with all disks full, 300 entries and a restart |

@@ -43,8 +43,8 @@ voter's clock with the median of the validators'. A first voter whose clock is a
 is behind can stop a node needlessly, unless that holds an ancestor of the base in the same
 generation. A history with a lost save from before the seal, and only registrations after it, stops its nodes too.
 
-**With Tendermint.** A restart also starts a new chain: see [the switch](tendermint-switch.md). The first voter is trusted to include
-the entries after the signed ledger.
+**With Tendermint.** A restart also starts a new chain: see [the switch](tendermint-switch.md). Validators
+[verify](verified-restarts.md) that it includes the entries after the signed ledger.
 
 **Tests.** `signed_restarts::*`, `accepted_loss::*`, `recovery::*` and `forks::*` in the scripted tests; `forks::*` and `lost_deposits::*`
 on real processes; and `simulate --recovery-crashes`, whose founders query, name a ledger and supersede a crashed restart.

@@ -7,7 +7,7 @@
   `RepeatRevocation`, which every node verifies. It revokes the treasurer's key, or those of the account's keys that precede the loss, once. It has none of the
   proposal's other effects, so the founders' proposal stays listed.
 - **Cost:** The ledger has the whole proposal for each revocation, and 32 bytes for each key at the loss. After an accepted loss, a member can also submit a
-  revocation that was signed and never submitted, even if it has expired. A node that first returns after a second loss also revokes the keys from between the two.
-- **What stays:** Nobody can know of a revocation until a member that has it returns. A node that has to exit, and a ledger of a release up to 0.5.0, only list it.
+  revocation that was signed and never submitted, even if it has expired.
+- **What stays:** Nobody can know of a revocation until a member that has it returns. A node that has to exit only lists it.
 - **Tests:** `lost_revocations::lost_revocation_takes_effect_once_a_node_that_has_it_returns`, and the ledger's
   `repeated_revocation_takes_only_the_accounts_earlier_keys_and_applies_once` and `only_the_treasurers_lost_revocation_is_repeated`.

@@ -10,7 +10,7 @@ impl Ledger {
             Command::Verdict(verdict) => !self.verdicts.contains_key(&verdict.member_id),
             Command::Admission(command) => match command {
                 AdmissionCommand::Execute { proposal, .. } => !self.has_executed_proposal(proposal),
-                AdmissionCommand::RepeatRevocation(proposal) => self.lacks_revocation(proposal),
+                AdmissionCommand::RepeatRevocation(claim) => self.accepts_revocation_claim(claim),
                 AdmissionCommand::Enqueue(candidates) => candidates.iter().any(|it| self.lacks_candidate(it)),
                 AdmissionCommand::RequestAccess(member_id) => {
                     self.admission.get_status(*member_id) == Some(AdmissionStatus::Inactive)

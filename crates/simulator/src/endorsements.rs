@@ -35,6 +35,7 @@ pub fn create_endorsement<'a>(
     let votes = signers.flat_map(|(index, signer)| subject.sign_vote(compute_chain_id(ledger), index, 0, signer).votes);
     let previous_committee = header.next_committee.is_some().then(|| committee.clone());
     Endorsement {
+        committee_changes: Vec::new(),
         state,
         state_digest,
         header,

@@ -128,7 +128,11 @@ impl World {
             format_args!("the founders name the voters {voters:?} and {ledger:?}, accepts_loss={accepts_loss}"),
         );
         let voters = voters.iter().map(|index| self.machines[*index].public_key).collect();
-        let action = FounderAction::Restart(Box::new(RestartTerms { generation, voters, ledger, accepts_loss }));
+        let mut histories = recovery.query_result.iter().flat_map(|result| &result.histories);
+        let history = histories.find(|history| Some(&history.newest_ledger) == ledger.as_ref());
+        let committee = history.and_then(|history| history.verifying_committee.clone());
+        let action =
+            FounderAction::create_restart(RestartTerms { generation, voters, ledger, accepts_loss }, committee);
         self.scenario.sign_proposal(action, self.rng.random(), self.now)
     }
 

@@ -203,7 +203,9 @@ impl World {
             .iter()
             .map(|voter| Contact { public_key: ledger.members[voter].public_key, addresses: Vec::new() });
         let invitation = (index >= VOTER_COUNT).then(|| {
-            self.scenario.invite_identity(public_key, contacts.collect(), self.consensus.ledger.get_generation_id())
+            let mut token = self.scenario.invite_identity(public_key, contacts.collect(), ledger.get_generation_id());
+            token.anchor = ledger.create_anchor();
+            token
         });
         self.add_invited_machine(secret_key, invitation);
     }

@@ -66,9 +66,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         _ => InvitationSigner::Founders(arguments.founder.load()?.1),
     };
     let contacts = choose_contacts(&arguments.contacts, &genesis, ledger.as_ref());
+    let anchor = ledger.as_ref().filter(|it| it.get_generation_id() == generation).and_then(Ledger::create_anchor);
     if let (true, InvitationSigner::Founders(founders)) = (arguments.applications, &signer) {
         let (key, expires_at) = (founders.get_first_key(&genesis)?, compute_expiry_time(arguments.expires_in));
-        let token = ApplicationToken::new(&genesis, key, contacts, generate_random_bytes()?, expires_at)?;
+        let mut token = ApplicationToken::new(&genesis, key, contacts, generate_random_bytes()?, expires_at)?;
+        token.anchor = anchor;
         return Ok(writeln!(std::io::stdout(), "{token}")?);
     }
     let mut invitees: Vec<_> = arguments.vetted.iter().copied().map(Some).collect();
@@ -86,7 +88,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let open_count = if invitees.is_empty() && arguments.vetted_file.is_none() { arguments.count.get() } else { 0 };
     let mut last_token = None;
     for invitee in invitees.into_iter().chain(std::iter::repeat_n(None, open_count)) {
-        let token = signer.issue_invitation(&genesis, invitee, contacts.clone(), generation, arguments.expires_in)?;
+        let mut token =
+            signer.issue_invitation(&genesis, invitee, contacts.clone(), generation, arguments.expires_in)?;
+        token.anchor.clone_from(&anchor);
         writeln!(std::io::stdout(), "{token}")?;
         last_token = matches!(signer, InvitationSigner::Founders(_)).then_some(token);
     }

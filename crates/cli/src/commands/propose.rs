@@ -19,8 +19,8 @@ use shapeshift_protocol::version::Position;
 use crate::corpus::read_chat_template;
 use crate::founder::{
     CHAT_TEMPLATE_SETTING, DEFAULT_VALIDITY, Execution, FounderOptions, Founders, RecoveryOptions, WeightedDataset,
-    check_retry_age, create_upgrade_action, fetch_or_read_ledger, get_unix_time, install_mixture, parse_invitation_id,
-    print_ledgers, refuse_misspelled_name, submit_action,
+    check_retry_age, create_revival_restart, create_upgrade_action, fetch_or_read_ledger, get_unix_time,
+    install_mixture, parse_invitation_id, print_ledgers, refuse_misspelled_name, submit_action,
 };
 use crate::import::check_unrecorded_context_limit;
 use crate::inference::ensure_api_key;
@@ -389,14 +389,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     // Only before submission: a submitted proposal may take effect although the command fails.
     let remove_new_key = |_: &anyhow::Error| new_key_path.iter().for_each(|path| drop(std::fs::remove_file(path)));
-    let propose_action = |action: FounderAction| {
-        let proposal = founders
-            .create_proposal(&genesis, action.clone(), arguments.id, arguments.expires_in)
-            .inspect_err(remove_new_key)?;
+    let propose_action = |action: FounderAction, id: Option<[u8; 16]>| {
+        let proposal =
+            founders.create_proposal(&genesis, action.clone(), id, arguments.expires_in).inspect_err(remove_new_key)?;
         match (proposal.verify_signatures(&genesis), &arguments.founder.data_dir) {
             (Ok(()), Some(directory)) => {
-                let Arguments { id, expires_in, .. } = arguments;
-                let execution = submit_action(directory, (&genesis, &founders), &action, id, expires_in)?;
+                let execution = submit_action(directory, (&genesis, &founders), &action, id, arguments.expires_in)?;
                 if let (Execution::Confirmed { submitted_at }, None) = (execution, id) {
                     eprintln!("{}", check_retry_age(&founders.describe_action(&genesis, &action)?, submitted_at)?);
                 }
@@ -446,7 +444,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let actions = founders.create_resealing_actions(&ledger)?;
             let count = actions.len();
             ensure!(count <= 1 || arguments.id.is_none(), "--id names one proposal, but the names need {count}");
-            return actions.into_iter().try_for_each(propose_action);
+            return actions.into_iter().try_for_each(|action| propose_action(action, arguments.id));
         }
         Action::Dataset { datasets, from_step: first_step, uploaded, first_dataset } => {
             let first_directory = first_dataset.or_else(|| Some(arguments.founder.data_dir.as_ref()?.join("dataset")));
@@ -511,5 +509,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Action::Recover(options) => options.create_action(arguments.founder.data_dir.as_deref(), arguments.id)?,
     };
-    propose_action(action)
+    let directory = arguments.founder.data_dir.as_deref().filter(|_| action.is_rollback());
+    let restart = directory.map(create_revival_restart).transpose()?.flatten();
+    propose_action(action, arguments.id)?;
+    restart.map_or(Ok(()), |restart| {
+        eprintln!(
+            "A third of the validators is lost, so a recovery without --accept-loss follows, which lets newcomers join."
+        );
+        propose_action(restart, None)
+    })
 }

@@ -33,7 +33,7 @@ pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, fetch_synchronized_ledger, request_ledger};
 pub use self::misspelling::refuse_misspelled_name;
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
-pub use self::recovery::{RecoveryOptions, create_upgrade_action, print_ledgers};
+pub use self::recovery::{RecoveryOptions, create_revival_restart, create_upgrade_action, print_ledgers};
 pub use self::submission::{Execution, check_retry_age, describe_replay, submit_action, submit_proposal};
 
 /// How long an invitation or a proposal stays valid unless `--expires-in` is given.

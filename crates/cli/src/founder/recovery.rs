@@ -5,10 +5,11 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
+use shapeshift_protocol::Ledger;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::recovery::{LedgerId, RestartTerms, format_generation_id};
-use shapeshift_protocol::status::LedgerQueryResult;
+use shapeshift_protocol::status::{HistoryStatus, LedgerQueryResult};
 
 use super::pending::PendingProposal;
 
@@ -36,14 +37,15 @@ impl RecoveryOptions {
     /// With `directory`, its node's query supplies the ledger and the generation that the options omit.
     pub fn create_action(self, directory: Option<&Path>, id: Option<[u8; 16]>) -> anyhow::Result<FounderAction> {
         let Self { voters, mut ledger, mut generation, accept_loss: accepts_loss, .. } = self;
+        let mut committee = None;
         if let Some(directory) = directory {
             let has_same_options = |pending: &RestartTerms| {
                 (&pending.voters, pending.accepts_loss) == (&voters, accepts_loss)
                     && generation.is_none_or(|generation| generation == pending.generation)
                     && (ledger.is_none() || ledger == pending.ledger)
             };
-            if let Some(terms) = find_pending_restart(directory, id, has_same_options)? {
-                return Ok(FounderAction::Restart(Box::new(terms)));
+            if let Some((action, _)) = find_pending_restart(directory, id, has_same_options)? {
+                return Ok(action);
             }
             let result = query_ledgers(directory)?;
             eprint!("{}", describe_ledgers(&result));
@@ -54,6 +56,8 @@ impl RecoveryOptions {
                 })?;
                 ledger = Some(history.newest_ledger.clone());
             }
+            // The run may have continued since the --dry-run that has printed `ledger`.
+            committee = result.find_history(&voters[0]).and_then(|history| history.verifying_committee.clone());
         }
         if accepts_loss {
             eprintln!(
@@ -62,7 +66,7 @@ impl RecoveryOptions {
             );
         }
         let terms = RestartTerms { generation: generation.unwrap_or(1), voters, ledger, accepts_loss };
-        Ok(FounderAction::Restart(Box::new(terms)))
+        Ok(FounderAction::create_restart(terms, committee))
     }
 }
 
@@ -72,7 +76,7 @@ fn find_pending_restart(
     directory: &Path,
     id: Option<[u8; 16]>,
     is_match: impl Fn(&RestartTerms) -> bool,
-) -> anyhow::Result<Option<RestartTerms>> {
+) -> anyhow::Result<Option<(FounderAction, RestartTerms)>> {
     let ledger = super::fetch_ledger(directory)?;
     let record = PendingProposal::find_retry(directory, id, |pending| {
         pending.terms.action.get_restart_terms().is_some_and(|terms| {
@@ -80,7 +84,9 @@ fn find_pending_restart(
                 && (terms.generation > ledger.get_generation_number() || ledger.has_executed_proposal(pending))
         })
     })?;
-    Ok(record.and_then(|record| record.proposal.terms.action.get_restart_terms()).filter(is_match))
+    let action = record.map(|record| record.proposal.terms.action);
+    let terms = action.as_ref().and_then(FounderAction::get_restart_terms).filter(is_match);
+    Ok(action.zip(terms))
 }
 
 /// Returns the restart that continues a run of an earlier release from the newest ledger of its running nodes.
@@ -88,9 +94,8 @@ pub fn create_upgrade_action(directory: &Path, id: Option<[u8; 16]>) -> anyhow::
     let ledger = super::fetch_ledger(directory)?;
     let pending = find_pending_restart(directory, id, |pending| !pending.accepts_loss)?;
     if !ledger.awaits_upgrade() {
-        let terms = pending.filter(|terms| terms.generation <= ledger.get_generation_number());
-        let terms = terms.with_context(|| format!("the run in {} needs no upgrade", directory.display()))?;
-        return Ok(FounderAction::Restart(Box::new(terms)));
+        let executed = pending.filter(|(_, terms)| terms.generation <= ledger.get_generation_number());
+        return Ok(executed.with_context(|| format!("the run in {} needs no upgrade", directory.display()))?.0);
     }
     let result = query_ledgers(directory)?;
     // If another upgrade has committed during the query, these terms would start a further generation.
@@ -100,21 +105,47 @@ pub fn create_upgrade_action(directory: &Path, id: Option<[u8; 16]>) -> anyhow::
         terms.generation > ledger.get_generation_number()
             && terms.voters.iter().all(|it| result.find_history(it).is_some())
     };
-    if let Some(terms) = pending.filter(can_continue) {
-        return Ok(FounderAction::Restart(Box::new(terms)));
+    if let Some((action, _)) = pending.filter(|(_, terms)| can_continue(terms)) {
+        return Ok(action);
     }
-    let is_voter = |identity: &PublicKey| ledger.find_member_id(identity).is_some_and(|id| ledger.is_voter(id));
     let [history] = &result.histories[..] else {
         bail!("the nodes hold several histories; choose one with `propose recover`\n{}", describe_ledgers(&result));
     };
-    let voters = Vec::from_iter(history.holders.iter().map(|(identity, _)| *identity).filter(is_voter));
+    let voters = list_running_voters(&ledger, history);
     ensure!(
         result.possible_loss.is_none() && !voters.is_empty(),
         "an upgrade needs a running majority of every stage; start the silent nodes, or use `propose recover`\n{}",
         describe_ledgers(&result)
     );
-    let (generation, ledger) = (result.next_generation, Some(history.newest_ledger.clone()));
-    Ok(FounderAction::Restart(Box::new(RestartTerms { generation, voters, ledger, accepts_loss: false })))
+    Ok(create_lossless_restart(result.next_generation, voters, history))
+}
+
+fn list_running_voters(ledger: &Ledger, history: &HistoryStatus) -> Vec<PublicKey> {
+    let is_voter = |identity: &PublicKey| ledger.find_member_id(identity).is_some_and(|id| ledger.is_voter(id));
+    history.holders.iter().map(|(identity, _)| *identity).filter(is_voter).collect()
+}
+
+fn create_lossless_restart(generation: u64, voters: Vec<PublicKey>, history: &HistoryStatus) -> FounderAction {
+    let terms = RestartTerms { generation, voters, ledger: Some(history.newest_ledger.clone()), accepts_loss: false };
+    FounderAction::create_restart(terms, history.verifying_committee.clone())
+}
+
+/// Returns the restart that must follow a rollback, if a lost stage has taken so many validators with it that no newcomer
+/// could copy its checkpoint.
+pub fn create_revival_restart(directory: &Path) -> anyhow::Result<Option<FounderAction>> {
+    let Ok(ledger) = super::fetch_ledger(directory) else { return Ok(None) };
+    if (0..ledger.get_stage_count()).all(|index| ledger.count_available_quorum_replicas(index) > 0) {
+        return Ok(None);
+    }
+    let result = query_ledgers(directory)?;
+    let ([history], None) = (&result.histories[..], &result.possible_loss) else { return Ok(None) };
+    let is_absent = |key: &&PublicKey| history.holders.iter().all(|(holder, _)| holder != *key);
+    let can_ratify = ledger.ratifications.list_signing_committees().iter().all(|(committee, missing_signers)| {
+        committee.get_validators().len() - missing_signers.iter().filter(is_absent).count()
+            >= committee.get_supermajority()
+    });
+    let voters = list_running_voters(&ledger, history);
+    Ok((!can_ratify && !voters.is_empty()).then(|| create_lossless_restart(result.next_generation, voters, history)))
 }
 
 pub fn print_ledgers(directory: &Path) -> anyhow::Result<()> {

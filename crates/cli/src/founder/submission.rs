@@ -21,8 +21,6 @@ use crate::target::find_node;
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Replaces `SUBMISSION_TIMEOUT` for a recovery, whose first voter accepts a checkpoint after 40 s and refuses after 50 s.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(58);
-/// How long a committed recovery waits for its first ratification, which an absent voter can prevent.
-const RATIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A wait without a deadline is explained after this long.
 const NOTICE_DELAY: Duration = Duration::from_secs(5);
 /// Polls start at this interval and back off, so that a file of proposals takes one commit's latency for each.
@@ -273,7 +271,6 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
     let (start_time, mut has_reported_replay, mut has_reported_check) = (Instant::now(), false, false);
     let mut poll_interval = MIN_POLL_INTERVAL;
     let mut submission_time: Option<Instant> = None;
-    let mut commit_time: Option<Instant> = None;
     let mut poll_node = async |node_directory: &Path| {
         let ledger = ControlClient::get_ledger(node_directory).await?;
         if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
@@ -302,14 +299,6 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
                 let reasons = ControlClient::get_status(node_directory).await?.status.wait_reasons;
                 let timeout = format!("the new validators have committed no entry within {max_duration:?}");
                 ensure!(Instant::now() < deadline.get(), "{}", [vec![timeout], reasons].concat().join("; "));
-                tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
-                return Ok(None);
-            }
-            // Until then, a crash of the named voters leaves no snapshot that a returning member can verify.
-            if proposal.get_recovery_voters().is_some()
-                && ledger.ratifications.awaits_first_ratification()
-                && commit_time.get_or_insert_with(Instant::now).elapsed() < RATIFICATION_TIMEOUT
-            {
                 tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
                 return Ok(None);
             }

@@ -2,8 +2,9 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
+use shapeshift_protocol::ledger::admission::InvitationToken;
 
-use crate::harness::{NodeEntry, Workspace, send_signal, wait_for};
+use crate::harness::{NodeEntry, Workspace, send_signal, wait_for, wait_until};
 use crate::outages::ENDLESS_RUN;
 use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
 
@@ -61,6 +62,47 @@ fn one_backup_of_a_pinned_checkpoint_rescues_a_lost_stage() {
     assert_same_probe(&workspace, &probe);
     workspace.wait_for_status("cluster", |status| has_checkpoint(status, step, 3));
     propose_action(&workspace, "resume");
+    workspace.wait_for_progress("cluster");
+    workspace.check_history();
+}
+
+#[test]
+fn backup_of_a_departed_member_rescues_a_third_of_the_validators() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"8s\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 3"));
+    local.wait_for_step(2);
+    ["pause", "checkpoint"].iter().for_each(|action| propose_action(&workspace, action));
+    let step = probe_model(&workspace).0;
+    let spawn_volunteer = |name: &str| {
+        let identity = workspace.run_successfully(&format!("keygen --output {name}.key"));
+        let token = workspace.run_successfully(&format!("invite --data-dir cluster --vetted {identity}"));
+        assert!(token.parse::<InvitationToken>().unwrap().anchor.is_some());
+        workspace
+            .spawn_process(&format!("node --data-dir {name} --key {name}.key --listen 127.0.0.1:0 --invite {token}"))
+    };
+    let join_and_leave = |name: String| {
+        let mut process = spawn_volunteer(&name);
+        let stage_index = workspace.wait_for_available_replica(&name)["stage_index"].as_u64().unwrap() as usize;
+        wait_until("the checkpoint's file", || {
+            let names = std::fs::read_dir(workspace.get_path(&name).join("state")).unwrap().flatten();
+            let mut names = names.map(|entry| entry.file_name().to_string_lossy().into_owned());
+            names.any(|name| name.starts_with(&format!("checkpoint-stage-{step}-")) && name.ends_with(".archive"))
+        });
+        send_signal(process.get_id(), Signal::TERM);
+        process.wait_for_success();
+        (stage_index > 0).then_some((name, stage_index))
+    };
+    let (name, stage_index) = (0..).map(|index| format!("departed-{index}")).find_map(join_and_leave).unwrap();
+    propose_action(&workspace, "resume");
+    local.wait_for_step(step + 5);
+
+    kill_nodes(&workspace.read_stage_nodes(stage_index));
+    workspace.wait_for_status("cluster", |status| status["wait_reasons"].to_string().contains("no reachable replica"));
+    let _restored = workspace.spawn_process(&format!("node --data-dir {name}"));
+    workspace.wait_for_status(&name, |status| status["is_registered"] == true);
+    propose_action(&workspace, &format!("rollback --step {step}"));
+    let _volunteers = ["first", "second"].map(spawn_volunteer);
     workspace.wait_for_progress("cluster");
     workspace.check_history();
 }

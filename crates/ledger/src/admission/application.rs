@@ -9,6 +9,7 @@ use super::invitation::{InvitationError, InvitationToken, NotFounderError, add_f
 use super::signatures::SignatureSet;
 use super::text::{TextError, decode_text, encode_text};
 use crate::Ledger;
+use crate::committee::CommitteeAnchor;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::{PublicKey, SecretKey};
 
@@ -25,6 +26,9 @@ pub struct ApplicationToken {
     pub id: PublicKey,
     expires_at: u64,
     signatures: SignatureSet,
+    /// See [`InvitationToken::anchor`]. It must stay the last field, which releases up to 0.5.0 have omitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub anchor: Option<CommitteeAnchor>,
 }
 
 impl ApplicationToken {
@@ -39,7 +43,7 @@ impl ApplicationToken {
         let (run_id, id) = (genesis.get_run_id(), SecretKey::from_bytes(entropy).get_public_key());
         let mut signatures = SignatureSet::default();
         add_founder_signature(&mut signatures, genesis, founder, APPLICATION_DOMAIN, (run_id, &(id, expires_at)))?;
-        Ok(Self { run_id, contacts, id, expires_at, signatures })
+        Ok(Self { run_id, contacts, id, expires_at, signatures, anchor: None })
     }
 
     /// Whether `text` is meant as this kind of token.
@@ -49,7 +53,9 @@ impl ApplicationToken {
 
     /// Returns an unsigned invitation with this token's run, contacts and expiry, which stands in for the approved one.
     pub fn create_placeholder(&self, identity: PublicKey) -> InvitationToken {
-        InvitationToken::new_unsigned(self.run_id, self.contacts.clone(), identity, self.expires_at)
+        let mut token = InvitationToken::new_unsigned(self.run_id, self.contacts.clone(), identity, self.expires_at);
+        token.anchor.clone_from(&self.anchor);
+        token
     }
 
     /// Checks that the token still opens new applications.

@@ -12,6 +12,7 @@ use super::state::AdmissionStatus;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::metering::format_unix_time;
 use crate::metering::{MeteringCommand, is_future_label};
+use crate::recovery::RevocationClaim;
 use crate::{Command, Ledger, MemberId, Refusal};
 
 const DRAW_VOTE_DOMAIN: &str = "shapeshift draw vote v1";
@@ -42,8 +43,8 @@ pub enum AdmissionCommand {
     },
     /// Executes a founder proposal that was submitted at `unix_time`.
     Execute { proposal: Box<Proposal>, unix_time: u64 },
-    /// Revokes the API keys of a proposal that a recovery has lost. See [`Ledger::lacks_revocation`].
-    RepeatRevocation(Box<Proposal>),
+    /// Revokes the API keys of a proposal that a recovery has lost. See [`Ledger::awaits_revocation_claim`].
+    RepeatRevocation(Box<RevocationClaim>),
 }
 
 /// What a validator states about one round of the draw.
@@ -128,7 +129,7 @@ impl AdmissionCommand {
                 *member_id == proposer
             }
             Self::ExpireLearner(_) => false,
-            Self::RepeatRevocation(proposal) => ledger.lacks_revocation(proposal),
+            Self::RepeatRevocation(claim) => ledger.accepts_revocation_claim(claim),
             Self::Execute { proposal, unix_time: submitter_time } => {
                 // The ledger compares a closing's label only with `submitter_time`, which may be equally wrong.
                 if let FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label }) =
@@ -191,7 +192,7 @@ impl Ledger {
             // A recovery replaces consensus, so it is never an entry.
             AdmissionCommand::Execute { ref proposal, .. } if proposal.get_recovery_voters().is_some() => {}
             AdmissionCommand::Execute { ref proposal, unix_time } => self.execute_proposal(proposal, unix_time)?,
-            AdmissionCommand::RepeatRevocation(ref proposal) => self.repeat_revocation(proposal),
+            AdmissionCommand::RepeatRevocation(ref claim) => self.apply_revocation_claim(claim),
         }
         Ok(())
     }

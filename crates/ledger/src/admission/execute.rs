@@ -88,7 +88,9 @@ impl Ledger {
             &FounderAction::Recover { generation, ref voters } => {
                 self.begin_generation(proposal, generation, voters)?
             }
-            FounderAction::Restart(terms) => self.begin_generation(proposal, terms.generation, &terms.voters)?,
+            FounderAction::Restart(terms) | FounderAction::VerifiedRestart(terms, _) => {
+                self.begin_generation(proposal, terms.generation, &terms.voters)?
+            }
         }
         self.metering.record_used_values(&proposal.terms, &previous_keys);
         self.record_execution(proposal);

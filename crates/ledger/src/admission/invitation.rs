@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
 use super::text::{TextError, decode_text, encode_text};
 use super::vetting::{Delegation, DelegationProof, Vetting, VettingAuthority};
+use crate::committee::CommitteeAnchor;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::{PublicKey, SecretKey, Signature};
 use crate::metering::format_unix_time;
@@ -51,9 +52,12 @@ pub struct InvitationToken {
     holder: Holder,
     expires_at: u64,
     signatures: SignatureSet,
-    /// Must stay the last field: the text form omits 0, as releases up to 0.4.0 have.
+    /// This and `anchor` must stay the last fields, which the text forms of earlier releases omit.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     generation: u64,
+    /// The issuer's ratified committee. Like `run_id`, it is trusted with the token, and nobody signs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub anchor: Option<CommitteeAnchor>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -174,7 +178,7 @@ impl InvitationToken {
     /// Like [`Self::new_vetted`], without the genesis.
     pub(super) fn new_unsigned(run_id: [u8; 32], contacts: Vec<Contact>, identity: PublicKey, expires_at: u64) -> Self {
         let (holder, signatures) = (Holder::Invitee { identity }, SignatureSet::default());
-        Self { run_id, contacts, holder, expires_at, signatures, generation: 0 }
+        Self { run_id, contacts, holder, expires_at, signatures, generation: 0, anchor: None }
     }
 
     /// Makes an invitation that founders have yet to sign one for `generation`.
@@ -212,6 +216,7 @@ impl InvitationToken {
             expires_at,
             signatures: SignatureSet::default(),
             generation,
+            anchor: None,
         }
     }
 
@@ -351,7 +356,14 @@ impl Redemption {
 
 impl fmt::Display for InvitationToken {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&encode_text(TOKEN_PREFIX, self))
+        let Self { run_id, contacts, holder, expires_at, signatures, generation, anchor } = self;
+        // The fields have no names here, so an anchor must follow a generation even if that is 0.
+        formatter.write_str(&match anchor {
+            Some(_) => {
+                encode_text(TOKEN_PREFIX, &(run_id, contacts, holder, expires_at, signatures, generation, anchor))
+            }
+            None => encode_text(TOKEN_PREFIX, self),
+        })
     }
 }
 

@@ -14,6 +14,7 @@ use super::text::{TextError, decode_text, encode_text};
 use super::vetters::Appointment;
 use super::vetting::Vetting;
 use crate::amendments::{LearningRateChange, ScheduledChange};
+use crate::committee::Committee;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::metering::{MeteringCommand, SealedName, TreasurerAppointment, TreasuryCommand};
@@ -106,6 +107,8 @@ pub enum FounderAction {
     Treasury { treasurer: PublicKey, command: Box<TreasuryCommand>, nonce: [u8; 16] },
     /// Like `ReplaceFounder`, but later account names have tags under keys that no earlier founder or treasurer knows.
     ReplaceFounderAndNameKeys { old_key: PublicKey, new_key: PublicKey },
+    /// Like `Restart`, but it counts only once more than `f` validators of the committee have verified its first ledger.
+    VerifiedRestart(Box<RestartTerms>, Committee),
 }
 
 impl FounderAction {
@@ -357,7 +360,7 @@ impl fmt::Display for FounderAction {
             Self::AppointTreasurer(None) => write!(formatter, "remove the treasurer"),
             Self::Treasury { command, .. } => command.fmt(formatter),
             Self::ScheduleChange(change) => write!(formatter, "train with {change}"),
-            Self::Recover { .. } | Self::Restart(_) => {
+            Self::Recover { .. } | Self::Restart(_) | Self::VerifiedRestart(..) => {
                 self.get_restart_terms().iter().try_for_each(|terms| terms.fmt(formatter))
             }
         }

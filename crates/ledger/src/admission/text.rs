@@ -39,8 +39,8 @@ pub(crate) fn decode_text<T: DeserializeOwned>(prefix: &'static str, text: &str)
         let bytes = URL_SAFE_NO_PAD.decode(encoded).ok()?;
         let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_LENGTH>()?;
         blake3::hash(body).as_bytes().starts_with(checksum).then_some(())?;
-        // The encoding omits a last field that is 0. The decoder ignores the byte if there is none.
-        postcard::from_bytes(&[body, &[0]].concat()).ok()
+        // The encoding omits up to two last fields that are 0 or `None`. The decoder ignores unused bytes.
+        postcard::from_bytes(&[body, &[0; 2]].concat()).ok()
     };
     decode().ok_or(TextError::Corrupt { character_count: text.trim().len() })
 }

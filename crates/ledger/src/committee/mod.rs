@@ -1,5 +1,6 @@
 //! The validators, which order the ledger, and their ratifications (`docs/design/consensus.md`).
 
+mod anchor;
 mod changes;
 mod ratification;
 #[cfg(test)]
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use shapeshift_bft::Committee;
 use shapeshift_bft::{MAX_VALIDATOR_COUNT, NodeId, Stage};
 
+pub use self::anchor::CommitteeAnchor;
 pub use self::ratification::Ratifications;
 use crate::identity::PublicKey;
 use crate::{Ledger, MemberId, get_quorum_size};

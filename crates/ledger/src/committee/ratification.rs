@@ -44,7 +44,7 @@ pub(super) struct SignedStatement {
     signing_committee: Option<Committee>,
 }
 
-/// The ratifications of the present generation. They begin with the voters that the founders have named.
+/// The ratifications of the present generation. They begin with the first voters, or with the committee of a restart's seal.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ratifications {
     /// The last ratified committee.
@@ -59,13 +59,22 @@ pub struct Ratifications {
     pending: Option<SignedStatement>,
 }
 
-fn create_committee(validators: impl IntoIterator<Item = PublicKey>, quorum: usize) -> Option<Committee> {
+pub(super) fn create_committee(validators: impl IntoIterator<Item = PublicKey>, quorum: usize) -> Option<Committee> {
     Committee::new(validators.into_iter().map(|key| NodeId(key.0)).collect(), quorum).ok()
 }
 
 fn create_first_committee(voters: &[PublicKey]) -> Option<Committee> {
     let voters = BTreeSet::from_iter(voters.iter().copied());
     create_committee(voters.iter().copied(), get_majority_size(voters.len()))
+}
+
+/// Returns the committee that the last of `statements` names, if each follows from its predecessor and the first from `first`.
+pub(super) fn verify_statements<'a>(
+    run_id: [u8; 32],
+    first: Committee,
+    mut statements: impl Iterator<Item = &'a SignedStatement>,
+) -> Option<Committee> {
+    statements.try_fold(first, |previous, signed| signed.verify_signatures(run_id, &previous))
 }
 
 impl SignedStatement {
@@ -117,7 +126,11 @@ impl SignedStatement {
 impl Ratifications {
     /// Begins with `voters`, which the founders have signed, and with the members below `member_count`.
     pub fn new(voters: &[PublicKey], member_count: u32) -> Self {
-        let committee = create_first_committee(voters).expect("a generation has at least one voter");
+        Self::from_committee(create_first_committee(voters).expect("a generation has at least one voter"), member_count)
+    }
+
+    /// Like [`Self::new`], for a `committee` that the seal of a restart names.
+    pub(crate) fn from_committee(committee: Committee, member_count: u32) -> Self {
         Self { committee, member_count, changes: Segmented::default(), compacted_count: 0, latest: None, pending: None }
     }
 
@@ -135,14 +148,24 @@ impl Ratifications {
         member_id.0 < self.member_count
     }
 
+    /// Returns the ledger index of the last ratified statement, or 0.
+    pub fn get_ratified_index(&self) -> u64 {
+        self.get_last_ratified().map_or(0, |statement| statement.ledger_index)
+    }
+
     /// Returns the ledger index of the statement that awaits signatures.
     pub fn get_pending_index(&self) -> Option<u64> {
         self.pending.as_ref().map(|pending| pending.statement.ledger_index)
     }
 
-    /// Whether a statement is pending and none is ratified. Only the first voters can authenticate a snapshot then.
-    pub fn awaits_first_ratification(&self) -> bool {
-        self.pending.is_some() && self.latest.is_none() && self.changes.get_last().is_none()
+    /// Returns the validators that have signed the pending statement, if all of its signatures are valid.
+    pub fn verify_pending_signers(&self, run_id: [u8; 32]) -> Option<Vec<NodeId>> {
+        let (pending, signers) = (self.pending.as_ref()?, Vec::from_iter(list_keys(&self.committee)));
+        let content = (run_id, &self.committee, &pending.statement);
+        pending
+            .signatures
+            .verify_all(&signers, RATIFICATION_DOMAIN, &content)
+            .then(|| pending.list_signers(&self.committee))
     }
 
     /// Returns the validators that may still sign the pending statement.
@@ -250,8 +273,14 @@ impl Ledger {
         Ok(())
     }
 
+    /// Returns the committee that signs this generation's first ratification.
+    fn find_first_committee(&self) -> Option<Committee> {
+        let sealed = self.restart_seal.as_ref().and_then(|seal| seal.first_committee.clone());
+        sealed.or_else(|| create_first_committee(&self.get_generation().voters))
+    }
+
     fn compact_committee_changes(&mut self) {
-        let first = create_first_committee(&self.get_generation().voters).filter(|_| !self.awaits_upgrade());
+        let first = self.find_first_committee().filter(|_| !self.awaits_upgrade());
         let Ratifications { changes, compacted_count, .. } = &mut self.ratifications;
         *compacted_count = first.and_then(|first| changes.compact(first, *compacted_count)).unwrap_or(*compacted_count);
     }
@@ -259,15 +288,15 @@ impl Ledger {
     /// Returns the last ratified committee of this snapshot, if its ratifications are authentic and match its members.
     ///
     /// They must continue those of `own`, the receiver's ledger, if that is of the same generation. Otherwise they must
-    /// follow from the generation's first voters, which the caller authenticates.
+    /// follow from the generation's first committee, which the caller authenticates.
     pub fn verify_ratifications(&self, own: Option<&Self>) -> Option<&Committee> {
         let (claimed, run_id) = (&self.ratifications, self.get_run_id());
         let known = own.filter(|own| own.get_generation_number() == self.get_generation_number());
         let (first, changes) = match known.map(|own| &own.ratifications) {
             Some(known) => (known.committee.clone(), claimed.changes.list_successors(known.changes.get_last())?),
-            None => (create_first_committee(&self.get_generation().voters)?, claimed.changes.get_all()),
+            None => (self.find_first_committee()?, claimed.changes.get_all()),
         };
-        let mut statements = changes.iter().chain(&claimed.latest);
+        let statements = changes.iter().chain(&claimed.latest);
         // After a gap, the signatures do not name the trusted committee, so they could be older, or of another generation.
         if !statements.clone().is_sorted_by(|earlier, later| earlier.get_index() < later.get_index())
             || statements.clone().any(|it| it.follows_gap() && self.compare_generation(it.get_index()).is_ne())
@@ -275,7 +304,7 @@ impl Ledger {
         {
             return None;
         }
-        let last = statements.try_fold(first, |previous, signed| signed.verify_signatures(run_id, &previous))?;
+        let last = verify_statements(run_id, first, statements)?;
         let has_ratified_members = match claimed.get_last_ratified() {
             Some(statement) => {
                 statement.member_count == claimed.member_count

@@ -182,6 +182,23 @@ fn nodes_of_any_age_authenticate_a_compacted_chain() {
 }
 
 #[test]
+fn anchors_of_any_age_accept_exactly_the_later_committees() {
+    let states = list_states_under_churn();
+    let last_anchor = states.last().unwrap().create_anchor().unwrap();
+    assert!(postcard::to_stdvec(&last_anchor).unwrap().len() < 40 + 2 * states[0].list_validators().count());
+    for (index, issuer) in states.iter().enumerate().step_by(13) {
+        let anchor = issuer.create_anchor().unwrap();
+        for ledger in states.iter().skip(index % 59).step_by(59) {
+            let is_current = ledger.index >= issuer.index || ledger.create_anchor().as_ref() == Some(&anchor);
+            assert_eq!(ledger.continues_anchor(&anchor), is_current, "indices={:?}", [issuer.index, ledger.index]);
+            let mut forged = ledger.clone();
+            forged.index = states.last().unwrap().index;
+            assert_eq!(forged.continues_anchor(&anchor), is_current, "indices={:?}", [issuer.index, ledger.index]);
+        }
+    }
+}
+
+#[test]
 fn gap_needs_a_quorum_of_the_trusted_committee() {
     let mut ledger = create_ledger(4, 10);
     sign_statement(&mut ledger, 0..3);

@@ -57,7 +57,7 @@ impl AcceptedLoss {
 }
 
 /// Within one history, this changes with each restart, save, proposal and charge. It is cheaper than a digest of them.
-#[derive(Debug, PartialEq)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct LedgerResults {
     saved_versions: Vec<Option<Version>>,
     execution_count: usize,

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AcceptedLoss, RestartWitness};
-use crate::admission::Proposal;
-use crate::committee::Committee;
+use crate::admission::{Proposal, SignatureSet};
+use crate::committee::{Committee, list_keys};
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::version::Digest;
 use crate::{Genesis, Ledger};
@@ -15,6 +15,7 @@ use crate::{Genesis, Ledger};
 /// Release 0.5.0 has sealed no committee.
 const SEAL_DOMAIN: &str = "shapeshift restart seal v1";
 const COMMITTEE_SEAL_DOMAIN: &str = "shapeshift restart seal v2";
+const COUNTERSIGNATURE_DOMAIN: &str = "shapeshift restart countersignature v1";
 
 /// The first voter's signature over the restart and its result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,12 +25,15 @@ pub struct RestartSeal {
     /// Of this restart, or of the last one in its history that has accepted a loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_loss: Option<AcceptedLoss>,
-    /// The committee of the first ledger. Until the first ratification, it authenticates snapshots as the named voters do.
+    /// The committee of the first ledger. It signs the generation's first ratification.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_committee: Option<Committee>,
     /// The promises of a few other operators, which a first voter cannot produce alone.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub witnesses: Vec<RestartWitness>,
+    /// By the validators of [`Proposal::get_verifying_committee`] that have computed the same first ledger.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    countersignatures: SignatureSet,
     signature: Signature,
 }
 
@@ -42,21 +46,62 @@ impl RestartSeal {
         witnesses: Vec<RestartWitness>,
         signer: &Signer,
     ) -> Self {
-        let content = (proposal.run_id, &proposal.terms, first_digest, &accepted_loss);
-        let signature = signer.sign(COMMITTEE_SEAL_DOMAIN, &(content, &first_committee, &witnesses));
-        Self { first_digest, accepted_loss, first_committee: Some(first_committee), witnesses, signature }
+        let (first_committee, countersignatures) = (Some(first_committee), SignatureSet::default());
+        let content = (proposal.run_id, &proposal.terms, first_digest, &accepted_loss, &first_committee);
+        let signature = signer.sign(COMMITTEE_SEAL_DOMAIN, &(content, &witnesses, &countersignatures));
+        Self { first_digest, accepted_loss, first_committee, witnesses, countersignatures, signature }
     }
 
-    /// Whether the first voter of `proposal` has signed this seal.
-    fn verify_signature(&self, proposal: &Proposal) -> bool {
-        let content = (proposal.run_id, &proposal.terms, self.first_digest, &self.accepted_loss);
-        let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
-        first_voter.is_some_and(|voter| match &self.first_committee {
-            Some(committee) => {
-                voter.verify(COMMITTEE_SEAL_DOMAIN, &(content, committee, &self.witnesses), &self.signature)
-            }
-            None => voter.verify(SEAL_DOMAIN, &content, &self.signature),
+    /// Returns the part that follows from the restart's base.
+    fn get_content<'a>(&'a self, proposal: &'a Proposal) -> impl Serialize + 'a {
+        (proposal.run_id, &proposal.terms, self.first_digest, &self.accepted_loss, &self.first_committee)
+    }
+
+    /// States that `signer` has computed this seal's first ledger from a base that has every committed entry.
+    pub fn create_countersignature(&self, proposal: &Proposal, signer: &Signer) -> Signature {
+        signer.sign(COUNTERSIGNATURE_DOMAIN, &self.get_content(proposal))
+    }
+
+    /// Adds the `signature` of `validator` if it is valid, and signs the seal again as `first_voter`. Returns whether it has.
+    pub fn add_countersignature(
+        &mut self,
+        proposal: &Proposal,
+        (validator, signature): (PublicKey, Signature),
+        first_voter: &Signer,
+    ) -> bool {
+        let validators = Vec::from_iter(proposal.get_verifying_committee().into_iter().flat_map(list_keys));
+        let is_added = validator.verify(COUNTERSIGNATURE_DOMAIN, &self.get_content(proposal), &signature)
+            && self.countersignatures.insert(&validators, validator, signature);
+        if is_added {
+            let (witnesses, set) = (&self.witnesses, &self.countersignatures);
+            let signature = first_voter.sign(COMMITTEE_SEAL_DOMAIN, &(self.get_content(proposal), witnesses, set));
+            self.signature = signature;
+        }
+        is_added
+    }
+
+    /// Whether more validators have countersigned than may lie, if `proposal` requires that.
+    pub fn is_countersigned(&self, proposal: &Proposal) -> bool {
+        proposal.get_verifying_committee().is_none_or(|committee| {
+            let (validators, count) = (Vec::from_iter(list_keys(committee)), committee.get_fault_tolerance() + 1);
+            self.countersignatures
+                .verify(&validators, count, COUNTERSIGNATURE_DOMAIN, &self.get_content(proposal))
+                .is_ok()
         })
+    }
+
+    /// Whether this seal has the signature of the first voter of `proposal`, and the required countersignatures.
+    fn verify_signature(&self, proposal: &Proposal) -> bool {
+        let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
+        let is_signed = first_voter.is_some_and(|voter| {
+            if self.first_committee.is_some() {
+                let content = (self.get_content(proposal), &self.witnesses, &self.countersignatures);
+                return voter.verify(COMMITTEE_SEAL_DOMAIN, &content, &self.signature);
+            }
+            let content = (proposal.run_id, &proposal.terms, self.first_digest, &self.accepted_loss);
+            voter.verify(SEAL_DOMAIN, &content, &self.signature)
+        });
+        is_signed && self.is_countersigned(proposal)
     }
 }
 

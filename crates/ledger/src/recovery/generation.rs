@@ -113,9 +113,10 @@ impl Ledger {
         replicas.filter(|id| !has_answered(*id)).for_each(|id| first.deactivate_lost_replica(id));
         first.reset_validators(self, &has_answered);
         first.deactivate_silent_validators(has_answered);
+        first.ratifications =
+            Ratifications::from_committee(first.get_committee(), self.ratifications.get_member_count());
         if proposal.accepts_loss() {
-            first.history.keys_before_loss =
-                Vec::from_iter(self.metering.get_keys().keys().map(|it| it.0.into())).into();
+            first.record_keys_before_loss();
         }
         // The digest covers the whole state, so that two restarts from one ledger conflict.
         first.history_digest = extend_history(first.history_digest, first.index, &first.to_bytes());
@@ -154,7 +155,7 @@ impl Ledger {
         }
     }
 
-    /// Deactivates the validators that fail `has_answered`, unless the others are a supermajority. The first voters ratify
+    /// Deactivates the validators that fail `has_answered`, unless the others are a supermajority. The seal ratifies
     /// this committee, which could otherwise ratify neither a newcomer nor the eviction of its silent validators.
     fn deactivate_silent_validators(&mut self, has_answered: impl Fn(MemberId) -> bool) {
         let (answered_ids, silent_ids): (Vec<_>, Vec<_>) = self.list_validators().partition(|id| has_answered(*id));

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 
+use super::ExecutedRevocation;
 use crate::Ledger;
 use crate::admission::{FounderAction, Proposal};
 use crate::identity::compute_digest;
@@ -29,7 +30,7 @@ pub struct LostProposal(
     pub [u8; 16],
     pub Option<[u8; 16]>,
     #[serde(default)] pub Option<AccountEffect>,
-    #[serde(default)] pub Option<Box<Proposal>>,
+    #[serde(default)] pub Option<Box<ExecutedRevocation>>,
 );
 
 /// The lengths and digests of some prefixes of a history's executed proposals. With them, a node that may not receive that
@@ -83,7 +84,7 @@ impl Ledger {
     pub(crate) fn append_execution(&mut self, proposal: &Proposal) {
         let effect = self.compute_account_effect(proposal);
         self.history.executions.push((proposal.terms.id.into(), effect));
-        self.record_revocation(proposal);
+        self.record_revocation(proposal, self.get_generation_number());
     }
 
     fn create_lost_proposal(&self, (id, effect): &Execution) -> LostProposal {
@@ -93,8 +94,8 @@ impl Ledger {
 
     /// Returns the founders' revocations that this ledger has only repeated, so that they are not among its executions.
     fn list_repeated_revocations(&self) -> impl Iterator<Item = LostProposal> {
-        let repeated = self.history.revocations.iter().filter(|(_, proposal)| !self.has_executed_proposal(proposal));
-        repeated.map(|(id, proposal)| self.create_lost_proposal(&(*id, self.compute_account_effect(proposal))))
+        let repeated = self.history.revocations.iter().filter(|(_, it)| !self.has_executed_proposal(&it.proposal));
+        repeated.map(|(id, it)| self.create_lost_proposal(&(*id, self.compute_account_effect(&it.proposal))))
     }
 
     /// Returns the proposals that `successor` lacks, in commit order, except restarts, which are not to be repeated.

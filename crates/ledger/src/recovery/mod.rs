@@ -28,8 +28,9 @@ pub use self::generation_id::{
 pub use self::lost_proposals::{AccountEffect, LostProposal};
 use self::lost_proposals::{Execution, ExecutionDigests};
 pub use self::lost_removals::RestartWitness;
+use self::lost_revocations::PendingClaims;
+pub use self::lost_revocations::{ExecutedRevocation, LostRevocation, RevocationClaim};
 pub use self::terms::{LedgerId, RestartTerms};
-use crate::admission::Proposal;
 use crate::encoding::is_default;
 use crate::lineage::EntryRange;
 use crate::segments::Segmented;
@@ -46,10 +47,13 @@ pub(crate) struct HistoryRecord {
     executions: Segmented<Vec<Execution>>,
     /// The executed or repeated proposals that revoke API keys, by ID.
     #[serde(default, skip_serializing_if = "is_default")]
-    revocations: Segmented<BTreeMap<ByteArray<16>, Proposal>>,
-    /// The hashes of the API keys that were valid at the last restart which has accepted a loss.
+    revocations: Segmented<BTreeMap<ByteArray<16>, ExecutedRevocation>>,
+    /// The hashes of the API keys that were valid at the last restart which has accepted a loss, each with the generation of the
+    /// first such restart at which it was valid.
     #[serde(default, skip_serializing_if = "is_default")]
-    keys_before_loss: Segmented<Vec<ByteArray<32>>>,
+    keys_before_loss: Segmented<Vec<(ByteArray<32>, u64)>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pending_claims: PendingClaims,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub released_commit_time_ms: Option<u64>,
 }

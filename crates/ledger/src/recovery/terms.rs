@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::generation::GENERATION_SPAN;
 use crate::admission::{FounderAction, Proposal, TextError, decode_text, encode_text};
+use crate::committee::Committee;
 use crate::identity::{PublicKey, compute_digest};
 use crate::version::Digest;
 use crate::{Ledger, Lineage};
@@ -55,10 +56,18 @@ impl FounderAction {
         Self::Restart(Box::new(RestartTerms { generation, voters, ledger: None, accepts_loss }))
     }
 
+    /// Returns a restart that `committee` verifies. Nobody can verify who was silent, so one that accepts a loss has none.
+    pub fn create_restart(terms: RestartTerms, committee: Option<Committee>) -> Self {
+        match committee.filter(|_| !terms.accepts_loss) {
+            Some(committee) => Self::VerifiedRestart(Box::new(terms), committee),
+            None => Self::Restart(Box::new(terms)),
+        }
+    }
+
     /// Returns `None` unless this is a restart.
     pub fn get_restart_terms(&self) -> Option<RestartTerms> {
         match self {
-            Self::Restart(terms) => Some((**terms).clone()),
+            Self::Restart(terms) | Self::VerifiedRestart(terms, _) => Some((**terms).clone()),
             Self::Recover { generation, voters } => Some(RestartTerms {
                 generation: *generation,
                 voters: voters.clone(),
@@ -74,7 +83,7 @@ impl Proposal {
     /// Returns the new voters if this is a restart.
     pub fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
         match &self.terms.action {
-            FounderAction::Restart(terms) => Some(&terms.voters),
+            FounderAction::Restart(terms) | FounderAction::VerifiedRestart(terms, _) => Some(&terms.voters),
             FounderAction::Recover { voters, .. } => Some(voters),
             _ => None,
         }
@@ -87,7 +96,12 @@ impl Proposal {
 
     /// Whether this is a restart that may give up final entries.
     pub fn accepts_loss(&self) -> bool {
-        matches!(&self.terms.action, FounderAction::Restart(terms) if terms.accepts_loss)
+        matches!(&self.terms.action, FounderAction::Restart(terms) | FounderAction::VerifiedRestart(terms, _) if terms.accepts_loss)
+    }
+
+    /// Returns the committee whose countersignatures the seal of this restart needs.
+    pub fn get_verifying_committee(&self) -> Option<&Committee> {
+        if let FounderAction::VerifiedRestart(_, committee) = &self.terms.action { Some(committee) } else { None }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Ancestry, LedgerSummary, format_generation_id, parse_generation_id};
+use super::{Ancestry, ExecutedRevocation, LedgerSummary, LostRevocation, format_generation_id, parse_generation_id};
 use crate::admission::{FounderAction, Proposal, ProposalTerms};
 use crate::identity::compute_digest;
 use crate::metering::{
@@ -204,17 +204,24 @@ fn unconfirmed_proposals_include_every_lost_one_for_random_trees_of_histories() 
     }
 }
 
+/// Adds `new_key` to the account `name`, or with `None` revokes its keys.
+fn update_account(ledger: &mut Ledger, id: u128, name: &str, new_key: Option<&str>) {
+    let member = NameSealer::new(&ledger.genesis, &create_key(FOUNDER)).seal_name(name).unwrap();
+    let (new_key, revoke_keys) = (new_key.map(KeyHash::from_api_key), new_key.is_none());
+    let update = AccountUpdate::<()> { new_key, revoke_keys, deposit: 1, ..Default::default() };
+    let update = Box::new(update.replace_member(member));
+    let action = FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: true });
+    ledger.execute_proposal(&sign_action(ledger, id, action), 0).unwrap();
+}
+
+fn claim_revocation(ledger: &mut Ledger, revocation: &ExecutedRevocation, witness_id: u32) {
+    let revocation = LostRevocation::Proposal(revocation.clone().into());
+    ledger.apply_revocation_claim(&revocation.sign_claim(ledger, &create_key(MemberId(witness_id))));
+}
+
 #[test]
 fn repeated_revocation_takes_only_the_accounts_earlier_keys_and_applies_once() {
     let mut base = create_ledger();
-    let update_account = |ledger: &mut Ledger, id, name: &str, new_key: Option<&str>| {
-        let member = NameSealer::new(&ledger.genesis, &create_key(FOUNDER)).seal_name(name).unwrap();
-        let (new_key, revoke_keys) = (new_key.map(KeyHash::from_api_key), new_key.is_none());
-        let update = AccountUpdate::<()> { new_key, revoke_keys, deposit: 1, ..Default::default() };
-        let update = Box::new(update.replace_member(member));
-        let action = FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: true });
-        ledger.execute_proposal(&sign_action(ledger, id, action), 0).unwrap();
-    };
     update_account(&mut base, 1, "alice", Some("earlier"));
     update_account(&mut base, 2, "bob", Some("other"));
     let mut lost = base.clone();
@@ -222,27 +229,63 @@ fn repeated_revocation_takes_only_the_accounts_earlier_keys_and_applies_once() {
     let mut ledger = restart_ledger(&base, 4, true);
     update_account(&mut ledger, 5, "alice", Some("later"));
     let revocation = lost.list_lost_proposals(&ledger).remove(0).3.unwrap();
-    let unsigned = Proposal::new(&base.genesis, revocation.terms.clone());
-    assert!(!ledger.lacks_revocation(&unsigned) && !restart_ledger(&base, 4, false).lacks_revocation(&revocation));
+    let proposal = Proposal::new(&base.genesis, revocation.proposal.terms.clone());
+    let witness = create_key(MemberId(0)).get_public_key();
+    let [unsigned, signed] = [Box::new(ExecutedRevocation { proposal, generation_number: 0 }), revocation.clone()]
+        .map(LostRevocation::Proposal);
+    assert!(!ledger.awaits_revocation_claim(&unsigned, &witness));
+    assert!(!restart_ledger(&base, 4, false).awaits_revocation_claim(&signed, &witness));
 
     let mut repeated = ledger.clone();
-    repeated.repeat_revocation(&revocation);
+    claim_revocation(&mut repeated, &revocation, 0);
     let second = restart_ledger(&ledger, 8, true);
     let expected = lost.list_lost_proposals(&ledger);
     assert_eq!(repeated.list_lost_proposals(&second), expected);
     assert_eq!(repeated.list_unconfirmed_proposals(&ledger.compute_execution_digests()), expected);
     assert_eq!(repeated.list_lost_proposals(&restart_ledger(&repeated, 9, true)), []);
 
-    for restart_id in [6, 7] {
-        ledger.repeat_revocation(&revocation);
-        let find_balance = |key| ledger.metering.find_account(&KeyHash::from_api_key(key)).map(|it| it.balance);
-        assert_eq!(["earlier", "other", "later"].map(find_balance), [None, Some(1), Some(2)]);
-        ledger = restart_ledger(&ledger, restart_id, true);
+    // In `second`, a further loss precedes the first repetition.
+    for mut ledger in [ledger, second] {
+        for restart_id in [6, 7] {
+            claim_revocation(&mut ledger, &revocation, 0);
+            let find_balance = |key| ledger.metering.find_account(&KeyHash::from_api_key(key)).map(|it| it.balance);
+            assert_eq!(["earlier", "other", "later"].map(find_balance), [None, Some(1), Some(2)]);
+            ledger = restart_ledger(&ledger, restart_id, true);
+        }
     }
 }
 
-/// With `ends_appointment`, the founders remove the treasurer between the accepted loss and the repetition.
-fn assert_treasurers_revocation_is_repeated(ends_appointment: bool) {
+#[test]
+fn revocation_of_an_earlier_release_is_repeated_from_the_missing_keys() {
+    let mut base = extend_ledger(&create_ledger(), 1, 1, 0);
+    update_account(&mut base, 1, "alice", Some("earlier"));
+    update_account(&mut base, 2, "bob", Some("other"));
+    LedgerConverter(&mut base).require_upgrade();
+    let mut lost = extend_ledger(&base, 1, 1, 0);
+    update_account(&mut lost, 3, "alice", None);
+    let mut ledger = extend_ledger(&restart_ledger(&base, 4, true), 1, 1, 0);
+    update_account(&mut ledger, 5, "alice", Some("later"));
+    let mut ledger = restart_ledger(&ledger, 6, true);
+    let key_hash = KeyHash::from_api_key("earlier");
+    assert_eq!(lost.list_lost_key_revocations(&ledger), [key_hash]);
+    // A rival history may lack a key without having revoked it.
+    let mut rival = extend_ledger(&create_ledger(), 2, 2, 1);
+    LedgerConverter(&mut rival).require_upgrade();
+    assert_eq!(rival.list_lost_key_revocations(&ledger), []);
+
+    let tolerated_count = ledger.get_committee().get_fault_tolerance().max(1) as u32;
+    for witness_id in 0..=tolerated_count {
+        assert!(ledger.metering.find_account(&key_hash).is_some());
+        ledger.apply_revocation_claim(
+            &LostRevocation::Key(key_hash).sign_claim(&ledger, &create_key(MemberId(witness_id))),
+        );
+    }
+    assert!(ledger.metering.find_account(&key_hash).is_none() && ledger.history.pending_claims.is_empty());
+}
+
+/// With `ends_appointment`, the founders remove the treasurer between the accepted loss and the repetition. One
+/// member then claims the revocation several times, and with `have_all_returned`, all others do too.
+fn assert_treasurers_revocation_is_repeated(ends_appointment: bool, have_all_returned: bool) {
     let (mut base, key, key_hash) = (create_ledger(), create_key(MemberId(101)), KeyHash::from_api_key("alice"));
     let (genesis, treasurer) = (base.genesis.clone(), key.get_public_key());
     let sealer = DelegatedSealer::new(&genesis, &create_key(FOUNDER), &treasurer).unwrap();
@@ -259,20 +302,31 @@ fn assert_treasurers_revocation_is_repeated(ends_appointment: bool) {
     }
     let [listed] = lost.list_lost_proposals(&ledger).try_into().unwrap();
 
-    ledger.repeat_revocation(&foreign);
+    let (foreign, member_count) =
+        (ExecutedRevocation { proposal: foreign, generation_number: 0 }, ledger.members.len() as u32);
+    for witness_id in (member_count..2 * member_count).chain([0; 20]) {
+        claim_revocation(&mut ledger, &foreign, witness_id);
+    }
     assert!(ledger.metering.find_account(&key_hash).is_some());
-    ledger.repeat_revocation(listed.3.as_ref().unwrap());
+    for witness_id in 0..member_count {
+        claim_revocation(&mut ledger, listed.3.as_ref().unwrap(), if have_all_returned { witness_id } else { 0 });
+    }
     assert!(ledger.metering.find_account(&key_hash).is_none(), "the revoked key is valid");
     assert!(ledger.has_repeated_proposal(&listed));
 }
 
 #[test]
 fn only_the_treasurers_lost_revocation_is_repeated() {
-    assert_treasurers_revocation_is_repeated(false);
+    assert_treasurers_revocation_is_repeated(false, false);
+}
+
+#[test]
+fn lost_revocation_of_a_replaced_signer_is_repeated() {
+    assert_treasurers_revocation_is_repeated(true, true);
 }
 
 #[test]
 #[should_panic(expected = "the revoked key is valid")]
-fn known_issue_lost_revocation_of_a_replaced_signer_is_repeated() {
-    assert_treasurers_revocation_is_repeated(true);
+fn known_issue_one_member_repeats_the_lost_revocation_of_a_replaced_signer() {
+    assert_treasurers_revocation_is_repeated(true, false);
 }

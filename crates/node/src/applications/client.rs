@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::{PublicKey, SecretKey};
-use shapeshift_protocol::ledger::admission::InvitationToken;
+use shapeshift_protocol::ledger::admission::{ApplicationToken, InvitationToken};
 
 use super::{
     Application, ApplicationState, CONCURRENT_APPROVAL_ERROR, Decision, MAX_DECISION_COUNT, REVIEW_DOMAIN, Reply,
@@ -50,6 +50,7 @@ async fn poll_application(
     let (settings, identity) = (&options.settings, options.secret_key.get_public_key());
     let (token, name) = (settings.application_token.clone(), settings.applicant_name.clone());
     let (token, name, invitation) = (token.unwrap_or_default(), name.unwrap_or_default(), settings.invitation.clone());
+    let anchor = token.parse::<ApplicationToken>().ok().and_then(|token| token.anchor);
     let request = Request::Apply { token, name, invitation };
     let (run_id, contacts) = options.get_run_contacts()?;
     let parse_invitation = |text: &str| {
@@ -88,8 +89,8 @@ async fn poll_application(
         poll_interval = POLL_INTERVALS[1].min(poll_interval.mul_f64(1.1));
     };
     let mut token = result.map_err(NodeError::ApplicationRefused)?;
-    // The node trusts the relays of its invitation, whose contacts nobody signs.
-    token.contacts = contacts.to_vec();
+    // The node trusts the relays of its invitation, whose contacts nobody signs. The same holds for its anchor.
+    (token.contacts, token.anchor) = (contacts.to_vec(), anchor);
     Ok(token)
 }
 

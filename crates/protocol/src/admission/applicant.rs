@@ -17,6 +17,7 @@ use crate::identity::PublicKey;
 use crate::io::{ExitReason, StoredContents};
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim, Redemption, describe_vacancy_wait};
+use crate::ledger::committee::CommitteeAnchor;
 use crate::message::AdmissionMessage;
 use crate::status::Status;
 use crate::stored_records::RecordError;
@@ -60,6 +61,7 @@ enum Progress {
 
 pub(crate) struct Applicant {
     run_id: [u8; 32],
+    anchor: Option<CommitteeAnchor>,
     pub redemption: Redemption,
     pub claim: MachineClaim,
     genesis: Option<Arc<Genesis>>,
@@ -90,6 +92,7 @@ impl Applicant {
     pub fn new(environment: &mut Environment, invitation: &InvitationToken, redemption: Redemption) -> Self {
         let mut applicant = Self {
             run_id: invitation.run_id,
+            anchor: invitation.anchor.clone(),
             redemption,
             claim: MachineClaim::default(),
             genesis: None,
@@ -231,6 +234,11 @@ impl Applicant {
                 let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
                 ledger.find_member_id(&environment.public_key)?;
                 match snapshot.verify(environment, &ledger, self.run_id, None) {
+                    Ok(()) if self.anchor.as_ref().is_some_and(|anchor| !ledger.continues_anchor(anchor)) => {
+                        let reason = "does not continue the committee that the invitation names";
+                        environment
+                            .reject_message(peer, format_args!("the ledger with index {} {reason}", ledger.index))
+                    }
                     Ok(()) => return Some(EndorsedLedger { ledger, endorsement: snapshot.endorsement }),
                     Err(error) => environment.reject_message(peer, error),
                 }

@@ -132,6 +132,11 @@ impl EntryBatch {
 }
 
 impl LockedEntry {
+    /// Returns the height and the round of the prevotes. Of two locked entries, only the higher can be committed.
+    pub(crate) fn get_rank(&self) -> (u64, u32) {
+        (self.prevotes.subject.height, self.prevotes.subject.round)
+    }
+
     /// Returns the entry, without checking it.
     pub(crate) fn decode_entry(&self) -> Option<Entry> {
         decode_versioned(self.block.commands.first()?.get_bytes()?).ok()
@@ -207,10 +212,10 @@ impl Snapshot {
             known.is_some_and(|it| endorsement.has_trusted_signers(&committee, &it.get_committee()));
         let is_authentic = match decoded.verify_ratifications(known) {
             Some(ratified) => {
-                // A named voter may crash before the first ratification.
-                let seal = decoded.restart_seal.as_ref().filter(|_| decoded.ratifications.awaits_first_ratification());
-                let mut trusted = seal.and_then(|seal| seal.first_committee.as_ref()).into_iter().chain([ratified]);
-                has_known_signers || trusted.any(|trusted| endorsement.has_trusted_signers(&committee, trusted))
+                let is_trusted = |trusted: &Committee| endorsement.has_trusted_signers(&committee, trusted);
+                has_known_signers
+                    || is_trusted(ratified)
+                    || endorsement.verify_committee_changes(environment, decoded).iter().any(is_trusted)
             }
             // Such a ledger is never installed. It only proves a fork.
             None => known.is_some_and(|known| {

@@ -4,6 +4,7 @@
 //! sees a gap, or receives a higher index from any peer, pulls what it lacks. Everything travels with an [`Endorsement`].
 
 mod claims;
+mod committee_changes;
 mod endorsement;
 mod relays;
 mod stored;
@@ -156,7 +157,7 @@ impl LedgerFeed {
             self.tail.push_back(item);
             self.recent_states.push_back(LedgerStateId::from_ledger(ledger));
         }
-        self.endorsement = Some(endorsement.clone());
+        self.endorsement = Some(endorsement.inherit_committee_changes(self.endorsement.take(), ledger));
         self.recent_states.drain(..self.recent_states.len().saturating_sub(MAX_RECENT_STATE_COUNT));
         let max_tail_bytes = (self.writer.snapshot_byte_count / 8).clamp(MAX_TAIL_BYTES, MAX_EXTENDED_TAIL_BYTES);
         while self.tail_byte_count > max_tail_bytes {

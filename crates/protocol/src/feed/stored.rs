@@ -98,7 +98,7 @@ fn replay_ledger(
             ledger.apply_entry(entry.index, &entry.bytes)?;
             visit_state(&ledger);
         }
-        endorsement = Some(batch.endorsement);
+        endorsement = Some(batch.endorsement.inherit_committee_changes(endorsement, &ledger));
     }
     Ok(Some(EndorsedLedger { ledger, endorsement }))
 }

@@ -54,6 +54,19 @@ pub struct Endorsement {
     pub certificate: VoteSet,
     /// The committee that has decided the block, if the block has replaced it.
     pub previous_committee: Option<Committee>,
+    /// The blocks that lead from the last ratified committee to the present one, if those have too few common validators.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub committee_changes: Vec<CommitteeChange>,
+}
+
+/// A block that has replaced `previous_committee`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitteeChange {
+    pub state: LedgerStateId,
+    pub state_digest: Digest,
+    pub header: Header,
+    pub certificate: VoteSet,
+    pub previous_committee: Committee,
 }
 
 /// A block with an entry that a quorum has prevoted, and that some node may therefore have committed.

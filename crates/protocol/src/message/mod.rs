@@ -23,10 +23,11 @@ pub use self::control::{
     MemberReport, MemberSummary, MissingInput, PassLag, Performance, Presence, Refutation, SeedName, StageReport,
 };
 pub use self::feed::{
-    Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry, Snapshot, SnapshotKind, SnapshotTransfer,
+    CommitteeChange, Endorsement, EntryBatch, FeedMessage, LedgerStateId, LockedEntry, Snapshot, SnapshotKind,
+    SnapshotTransfer,
 };
 pub use self::monitoring::{Bottleneck, PassCounts, Resource, ResourceTimes, StageMetrics};
-pub use self::recovery::{Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal};
+pub use self::recovery::{FinalState, Handshake, LedgerReport, RecoveryMessage, RecoveryRefusal, RestartDraft};
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
 pub use self::step::{Delegation, GradientPart, StepBody, StepMessage, StepTag, TensorKind};

@@ -1,13 +1,16 @@
 //! The messages of the founders' recovery.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LockedEntry, Message, Priority, Snapshot};
+use super::{LedgerStateId, LockedEntry, Message, Priority, Snapshot};
+use crate::identity::{PublicKey, Signature};
+use crate::ledger::MemberId;
 use crate::ledger::admission::Proposal;
 use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument, RestartWitness};
-use crate::version::Version;
+use crate::version::{Digest, Version};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryMessage {
@@ -35,6 +38,35 @@ pub enum RecoveryMessage {
     },
     Ledger(Box<Snapshot>),
     Handshake(Box<Handshake>),
+    /// From the first voter, to the verifying committee of the restart that the recipient has promised.
+    Draft(Box<RestartDraft>),
+    /// The answer to `Draft`.
+    Countersignature(Signature),
+}
+
+/// The inputs from which a validator computes the first ledger of a restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestartDraft {
+    /// `Ledger::compute_state_digest` of the ledger that the restart continues.
+    pub base_digest: Digest,
+    /// The last entry of that ledger, unless the first voter knows it to be committed.
+    pub locked_entry: Option<LockedEntry>,
+    /// A member with the committed part of that ledger, and its index.
+    pub source: Option<(PublicKey, u64)>,
+    pub unix_time: Duration,
+    pub answered_ids: BTreeSet<MemberId>,
+    /// Those of the validators that have answered.
+    pub final_states: Vec<FinalState>,
+}
+
+/// A member's signed statement of where it has stopped voting for a restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinalState {
+    pub signer: PublicKey,
+    pub state: LedgerStateId,
+    /// The state after its locked entry, and the height and the round of that entry's prevotes.
+    pub lock: Option<(LedgerStateId, (u64, u32))>,
+    pub signature: Signature,
 }
 
 /// What a node holds.
@@ -57,6 +89,10 @@ pub struct LedgerReport {
     pub promised_id: Option<[u8; 16]>,
     /// The node's signature of that promise.
     pub witness: Option<RestartWitness>,
+    /// Present with `witness`, if the restart has a verifying committee and the node is settled.
+    pub final_state: Option<FinalState>,
+    /// For such a restart, `Ledger::compute_state_digest` of the node's ledger, and of that after `locked_entry`.
+    pub base_digests: [Option<Digest>; 2],
     /// The node has halted, because it knows of another history.
     pub is_halted: bool,
     /// The node may have voted for entries that it no longer has.

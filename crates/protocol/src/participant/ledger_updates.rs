@@ -204,7 +204,7 @@ impl Participant {
         }
         self.admission.handle_ledger_change(context);
         self.recovery.handle_ledger_change(context);
-        self.recovery.record_results_time(&self.process.feed);
+        self.recovery.results_time.observe_ledger(context.environment, &self.process.feed);
         self.serving.handle_ledger_change(context, |version| self.replica.find_weights(version));
         self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
         if let Some(coordinator) = &mut self.coordinator {

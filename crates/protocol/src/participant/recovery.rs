@@ -66,7 +66,16 @@ impl Participant {
                     0 => self.validator.formation.find_start_time(context.environment, context.ledger).is_none(),
                     _ => context.environment.has_lost_votes,
                 };
+                self.recovery.add_verification_fields(context, &mut report);
                 context.environment.send_public_message(peer, RecoveryMessage::Report(Box::new(report)));
+            }
+            Some(RecoveryOutcome::VerifyDraft { peer, draft }) => {
+                let own_lock = self.validator.find_locked_entry(context.ledger);
+                if let Some(signature) = self.recovery.countersign_draft(context, (&peer, &draft), own_lock.as_ref()) {
+                    environment.send_public_message(peer, RecoveryMessage::Countersignature(signature));
+                } else if let Some((source, index)) = draft.source {
+                    self.process.feed.observe_peer_index(environment, source, index);
+                }
             }
             Some(RecoveryOutcome::SendLedger { peer, is_archived }) => self.send_base(environment, peer, is_archived),
             Some(RecoveryOutcome::RequestLedger { peer, index }) => match context.ledger.find_member_id(&peer) {

@@ -18,8 +18,8 @@ pub(super) struct RestartBase {
     named_ledger: LedgerId,
     /// `None` until this node has a ledger that contains `named_ledger`.
     newest: Option<Ledger>,
-    /// `newest` after the entry that silent validators may have committed, with the height and the round of its prevotes.
-    extended: Option<(Ledger, (u64, u32))>,
+    /// `newest` after the entry that silent validators may have committed, and that entry.
+    extended: Option<(Ledger, LockedEntry)>,
     discards_locked_entry: bool,
     /// A descendant of `named_ledger` that conflicts with `newest`. Only the founders can choose between the two.
     conflicting_ledger: Option<LedgerId>,
@@ -45,11 +45,12 @@ impl RestartBase {
 
     /// Returns the ledger from which the restart continues.
     pub fn get_ledger(&self) -> Option<&Ledger> {
-        self.extended
-            .as_ref()
-            .filter(|_| !self.discards_locked_entry)
-            .map(|(ledger, _)| ledger)
-            .or(self.get_committed_ledger())
+        self.get_extension().map(|(ledger, _)| ledger).or(self.get_committed_ledger())
+    }
+
+    /// Returns [`Self::get_ledger`] and its last entry, if that is only locked.
+    pub fn get_extension(&self) -> Option<&(Ledger, LockedEntry)> {
+        self.extended.as_ref().filter(|_| !self.discards_locked_entry)
     }
 
     /// Returns [`Self::get_ledger`] without a locked entry.
@@ -59,11 +60,10 @@ impl RestartBase {
 
     /// Continues the base with `locked` if that is authentic, follows it, and is later than the other locked entries.
     pub fn offer_locked_entry(&mut self, environment: &Environment, locked: &LockedEntry) {
-        let rank = (locked.prevotes.subject.height, locked.prevotes.subject.round);
-        if self.extended.as_ref().is_none_or(|(_, known_rank)| *known_rank < rank)
+        if self.extended.as_ref().is_none_or(|(_, known)| known.get_rank() < locked.get_rank())
             && let Some(ledger) = self.get_committed_ledger().and_then(|base| locked.apply_entry(environment, base))
         {
-            self.extended = Some((ledger, rank));
+            self.extended = Some((ledger, locked.clone()));
         }
     }
 

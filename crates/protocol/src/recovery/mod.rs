@@ -3,6 +3,7 @@
 //! 1. A [`query`] shows the founders which histories the reachable members hold, and who is silent.
 //! 2. They sign a generation, a ledger, the voters, and whether they accept a loss.
 //! 3. The first voter checks those conditions, collects promises, and seals the generation's first ledger ([`restart`]).
+//!    Validators countersign that ledger if the founders have named them ([`verification`]).
 //! 4. [`handshakes`] carry the sealed document. A node that sees it stops ([`suspension`]), archives its ledger
 //!    ([`superseded`]) and follows. Two documents of one generation halt it, and so does a history of its own that the
 //!    restart lacks, unless the founders have accepted that loss ([`succession`]).
@@ -12,13 +13,16 @@
 
 mod base;
 mod comparison;
+mod countersignatures;
 mod handshakes;
 mod query;
 mod reports;
 mod restart;
+mod results_time;
 mod succession;
 mod superseded;
 mod suspension;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -28,7 +32,8 @@ use self::handshakes::{HandshakeSchedule, select_ledger_sources};
 use self::query::LedgerQuery;
 pub(crate) use self::reports::exceeds_fault_tolerance;
 use self::restart::{Restart, RestartOutcome};
-use self::superseded::{SupersededHistory, read_lost_proposals};
+use self::results_time::{ResultsTime, read_stored_results_time};
+use self::superseded::{SupersededHistory, read_lost_proposals, read_revoked_keys};
 use self::suspension::{Suspension, get_restart_rank, read_stored_promise};
 use crate::context::Context;
 use crate::feed::EndorsedLedger;
@@ -36,8 +41,8 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
 use crate::ledger::admission::Proposal;
-use crate::ledger::recovery::{LedgerId, LedgerResults, LedgerSummary, RestartDocument, RestartWitness};
-use crate::message::{LedgerReport, RecoveryMessage, RecoveryRefusal};
+use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument, RestartWitness};
+use crate::message::{LedgerReport, RecoveryMessage, RecoveryRefusal, RestartDraft};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
 use crate::version::Version;
@@ -51,6 +56,8 @@ const HISTORY_CHOICE: &str = "that history is stopped and kept until the founder
 
 pub(crate) fn check_recovery_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_promise(contents)?;
+    read_stored_results_time(contents)?;
+    read_revoked_keys(contents)?;
     read_lost_proposals(contents).map(drop)
 }
 
@@ -60,6 +67,8 @@ pub(crate) enum RecoveryOutcome {
     SendReport { peer: PublicKey, version: Option<Version>, named_ledger: Box<LedgerId> },
     /// The first voter of a restart asks for the present or the archived ledger.
     SendLedger { peer: PublicKey, is_archived: bool },
+    /// Call [`RecoveryRole::countersign_draft`] for the first voter `peer`.
+    VerifyDraft { peer: PublicKey, draft: Box<RestartDraft> },
     /// `peer` claims a ledger with `index`, which supersedes this node's.
     RequestLedger { peer: PublicKey, index: u64 },
     /// `peer` claims another history of this generation.
@@ -109,8 +118,7 @@ pub(crate) struct RecoveryRole {
     excluding_generation: u64,
     /// This node does not follow the known document, and keeps its ledger and its stage until a later one arrives.
     exceeds_accepted_loss: bool,
-    /// The ledger's results, and the Unix time in milliseconds of the earliest entry with them that this process has had.
-    results_time: Option<(LedgerResults, u64)>,
+    pub results_time: ResultsTime,
     halted_peers: BTreeMap<PublicKey, HaltedPeer>,
     /// The vetted members that reject this generation because of a replaced founder.
     revoking_peers: BTreeSet<PublicKey>,
@@ -133,7 +141,7 @@ impl RecoveryRole {
             fork_witnesses: BTreeSet::new(),
             excluding_generation: 0,
             exceeds_accepted_loss: false,
-            results_time: None,
+            results_time: ResultsTime::new(contents),
             halted_peers: BTreeMap::new(),
             revoking_peers: BTreeSet::new(),
         }
@@ -237,6 +245,12 @@ impl RecoveryRole {
             RecoveryMessage::Ledger(snapshot) if self.is_ledger_source(&peer) => {
                 self.restart.as_mut()?.handle_snapshot(context, peer, &snapshot)
             }
+            RecoveryMessage::Draft(draft) if self.find_unverified_restart(ledger, &peer).is_some() => {
+                return Some(RecoveryOutcome::VerifyDraft { peer, draft });
+            }
+            RecoveryMessage::Countersignature(signature) => {
+                self.restart.as_mut()?.add_countersignature(context, peer, signature)
+            }
             RecoveryMessage::Handshake(handshake) => return self.handle_handshake(context, peer, &handshake),
             _ => {}
         }
@@ -303,6 +317,8 @@ impl RecoveryRole {
             is_loading_version: false,
             promised_id: promised.map(|proposal| proposal.terms.id),
             witness: promised.map(|proposal| RestartWitness::sign_promise(proposal, &context.environment.signer)),
+            final_state: None,
+            base_digests: [None; 2],
             is_halted: self.is_halted(ledger),
             has_lost_votes: false,
             unix_time: context.environment.get_unix_time(),

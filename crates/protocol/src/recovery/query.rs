@@ -8,6 +8,7 @@ use super::reports::{LedgerReports, is_vetted_member, list_recipients};
 use crate::context::Context;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
+use crate::ledger::committee::list_keys;
 use crate::ledger::recovery::{LedgerId, LedgerSummary};
 use crate::message::RecoveryMessage;
 use crate::status::{HistoryStatus, LedgerQueryResult};
@@ -103,7 +104,12 @@ impl LedgerQuery {
             let voter_ids = ledger.select_voting_machines(&machines.collect());
             let mut voters = Vec::from_iter(voter_ids.iter().map(|id| ledger.members[id].public_key));
             voters.sort();
-            HistoryStatus { newest_ledger: newest.id.clone(), holders, voters, is_archived }
+            // Converted copies of one ledger differ in what they record of the entries after their last snapshots.
+            let verifying_committee = Some(ledger.get_committee()).filter(|committee| {
+                let holder_count = list_keys(committee).filter(|key| holders.iter().any(|it| it.0 == *key)).count();
+                !ledger.awaits_upgrade() && holder_count > committee.get_fault_tolerance()
+            });
+            HistoryStatus { newest_ledger: newest.id.clone(), holders, voters, verifying_committee, is_archived }
         };
         newest.into_iter().map(create_status).collect()
     }

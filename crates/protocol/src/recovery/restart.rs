@@ -2,16 +2,17 @@
 //!
 //! In the first round, the members suspend the run, report their ledgers and archive the saved version. A refusal ends
 //! the restart there, and the run resumes. In the second round they promise to end every earlier generation, and the
-//! conditions are checked again with only the members that have promised.
+//! conditions are checked again with only the members that have promised. A verified restart then collects countersignatures.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::base::{RestartBase, announce_newer_addresses};
+use super::countersignatures::{CountersignatureRound, describe_missing_verifiers};
 use super::reports::{LedgerReports, exceeds_fault_tolerance, has_other_history, is_vetted_member, list_recipients};
 use super::suspension::get_restart_rank;
 use crate::context::Context;
-use crate::identity::PublicKey;
+use crate::identity::{PublicKey, Signature};
 use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::recovery::{LedgerId, RestartDocument, RestartTerms};
 use crate::ledger::{Ledger, MemberId};
@@ -65,6 +66,7 @@ pub(super) struct Restart {
     reports: LedgerReports,
     base: RestartBase,
     promise_round: Option<PromiseRound>,
+    countersignature_round: Option<CountersignatureRound>,
 }
 
 impl Restart {
@@ -80,7 +82,17 @@ impl Restart {
         let _ = base.offer_ledger(ledger) || archived.is_some_and(|archived| base.offer_ledger(archived));
         let (reports, promise_round) = (LedgerReports::default(), None);
         let (start_time, next_request_time, next_fetch_time) = (now, now, now);
-        Some(Self { document, terms, start_time, next_request_time, next_fetch_time, reports, base, promise_round })
+        Some(Self {
+            document,
+            terms,
+            start_time,
+            next_request_time,
+            next_fetch_time,
+            reports,
+            base,
+            promise_round,
+            countersignature_round: None,
+        })
     }
 
     pub fn get_proposal(&self) -> &Proposal {
@@ -102,6 +114,12 @@ impl Restart {
     pub fn insert_report(&mut self, context: &Context, peer: PublicKey, report: LedgerReport) {
         let base = self.base.get_ledger().filter(|base| base.find_member_id(&peer).is_some());
         self.reports.insert_report(base.unwrap_or(context.ledger), context.now, peer, report);
+    }
+
+    pub fn add_countersignature(&mut self, context: &Context, peer: PublicKey, signature: Signature) {
+        if let Some(round) = &mut self.countersignature_round {
+            round.add_countersignature(context.environment, &self.document.proposal, peer, signature);
+        }
     }
 
     pub fn handle_snapshot(&mut self, context: &mut Context, peer: PublicKey, snapshot: &Snapshot) {
@@ -157,6 +175,17 @@ impl Restart {
         self.send_requests(context);
         let is_expired = now - self.promise_round.as_ref().map_or(self.start_time, |it| it.start_time) > ROUND_TIMEOUT
             && !self.awaits_replay(now);
+        let is_current = |round: &CountersignatureRound| {
+            self.check_conditions(now).is_ok_and(|base| {
+                round.is_current(base, self.list_answers().filter_map(|(peer, _)| base.find_member_id(peer)).count())
+            })
+        };
+        if self.countersignature_round.as_ref().is_some_and(is_current) {
+            let first_ledger =
+                self.countersignature_round.as_mut()?.poll_first_ledger(context, &self.document.proposal);
+            let outcome = first_ledger.map(|ledger| RestartOutcome::Sealed(Box::new(ledger)));
+            return outcome.or(is_expired.then_some(RestartOutcome::Abandoned));
+        }
         let result = self.check_conditions(now).and_then(|base| {
             let has_answered = |id| self.has_answered(&base.members[&id].public_key);
             // One clock that is ahead must not extend an accepted loss.
@@ -171,10 +200,15 @@ impl Restart {
                 promises,
                 signer,
             );
-            first_ledger.map_err(|refusal| Obstacle::Refusal(refusal.to_string()))
+            first_ledger.map(|ledger| (ledger, unix_time)).map_err(|refusal| Obstacle::Refusal(refusal.to_string()))
         });
         match (result, &self.promise_round) {
-            (Ok(ledger), Some(_)) => Some(RestartOutcome::Sealed(Box::new(ledger))),
+            (Ok(first), Some(_)) if self.get_proposal().get_verifying_committee().is_some() => {
+                self.countersignature_round =
+                    CountersignatureRound::new(context, (self.get_proposal(), &self.base), self.list_answers(), first);
+                is_expired.then_some(RestartOutcome::Abandoned)
+            }
+            (Ok((ledger, _)), Some(_)) => Some(RestartOutcome::Sealed(Box::new(ledger))),
             (Ok(_), None) => {
                 let expected_members = self.list_answers().map(|(peer, _)| *peer).collect();
                 self.promise_round = Some(PromiseRound { start_time: now, expected_members });
@@ -188,7 +222,10 @@ impl Restart {
     }
 
     pub fn describe_wait(&self, now: Instant) -> Option<String> {
-        let (Obstacle::Wait(reason) | Obstacle::Refusal(reason)) = self.check_conditions(now).err()?;
+        let reason = match self.check_conditions(now) {
+            Err(Obstacle::Wait(reason) | Obstacle::Refusal(reason)) => reason,
+            Ok(_) => self.countersignature_round.as_ref().map(|_| "the validators verify the new ledger".to_owned())?,
+        };
         Some(format!("the recovery waits: {reason}"))
     }
 
@@ -283,6 +320,11 @@ impl Restart {
         }
         check_wait(self.describe_missing_answer(base, elapsed))?;
         check_wait(self.describe_missing_version(base, elapsed))?;
+        check_wait(describe_missing_verifiers(
+            self.get_proposal(),
+            (&self.base, &self.reports),
+            &self.terms.voters[0],
+        ))?;
         Ok(base)
     }
 
@@ -334,8 +376,17 @@ impl Restart {
         let needs_answers = base.saved.is_some() || elapsed < MAJORITY_TIMEOUT;
         (1..base.get_stage_count()).filter(|_| needs_answers).find_map(|stage_index| {
             let replica_count = base.get_quorum_replicas(stage_index).count();
-            let is_witness =
-                |id: &MemberId| base.get_member_stage(*id) == Some(stage_index) && base.is_quorum_member(*id);
+            // The ledger's digest authenticates the copy of an open replica, if no vetted member has answered for long.
+            let is_last_holder = |id: &MemberId| {
+                let retained_version =
+                    self.reports.get_report(&base.members[id].public_key).and_then(|it| it.retained_version);
+                elapsed >= HOLDER_TIMEOUT
+                    && retained_version.is_some()
+                    && retained_version == base.get_saved_version(stage_index)
+            };
+            let is_witness = |id: &MemberId| {
+                base.get_member_stage(*id) == Some(stage_index) && (base.is_quorum_member(*id) || is_last_holder(id))
+            };
             let replica_answer_count = base.count_answering_replicas(stage_index, |id| answered_ids.contains(&id));
             // Without any answer the stage could not continue, and the base may be arbitrarily old. A learner or a
             // secondary machine has no vote, but suffices as the last one.

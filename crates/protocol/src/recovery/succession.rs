@@ -39,21 +39,12 @@ impl RecoveryRole {
             .filter(|_| self.excluding_generation > ledger.get_generation_number())
     }
 
-    /// Runs after each change of the ledger. Entries without a result, such as registrations, keep the earlier time.
-    pub fn record_results_time(&mut self, feed: &LedgerFeed) {
-        let (ledger, endorsement) = (feed.get_ledger(), feed.get_endorsement());
-        let results = ledger.summarize_results();
-        if self.results_time.as_ref().is_none_or(|(recorded, _)| *recorded != results) {
-            self.results_time = endorsement.map(|it| (results, it.compute_commit_time(ledger)));
-        }
-    }
-
     /// Whether the founders have signed the loss of whatever the history in `feed` has beyond that of `document`.
     fn is_within_accepted_loss(&self, identity: &PublicKey, feed: &LedgerFeed, document: &RestartDocument) -> bool {
         let ledger = feed.get_ledger();
-        let results_time = self.results_time.as_ref().filter(|(results, _)| *results == ledger.summarize_results());
+        let results_time = self.results_time.find_time_ms(&ledger.summarize_results());
         let commit_time_ms = match (results_time, feed.get_endorsement()) {
-            (Some((_, time_ms)), _) => *time_ms,
+            (Some(time_ms), _) => time_ms,
             (None, Some(endorsement)) => endorsement.compute_commit_time(ledger),
             (None, None) => ledger.get_released_commit_time().unwrap_or(self.suspension.get_ledger_time_ms()),
         };

@@ -10,13 +10,15 @@ use crate::feed::{EndorsedLedger, LedgerFeed, read_last_copy, store_copy};
 use crate::io::StoredContents;
 use crate::ledger::Ledger;
 use crate::ledger::admission::AdmissionCommand;
-use crate::ledger::recovery::{AcceptedLoss, Ancestry, LostProposal};
+use crate::ledger::metering::KeyHash;
+use crate::ledger::recovery::{AcceptedLoss, Ancestry, LostProposal, LostRevocation};
 use crate::message::LedgerStateId;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 /// Each ledger that this node has replaced with one that lacks some of its entries, in the format of `ledger.log`.
 const SUPERSEDED_LEDGER_LOG_NAME: &str = "superseded-ledger.log";
 const LOST_PROPOSAL_LOG_NAME: &str = "lost-proposals.log";
+const REVOKED_KEY_LOG_NAME: &str = "revoked-keys.log";
 /// Bounds the size of a status.
 const MAX_LISTED_PROPOSAL_COUNT: usize = 100;
 /// Bounds the commands that a node proposes at once.
@@ -25,6 +27,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) fn read_lost_proposals(contents: &StoredContents) -> Result<Option<Vec<LostProposal>>, RecordError> {
     Ok(contents.decode_records(LOST_PROPOSAL_LOG_NAME, decode_versioned::<Vec<LostProposal>>)?.pop())
+}
+
+pub(super) fn read_revoked_keys(contents: &StoredContents) -> Result<Vec<KeyHash>, RecordError> {
+    Ok(contents.read_records(REVOKED_KEY_LOG_NAME)?.pop().unwrap_or_default())
 }
 
 /// The copy of a ledger that is on its way to the disk.
@@ -44,6 +50,8 @@ pub(crate) struct SupersededHistory {
     notice: Option<String>,
     /// In commit order. The founders may have repeated some of them since.
     lost_proposals: Vec<LostProposal>,
+    /// See [`Ledger::list_lost_key_revocations`].
+    revoked_keys: Vec<KeyHash>,
     /// A loss whose history excludes this node, and the IDs of the own ledger's proposals that it may lack.
     unconfirmed: Option<(AcceptedLoss, BTreeSet<[u8; 16]>)>,
 }
@@ -57,6 +65,7 @@ impl SupersededHistory {
             write: None,
             notice: None,
             lost_proposals: read_lost_proposals(contents).expect(CHECKED_AT_START).unwrap_or_default(),
+            revoked_keys: read_revoked_keys(contents).expect(CHECKED_AT_START),
             unconfirmed: None,
         }
     }
@@ -79,7 +88,14 @@ impl SupersededHistory {
         self.write
             .take_if(|write| write.states != states || (write.has_failed && now - write.start_time >= RETRY_INTERVAL));
         let Some(write) = &self.write else {
-            self.store_lost_proposals(environment, locked.as_ref().unwrap_or(ledger).list_lost_proposals(successor));
+            let newest = locked.as_ref().unwrap_or(ledger);
+            self.store_lost_proposals(environment, newest.list_lost_proposals(successor));
+            // A node gives up a ledger of an earlier release only once.
+            let revoked_keys = newest.list_lost_key_revocations(successor);
+            if !revoked_keys.is_empty() {
+                environment.store_record(REVOKED_KEY_LOG_NAME, &revoked_keys);
+                self.revoked_keys = revoked_keys;
+            }
             // The next process reads the last copy, which needs an endorsement.
             let copies = locked.map(EndorsedLedger::from).into_iter().chain([copy_ledger()]);
             let pending_request_ids =
@@ -89,7 +105,7 @@ impl SupersededHistory {
         };
         if write.has_failed
             || !write.pending_request_ids.is_empty()
-            || environment.is_record_pending(LOST_PROPOSAL_LOG_NAME)
+            || [LOST_PROPOSAL_LOG_NAME, REVOKED_KEY_LOG_NAME].iter().any(|name| environment.is_record_pending(name))
         {
             return false;
         }
@@ -119,9 +135,15 @@ impl SupersededHistory {
     /// Proposes the lost revocations that the ledger lacks. Those may be lost again, so the caller polls.
     pub(super) fn repeat_revocations(&self, context: &mut Context) {
         let ledger = context.ledger;
-        let revocations = self.lost_proposals.iter().filter_map(|LostProposal(.., revocation)| revocation.as_ref());
-        for proposal in revocations.filter(|it| ledger.lacks_revocation(it)).take(MAX_REPEATED_REVOCATION_COUNT) {
-            context.propose(AdmissionCommand::RepeatRevocation(proposal.clone()).into());
+        let revocations = self.lost_proposals.iter().filter_map(|LostProposal(.., revocation)| revocation.clone());
+        let revocations =
+            revocations.map(LostRevocation::Proposal).chain(self.revoked_keys.iter().copied().map(LostRevocation::Key));
+        let identity = context.environment.public_key;
+        for revocation in
+            revocations.filter(|it| ledger.awaits_revocation_claim(it, &identity)).take(MAX_REPEATED_REVOCATION_COUNT)
+        {
+            let claim = Box::new(revocation.sign_claim(ledger, &context.environment.signer));
+            context.propose(AdmissionCommand::RepeatRevocation(claim).into());
         }
     }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::identity::PublicKey;
+use crate::ledger::committee::Committee;
 use crate::ledger::recovery::LedgerId;
 
 /// The ledgers of the vetted members that one node can reach.
@@ -27,6 +28,8 @@ pub struct HistoryStatus {
     pub holders: Vec<(PublicKey, usize)>,
     /// One of the `holders` in stage 0 for each operator.
     pub voters: Vec<PublicKey>,
+    /// The querying node's committee, if more than `f` of it are `holders`, so that it can verify a restart.
+    pub verifying_committee: Option<Committee>,
     /// A restart has replaced this history on every node that has reported its newest ledger.
     pub is_archived: bool,
 }

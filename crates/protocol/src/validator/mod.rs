@@ -423,8 +423,14 @@ impl Validator {
         {
             let header = blocks[0].header.clone();
             let previous_committee = header.next_committee.is_some().then(|| committee.clone());
-            let endorsement =
-                Endorsement { state: state.id, state_digest: state.digest, header, certificate, previous_committee };
+            let endorsement = Endorsement {
+                state: state.id,
+                state_digest: state.digest,
+                header,
+                certificate,
+                previous_committee,
+                committee_changes: Vec::new(),
+            };
             if !endorsement.matches_header(&committee) {
                 let reason =
                     "the validators have certified another state than the one that this node has computed".to_owned();

@@ -219,7 +219,9 @@ impl HistoryRun {
         let indices = self.list_running_voters(indices);
         let first_voter = *indices.first().ok_or("no member of stage 0 runs")?;
         let voters = indices.iter().map(|index| self.cluster.nodes[*index].identity).collect();
-        let action = FounderAction::Restart(Box::new(RestartTerms { generation, voters, ledger, accepts_loss }));
+        let committee = self.find_ledger(first_voter).map(Ledger::get_committee);
+        let action =
+            FounderAction::create_restart(RestartTerms { generation, voters, ledger, accepts_loss }, committee);
         let proposal = self.sign_action(action);
         self.submit_proposal(first_voter, &proposal, RECOVERY_TIMEOUT)?;
         self.run_for(Duration::from_secs(4));

@@ -186,7 +186,7 @@ impl TestCluster {
     pub fn invite_node(&mut self, is_vetted: bool) -> usize {
         let key = self.run.create_key();
         let mut invitation = self.run.invite_identity(key.get_public_key(), is_vetted);
-        invitation.contacts = self.ledger.get_voter_contacts();
+        (invitation.contacts, invitation.anchor) = (self.ledger.get_voter_contacts(), self.ledger.create_anchor());
         self.add_node(key, Some(invitation))
     }
 

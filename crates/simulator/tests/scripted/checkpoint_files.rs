@@ -6,11 +6,12 @@ use shapeshift_model::read_basis_digest;
 use shapeshift_protocol::feed::read_saved_versions;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{CheckpointMessage, TransferMessage};
-use shapeshift_protocol::{Message, read_stored_ledger, restore_saved_version};
+use shapeshift_protocol::{Input, Message, read_stored_ledger, restore_saved_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::FileSystem;
 
 use crate::checkpoints::roll_back;
+use crate::signed_restarts::create_restart;
 
 const CHECKPOINT_STEP: u64 = 4;
 
@@ -136,6 +137,42 @@ fn unwritten_checkpoints_leave_the_memory_once_complete_and_are_fetched_later() 
         positions.all(|position| cluster.ledger.holds_checkpoint(member_id, position))
     });
     assert!(std::collections::BTreeSet::from_iter(versions.try_iter()).len() >= 4, "the pins have stayed in memory");
+}
+
+/// The disks that revive the run here are all that a coalition of the same members has.
+#[test]
+fn backups_of_newcomers_that_never_met_revive_the_run() {
+    let mut config = create_config(2, 3);
+    config.rotation.interval = Duration::from_secs(1);
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_until(|cluster| cluster.ledger.rotation_count > 0);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.execute_action(0, FounderAction::PinCheckpoint);
+    let position = cluster.ledger.checkpoints.retained.last().unwrap().saved.position;
+    let mut newcomers = std::collections::BTreeMap::new();
+    while newcomers.len() < 2 || newcomers[&0] < newcomers[&1] {
+        let rotation_count = cluster.ledger.rotation_count;
+        cluster.wait_until(|cluster| cluster.ledger.rotation_count > rotation_count + 2);
+        let index = cluster.invite_node(true);
+        cluster.wait_until(|it| {
+            it.is_serving(index) && it.ledger.holds_checkpoint(it.get_member_id(index).unwrap(), position)
+        });
+        cluster.run_for(Duration::from_secs(2));
+        cluster.stop_node(index);
+        newcomers.insert(cluster.nodes[index].stage_index.unwrap(), index);
+    }
+    (0..cluster.nodes.len()).for_each(|index| cluster.stop_node(index));
+
+    newcomers.values().for_each(|index| cluster.restart_node(*index));
+    // The other member is evicted, so the recovery asks it only once it has a connection.
+    let (voter, peers) = (newcomers[&0], [(cluster.nodes[newcomers[&1]].identity, Default::default())].into());
+    cluster.handle_input(voter, Input::Links { peers, uplink_bytes_per_second: None });
+    cluster.execute_action(voter, create_restart(&cluster, (1, &[voter]), None, true));
+    cluster.execute_action(voter, FounderAction::RollBackTo { position, skipped_step_count: 0 });
+    (0..4).for_each(|_| _ = cluster.invite_node(true));
+    cluster.wait_until(|cluster| cluster.ledger.checkpoints.timeline_epoch > 0);
+    cluster.execute_action(voter, FounderAction::Resume);
+    cluster.wait_for_steps(2);
 }
 
 #[test]

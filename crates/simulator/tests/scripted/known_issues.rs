@@ -1,6 +1,5 @@
 //! Expected failures that belong to no other module. Each asserts the correct behavior, so it fails once that is built.
 
-mod dishonest_validators;
 mod lost_entries;
 mod mistyped_keys;
 

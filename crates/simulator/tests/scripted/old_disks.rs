@@ -131,8 +131,26 @@ fn evicted_minorities_catch_up_from_snapshots() {
     cluster.wait_until(|cluster| absent.iter().chain([&newcomer]).all(|index| cluster.is_serving(*index)));
 }
 
+/// Evictions reduce 18 validators to 6, and only the first 8 of the evicted ones return.
 #[test]
-fn late_member_follows_a_recovery_whose_named_voter_has_crashed_before_the_first_ratification() {
+fn evicted_validators_catch_up_from_a_third_of_the_ratified_committee() {
+    let mut cluster = TestCluster::form(create_config(2, 9));
+    cluster.wait_until(|cluster| cluster.ledger.ratifications.get_pending_index().is_none());
+    let stages = [0, 1].map(|stage_index| cluster.list_replicas(stage_index));
+    let [returning, lost] =
+        [5..9, 3..5].map(|range| Vec::from_iter(stages.iter().flat_map(|it| it[range.clone()].to_vec())));
+    for (absent, validator_count) in [(&returning, 10), (&lost, 6)] {
+        absent.iter().for_each(|index| cluster.stop_node(*index));
+        cluster.wait_until(|cluster| cluster.list_validators().len() == validator_count);
+    }
+    restart_validators(&mut cluster);
+    returning.iter().for_each(|index| cluster.restart_node(*index));
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|cluster| returning.iter().chain([&newcomer]).all(|index| cluster.is_serving(*index)));
+}
+
+#[test]
+fn late_member_and_newcomer_join_a_recovery_whose_named_voter_has_crashed_before_the_first_ratification() {
     let mut cluster = create_paused_cluster(2, 5);
     let (voters, late) = (cluster.list_replicas(0), cluster.list_replicas(1)[4]);
     voters[2..].iter().chain([&late]).for_each(|index| cluster.stop_node(*index));
@@ -144,9 +162,13 @@ fn late_member_follows_a_recovery_whose_named_voter_has_crashed_before_the_first
     cluster.wait_until(|cluster| cluster.ledger.index > cluster.ledger.get_generation().first_index);
     cluster.stop_node(voters[1]);
     cluster.run_for(Duration::from_secs(1));
-    assert!(cluster.pass_read_barrier(voters[0]) && cluster.ledger.ratifications.awaits_first_ratification());
+    assert!(cluster.pass_read_barrier(voters[0]));
     cluster.restart_node(late);
     cluster.wait_until(|cluster| cluster.get_process(late).unwrap().get_ledger().unwrap().get_generation_number() == 1);
+
+    cluster.proposal_filter = None;
+    let newcomer = cluster.invite_node(true);
+    cluster.wait_until(|it| it.get_member_id(newcomer).is_some_and(|id| it.ledger.ratifications.covers_member(id)));
 }
 
 #[test]

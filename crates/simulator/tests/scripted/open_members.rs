@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::ledger_driver::LedgerDriver;
+use super::signed_restarts::create_restart;
 
 #[test]
 fn run_forms_only_with_vetted_replicas_in_its_unguarded_stage() {
@@ -66,4 +68,25 @@ fn open_members_do_not_count_toward_a_ratification() {
     absent[1..].iter().for_each(|index| cluster.restart_node(*index));
     cluster.wait_until(|cluster| cluster.is_serving(joiner));
     assert!(!has_reason(&cluster));
+}
+
+#[test]
+fn recovery_continues_a_stage_that_only_open_replicas_hold() {
+    for accepts_loss in [false, true] {
+        let mut cluster = TestCluster::form(create_config(3, 3));
+        let mut lost = cluster.list_replicas(1);
+        lost.extend(cluster.list_replicas(2).first().filter(|_| accepts_loss));
+        let holders = [(); 2].map(|()| cluster.invite_node(false));
+        cluster.wait_until(|cluster| holders.iter().all(|index| cluster.is_serving(*index)));
+        cluster.execute_action(0, FounderAction::Pause);
+        cluster.run_for(Duration::from_secs(2));
+        let saved = cluster.ledger.get_saved_version(1);
+        lost.iter().for_each(|index| cluster.stop_node(*index));
+        cluster.execute_action(0, create_restart(&cluster, (1, &[0, 1, 2]), None, accepts_loss));
+        assert_eq!(cluster.ledger.get_saved_version(1), saved);
+
+        (0..4).for_each(|_| _ = cluster.invite_node(true));
+        cluster.execute_action(0, FounderAction::Resume);
+        cluster.wait_for_steps(2);
+    }
 }

@@ -89,8 +89,8 @@ fn removal_that_is_signed_before_a_recovery_and_executed_after_it_ends_a_member(
     assert!(is_removed(&run, index));
 }
 
-#[test]
-fn lost_quorum_that_registers_before_it_meets_the_run_follows_the_signed_loss() {
+/// The lost quorum starts `start_count` times, and registers each time, before it meets the run.
+fn assert_lost_quorum_follows(start_count: usize) {
     let (mut run, minority, majority) = form_run(5, FAST_EVICTION);
     run.run_only(&majority);
     run.run_for(3 * FAST_EVICTION);
@@ -98,13 +98,26 @@ fn lost_quorum_that_registers_before_it_meets_the_run_follows_the_signed_loss() 
     run.run_for(Duration::from_secs(2));
     run.run_only(&minority);
     run.recover_run(&minority, (1, None), true).unwrap();
-    run.run_only(&majority);
-    assert!(majority.iter().all(|index| run.cluster.get_status(*index).is_registered));
+    for _ in 0..start_count {
+        run.run_only(&[]);
+        run.run_only(&majority);
+        assert!(majority.iter().all(|index| run.cluster.get_status(*index).is_registered));
+    }
     run.check_meeting();
     for index in majority {
         assert_eq!(run.find_ledger(index).unwrap().get_generation_number(), 1, "index={index}");
         assert_eq!(list_reported_losses(&run.cluster, index), [id], "index={index}");
     }
+}
+
+#[test]
+fn lost_quorum_that_registers_before_it_meets_the_run_follows_the_signed_loss() {
+    assert_lost_quorum_follows(1);
+}
+
+#[test]
+fn lost_quorum_that_restarts_repeatedly_before_it_meets_the_run_follows_the_signed_loss() {
+    assert_lost_quorum_follows(3);
 }
 
 /// The expiry does not show that these removals were signed first. An operator's revocation has the same expiry.

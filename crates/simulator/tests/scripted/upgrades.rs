@@ -11,7 +11,7 @@ use super::recovery::{create_paused_cluster, get_generation_number, submit_recov
 use super::vote_logs::{commit_on_stopped_validators, is_extended};
 
 /// Leaves the disk of the stopped node `index` as the migration does: a ledger without an endorsement, and the earlier votes.
-fn convert_stored_ledger(cluster: &mut TestCluster, index: usize, has_raft_rules: bool) {
+pub fn convert_stored_ledger(cluster: &mut TestCluster, index: usize, has_raft_rules: bool) {
     cluster.edit_disk(index, |disk| {
         let mut ledger = read_stored_ledger(disk).unwrap().unwrap();
         if has_raft_rules {
