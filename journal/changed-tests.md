@@ -256,3 +256,13 @@ Three expected failures became ordinary tests with the setup that their fix need
 | `first_voter_cannot_omit_the_entries_after_the_signed_ledger` | Its proposal names the committee, as `propose recover --data-dir` does, and the replica must not follow at all |
 | `newcomer_refuses_a_false_ledger_of_a_former_committee` | Its invitation has the anchor of `invite --data-dir`. The newcomer must also join afterward |
 | `ledger_commits_while_half_of_the_validators_have_full_disks` | Its nodes reserve space as real ones do. It continues with all disks full, 300 entries and a restart |
+
+Three tests of `containment.rs` changed with the rules for [false reports](bugs/false-reports-evict-honest-replicas.md) and
+[aborted attempts](bugs/sole-refused-sender-is-suspended.md). They have had no independent check.
+
+- `repeat_sender_is_suspended_and_training_is_unaffected` required an eviction. It now requires the suspension, and that the sender has no work at any later moment.
+- `false_reports_by_one_member_evict_at_most_one_replica` is now `..._suspend_at_most_one_replica`, and requires that all five keep their votes.
+- `minority_that_keeps_sending_invalid_tensors_is_evicted_with_overlapped_steps` required an eviction after three aborted attempts, which was the bug. It now requires
+  one after three saved steps, and after 12 aborted attempts.
+
+`save_steps_although_a_replica_forges_checksums` is contained in `forger_of_checksums_loses_its_work`.

@@ -33,9 +33,18 @@ already make that trip.
 
 ## Forged checksums
 
-Any replica can send a false checksum, and nothing identifies it. After such an abort the oldest step runs on saved
-versions only, so the coordinator ignores its checksums. A forger therefore costs the pipeline's overlap, but cannot stop
-the run. It could already delay a step by withholding its tensors.
+Any replica can send a false checksum. After such an abort the oldest step runs on saved versions only, so the coordinator
+ignores its checksums, and a forger cannot stop the run.
+
+If a second conflict follows without a change of any plan, the coordinator delays the abort for up to 2 s, and asks the workers of
+the stages concerned for the totals that they have exchanged with each peer. Those are sums, so a forger contradicts a peer or
+itself, or stays silent. The result counts as an incident of [withheld work](withheld-work.md), with the same doubt about the two ends of a link.
+
+| Rejected, on paper | Problem |
+| --- | --- |
+| Each replica compares its inputs with the saved digests | It would need every stage's digests of all stale versions |
+| Ignore a conflict without a repair, and let a diverged replica request the abort | The protection of the saved step would depend on that replica's report |
+| Quarantine half of the suspects at a time | An intermittent forger gets the wrong half blamed |
 
 ## Result
 

@@ -61,7 +61,7 @@ was calibrated.
 ## Holes that a review and later tests found
 
 - A shard owner's own contribution never crosses a link. The proof of its sum now reveals it, and it is sampled from there.
-  A whitened one cannot be, because it includes the rounding errors of the whole previous sum.
+  A whitened one includes the rounding errors of the whole previous sum, so it has a [wider limit](bugs/unchecked-own-whitened-contribution.md).
 - A receiver used the first tensor from any replica, but sampled only the owner's. It now accepts only the owner's.
 - Correct duplicates diluted a wrong result. Only results that are used count now.
 - Proofs pinned their steps, which added 4.8 GB to an 8B stage. The senders of the inputs do not pin theirs, so that gained

@@ -33,3 +33,16 @@ its role, so one objection suffices. It must enter the ledger: a Byzantine lead 
 largest group for ever, by which both the members and the coordinator had chosen.
 
 `simulator/tests/scripted/withholding.rs` has each case. None was run on real processes.
+
+## Repetitions
+
+A returning withholder stalled the run for another 30 s. It is now *on probation* for as long as its quarantines have lasted. If it then
+blocks a step for 1 s beyond one and a half times the steps in flight, it loses its work without an abort. Replicas name the
+result that they lack after 2 s instead of 10 s for that. Every member of stage 0 times the quarantines, so a new coordinator
+continues the series. A probation of a whole day was rejected, because every short outage of a home link would then quadruple the next quarantine.
+
+A lead could also *explain* a stall for ever, with a missing input, a long step, split votes, or a quorum that comes and goes. Signed health would cover
+only the first, and cost a signature for every heartbeat. Instead, the leads whose reports explain a stall for a whole stall timeout
+are replaced, unless they lead more than half of the stages. The timeout then doubles, so a true explanation costs few changes of the lead.
+My first version also changed the leads during an honest first step of many minutes, and `status` then briefly called the rotation overdue. A claim of
+progress now counts only once the step is unusually long, which is 10 minutes or more while no step has been measured.

@@ -12,8 +12,7 @@
   one run before the fix: none in 12 runs after it.
 - **Cost:** Two faulty replicas of one stage are evicted after 12 reports each instead of 3. The rule was later narrowed, because
   [false reports prevented an eviction](false-reports-prevent-eviction.md).
-- **Limit:** Three aborted attempts within 100 steps that each refuse only the same replica [still evict it](sole-refused-sender-is-suspended.md). The ledger cannot
-  tell that from a faulty machine.
+- **Limit:** Three aborted attempts within 100 steps that each refuse only the same replica [still evicted it](sole-refused-sender-is-suspended.md).
 - **Rejected,** by reading: discarding the reports of every aborted attempt, because a faulty replica's refusals abort attempts
   too. Pausing on the refusals of different steps would stop a run that still trains.
 - **Test:** `refusals_of_several_replicas_in_aborted_attempts_evict_nobody`, which also shows the evictions of protocol 35, and

@@ -9,6 +9,5 @@
   that one member cannot keep an old incident alive. Otherwise the limit of 12 reports applies. This is part of protocol 36.
 - **Cost:** Honest refusals that one sender and one reporter explain are no longer discarded, so 12 of them without a pause evict. The
   measurement with real processes was not repeated.
-- **Limit:** One false report still raises the limit from 3 to 12. Two false reporters besides the sender can prevent its eviction, as they can
-  evict an honest replica.
+- **Limit:** One false report still raises the limit from 3 to 12. Two false reporters besides the sender can prevent its suspension.
 - **Test:** `containment::false_reports_by_one_member_do_not_prevent_an_eviction`. It was not run without the fix.

@@ -20,7 +20,7 @@ Open identities cost nothing, so they compute but decide nothing.
 | A save, a boundary's seed, a change of a replica set, the start of the run | Vetted replicas, in both the numerator and the denominator |
 | Validating, answering a recovery | Vetted replicas |
 | Leading a stage, proposing a seed | Vetted members. The coordinator takes only signed registrations from an open member's report |
-| Evicting a vetted replica for bad tensors | Vetted reporters |
+| Suspending a vetted replica for bad tensors | Vetted reporters |
 
 A stage has at most `placement.max_open_members_per_stage` open members at a time, 32 by default. Further ones wait,
 with their invitations unspent, and `status` tells them why. All open members can vanish at once without losing a saved
@@ -108,12 +108,14 @@ slots of a forming run, and among equally depleted stages.
 
 A receiver refuses a tensor that is malformed, not finite, or above a norm limit, and reports the sender. The ledger
 moves the sender's microbatches to the other replicas of its stage. After three reports, each within 100 steps of the
-last, the sender is evicted for 16 epochs, and each further suspension is twice as long. An eviction never takes a
-stage below its quorum, and each member can be the only reporter in one eviction at most.
+last, the sender is suspended for 16 epochs, and each further suspension is twice as long. A voting replica then only loses its work,
+unless a majority of some stage has reported it. An eviction never takes a stage below its quorum, and each member can be the only reporter in one
+suspension at most.
 Refusals of several vetted senders in one step [pause the run](../../docs/reference/operations.md#divergence) instead.
 With overlapped steps, a stage's reports of the last 100 steps are compared too. While they name two or more voting
 replicas, an eviction takes 12 reports. They are discarded once they name a quorum and, for each sender, two other
-operators have reported the remaining senders. One member's false reports can therefore only delay an eviction.
+operators have reported the remaining senders. One member's false reports can therefore only delay a suspension. With overlapped steps, it
+also takes 12 reports unless two of the refused steps were saved without an abort.
 
 Results that pass these limits are [recomputed in samples](verified-work.md).
 
@@ -143,11 +145,11 @@ the epochs of which it was allowed to receive that stage. For a vetted member th
 - **Former validators** can [mislead](../../docs/design/consensus.md#limits) a node whose ledger predates their departure. A node without a ledger
   takes a peer that dials it as a source only after its contacts have failed for 10 s.
 - **Withheld work cannot be proved.** A replica that withholds results or proofs is only
-  [quarantined](verified-work.md#withheld-work), keeps its credit, and can stall the run again after each quarantine. By
+  [quarantined](verified-work.md#withheld-work), keeps its credit, and can delay a step by a few seconds after each quarantine. By
   false reports it can keep one honest peer from working. A claim of a long job delays the quarantine by up to 10 minutes.
-  A lead can report its members as slow, or as absent for under 20 s at a time.
-- **A forged [version checksum](protocol.md#local-repair) is not attributed.** Any replica can make every step run twice, the
-  second time without overlap, and nothing identifies it.
+  A lead can report its members as slow, or let only one step through in each stall timeout.
+- **A forged [version checksum](protocol.md#local-repair) costs two aborts** before it is traced, and the other end of the
+  forger's link may be quarantined first.
 - **A recovery with `--accept-loss` can give up an admission.** Its invitation becomes void, but the run no longer knows
   which stage that identity has held. A new invitation for the same person can draw a second stage.
 - **[Verified work](verified-work.md) finds persistent errors, after they have been applied.** Saved steps are not undone.

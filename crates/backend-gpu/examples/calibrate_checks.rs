@@ -172,7 +172,7 @@ impl Findings {
             self.check_result(replicas, (ResultKind::WeightGradient, &contribution), |parent| {
                 let (projection, sketches, microbatch) =
                     (projection.clone(), sketches.clone(), microbatch.create_inputs());
-                ClaimedWork::Contribution { parent, projection, sketches, term_index, microbatch }
+                ClaimedWork::Contribution { parent, projection, sketches, term_index, microbatch, owned_sum: None }
             })?;
         }
         Ok(gradients)

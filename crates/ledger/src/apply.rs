@@ -141,6 +141,7 @@ impl Ledger {
     pub fn abort_attempt(&mut self) {
         (self.attempt, self.attempt_start_step) = (self.attempt + 1, self.get_saved_step());
         (self.rotation, self.queued_rotations, self.replaced_plans) = Default::default();
+        self.admission.containment.discard_unsaved_steps(self.get_saved_step());
         self.restart_pipeline();
         self.begin_generation_rotation();
     }

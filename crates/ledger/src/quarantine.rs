@@ -20,6 +20,8 @@ pub enum QuarantineCause {
     Withholding,
     /// It lacks the training data or the memory for a microbatch, and another replica does not.
     MissingInput,
+    /// It is suspended, because peers have repeatedly refused its tensors.
+    Suspension,
 }
 
 impl Ledger {

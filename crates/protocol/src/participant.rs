@@ -241,6 +241,7 @@ impl Participant {
                 context.remove_expired_presence();
                 if context.stage_index == 0 {
                     context.environment.unavailability_log.sample_ledger(ledger, context.now);
+                    context.environment.withholding_log.sample_ledger(ledger, context.now);
                 }
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_weights(version));

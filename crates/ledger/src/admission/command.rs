@@ -224,6 +224,13 @@ impl Ledger {
         })
     }
 
+    /// Whether a majority of the operators of some stage has reported `sender`, so that one of the reports is true.
+    fn has_majority_of_reporters(&self, sender: MemberId) -> bool {
+        let list_stages =
+            || self.admission.containment.list_reporters(sender).filter_map(|id| self.get_member_stage(id));
+        list_stages().any(|index| list_stages().filter(|other| *other == index).count() >= self.get_quorum_size(index))
+    }
+
     /// `ledger_index` is the reporter's, so that the reports of one incident count once.
     pub fn record_invalid_tensor(
         &mut self,
@@ -271,12 +278,20 @@ impl Ledger {
             reported_replicas.extend(self.replicas[stage_index].iter().copied().filter(is_reported));
         }
         let reported_count = self.count_quorum_members(&reported_replicas);
-        let report_limit = if reported_count > 1 { SHARED_REPORT_LIMIT } else { REPORT_LIMIT };
+        // Only a step that is saved in the attempt of its refusal shows that a substitute has stayed within the limit.
+        let is_confirmed = !self.overlaps_steps() || self.awaits_upgrade() || {
+            let step = step.unwrap_or(saved.step + 1);
+            self.admission.containment.count_confirmed_incidents(sender, step, saved.step) + 1 >= REPORT_LIMIT
+        };
+        let report_limit = if reported_count > 1 || !is_confirmed { SHARED_REPORT_LIMIT } else { REPORT_LIMIT };
+        let is_evictable = keeps_quorum
+            && (!self.is_quorum_replica(sender) || self.awaits_upgrade() || self.has_majority_of_reporters(sender));
         if reported_count >= self.get_quorum_size(stage_index) && self.has_independent_reporters(&reported_replicas) {
             reported_replicas.into_iter().for_each(|id| self.admission.containment.discard_shared_reports(id));
         } else if incident_count >= report_limit
-            && keeps_quorum
+            && (keeps_quorum || !self.awaits_upgrade())
             && self.admission.containment.suspend_member(sender, reporter, saved.epoch)
+            && is_evictable
         {
             self.deactivate_member(sender, AdmissionStatus::Inactive);
         }

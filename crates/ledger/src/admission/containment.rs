@@ -1,7 +1,8 @@
 //! Containment of bad contributions: the ledger's response to the reports of receivers.
 //!
 //! A report moves the sender's microbatches to the other replicas of its stage. A sender that is reported in several
-//! steps is evicted and suspended.
+//! steps is suspended. A report proves nothing, so a voting replica then loses only its work, unless most of a stage has
+//! reported it (`journal/bugs/false-reports-evict-honest-replicas.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::MemberId;
 use crate::encoding::is_default;
 
-/// A member is evicted once it has been reported this often.
+/// A member is suspended once it has been reported this often.
 pub(super) const REPORT_LIMIT: u32 = 3;
-/// Replaces `REPORT_LIMIT` while steps overlap and several voting replicas of the stage have been reported.
+/// Replaces `REPORT_LIMIT` while steps overlap, if several voting replicas of the stage have been reported, or if no
+/// substitute has repeated the refused work.
 pub(super) const SHARED_REPORT_LIMIT: u32 = 12;
 /// Reports are forgotten after this many steps without another.
 const REPORT_RETENTION_STEPS: u64 = 100;
@@ -31,11 +33,14 @@ struct Reports {
     /// Whether [`Containment::discard_shared_reports`] has discarded reports that would still be retained.
     #[serde(default, skip_serializing_if = "is_default")]
     has_shared_report: bool,
+    /// With overlapped steps, the step of each counted incident, unless its attempt was aborted before that step was saved.
+    #[serde(default, skip_serializing_if = "is_default")]
+    incident_steps: Vec<u64>,
 }
 
 impl Reports {
     fn clear_incidents(&mut self) {
-        (self.count, self.reporters, self.has_shared_report) = Default::default();
+        (self.count, self.reporters, self.has_shared_report, self.incident_steps) = Default::default();
     }
 }
 
@@ -43,7 +48,7 @@ impl Reports {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Containment {
     reports: BTreeMap<MemberId, Reports>,
-    /// Members whose reports alone have evicted another. Each can do that once, which bounds what a Byzantine member
+    /// Members whose reports alone have suspended another. Each can do that once, which bounds what a Byzantine member
     /// achieves.
     sole_reporters: BTreeSet<MemberId>,
 }
@@ -98,7 +103,21 @@ impl Containment {
         reports.count
     }
 
-    /// Suspends `sender` from `epoch`, and returns true, unless its only reporter has already evicted a member alone.
+    /// Records that the last incident of `sender` was in `step`. Returns the number of its earlier ones whose steps are
+    /// saved, so that a substitute has computed the same work on the same weights within the limits.
+    pub fn count_confirmed_incidents(&mut self, sender: MemberId, step: u64, saved_step: u64) -> u32 {
+        let steps = &mut self.reports.entry(sender).or_default().incident_steps;
+        let confirmed_count = steps.iter().filter(|step| **step <= saved_step).count() as u32;
+        steps.extend(Some(step).filter(|_| steps.len() < SHARED_REPORT_LIMIT as usize));
+        confirmed_count
+    }
+
+    /// Follows an abort, after which the steps beyond `saved_step` run on other weights.
+    pub fn discard_unsaved_steps(&mut self, saved_step: u64) {
+        self.reports.values_mut().for_each(|reports| reports.incident_steps.retain(|step| *step <= saved_step));
+    }
+
+    /// Suspends `sender` from `epoch`, and returns true, unless its only reporter has already suspended a member alone.
     pub fn suspend_member(&mut self, sender: MemberId, reporter: MemberId, epoch: u64) -> bool {
         let reports = self.reports.entry(sender).or_default();
         let is_permitted = reports.reporters.len() > 1 || self.sole_reporters.insert(reporter);

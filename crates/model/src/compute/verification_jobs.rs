@@ -78,6 +78,8 @@ pub enum ClaimedWork {
         sketches: Vec<Sketch>,
         term_index: usize,
         microbatch: MicrobatchInputs,
+        /// The shard's sum, if the producer owns the shard.
+        owned_sum: Option<Bytes>,
     },
     Sum {
         parent: StateId,

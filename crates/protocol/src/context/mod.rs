@@ -18,6 +18,7 @@ mod storage_monitor;
 mod tests;
 mod unavailability_log;
 mod vote_monitor;
+mod withholding_log;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -41,6 +42,7 @@ use self::unavailability_log::UnavailabilityLog;
 pub(crate) use self::unavailability_log::list_present_members;
 use self::vote_monitor::VoteMonitor;
 pub(crate) use self::vote_monitor::{NOTICE_INTERVAL, get_protection_duration};
+pub(crate) use self::withholding_log::WITHHOLDING_RETENTION;
 use crate::event::Event;
 use crate::held_copies::HeldDatasets;
 use crate::identity::{PublicKey, Signer};
@@ -118,6 +120,7 @@ pub(crate) struct Environment {
     presence_survey: presence::PresenceSurvey,
     pub storage_monitor: storage_monitor::StorageMonitor,
     pub unavailability_log: UnavailabilityLog,
+    pub withholding_log: withholding_log::WithholdingLog,
     pub commit_pace: CommitPace,
     /// Whether this node knows that its disk may lack votes that it has signed (`validator/lost_votes.rs`).
     pub has_lost_votes: bool,
@@ -169,6 +172,7 @@ impl Environment {
             presence_survey: Default::default(),
             storage_monitor: Default::default(),
             unavailability_log: Default::default(),
+            withholding_log: Default::default(),
             commit_pace: CommitPace::default(),
             has_lost_votes: false,
             ledger_log: LedgerLogState::default(),

@@ -1,6 +1,7 @@
 //! The coordinator's verified acknowledgements, from which it builds commit records.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use crate::identity::Signature;
 use crate::ledger::evidence::{VersionCertificate, has_checksum_conflict};
@@ -73,16 +74,18 @@ impl CertificatePool {
         })
     }
 
-    /// Returns whether the attempt must be aborted, because a pass of the next step may have run on a version that a
-    /// repair has replaced.
-    pub fn detect_replaced_version(&mut self, ledger: &Ledger) -> bool {
+    /// Returns the stages from one to the next whose checksum differs. The attempt must then be aborted, because a pass of
+    /// the next step may have run on a version that a repair has replaced.
+    pub fn detect_replaced_version(&mut self, ledger: &Ledger) -> Option<RangeInclusive<usize>> {
         let step = ledger.get_saved_step() + 1;
-        let quorums = (0..ledger.get_stage_count()).filter_map(|index| self.find_successor(ledger, None, index));
-        let has_conflict = self.has_checksum_conflict(ledger, step, quorums.map(|(votes, _)| &votes.record));
-        if has_conflict {
-            self.repeated_step = Some((step, ledger.attempt + 1));
-        }
-        has_conflict
+        let find_record = |index| Some((index, &self.find_successor(ledger, None, index)?.0.record));
+        let records = (0..ledger.get_stage_count()).filter_map(find_record);
+        let records = Vec::from_iter(records.filter(|(_, record)| record.checksum.is_some()));
+        let pair =
+            records.windows(2).find(|pair| self.has_checksum_conflict(ledger, step, pair.iter().map(|it| it.1)))?;
+        let stage_indices = pair[0].0..=pair[1].0;
+        self.repeated_step = Some((step, ledger.attempt + 1));
+        Some(stage_indices)
     }
 
     fn has_checksum_conflict<'a>(

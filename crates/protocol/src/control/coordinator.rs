@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::bottleneck::find_run_bottleneck;
 use super::certificates::CertificatePool;
+use super::checksum_audit::ChecksumAuditor;
 use super::command_queue::{ByteBudget, CommandQueue};
 use super::handover::is_premature_rollback;
 use super::lead_penalties::LeadPenalties;
@@ -16,13 +17,14 @@ use super::omission_monitor::{OverdueCommand, OverdueQueue};
 use super::quarantine::{StepTiming, find_blocked_links};
 use super::removals::PendingRemovals;
 use super::schedule::{Schedule, find_running_step};
+use super::stall_explanations::StallExplanations;
 use super::succession::Succession;
 use crate::context::Context;
 use crate::event::Event;
 use crate::io::ConsensusRequest;
 use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
-use crate::message::{Bottleneck, MemberSummary, StageMetrics, StageReport};
+use crate::message::{Bottleneck, ChecksumTrace, MemberSummary, StageMetrics, StageReport, StepKey};
 use crate::planning::{Planner, requires_new_attempt};
 use crate::version::Position;
 
@@ -35,12 +37,14 @@ const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 pub(crate) struct Coordinator {
     membership: Membership,
     certificates: CertificatePool,
+    checksum_auditor: ChecksumAuditor,
     schedule: Schedule,
     planner: Planner,
     /// When the decisions that read every member's report last ran on the present ledger.
     review_time: Option<Instant>,
     succession: Succession,
     lead_penalties: LeadPenalties,
+    stall_explanations: StallExplanations,
     /// The saved position, and when this coordinator first saw it.
     last_save: (Option<Position>, Instant),
     registrations: BTreeMap<MemberId, Registration>,
@@ -59,11 +63,13 @@ impl Coordinator {
         Self {
             membership: Membership::new(ledger, now),
             certificates: CertificatePool::default(),
+            checksum_auditor: ChecksumAuditor::default(),
             schedule: Schedule::new(ledger, now, last_rotation_time),
             planner: Planner::default(),
             review_time: None,
             succession: Succession::new(now),
             lead_penalties: LeadPenalties::default(),
+            stall_explanations: StallExplanations::new(ledger.get_saved_step(), now),
             last_save: (ledger.get_saved_position(), now),
             registrations: BTreeMap::new(),
             queued_commands: CommandQueue::default(),
@@ -125,6 +131,10 @@ impl Coordinator {
         submissions.into_iter().for_each(|submission| self.queued_commands.push_submission(submission));
     }
 
+    pub fn add_checksum_trace(&mut self, sender: MemberId, key: StepKey, trace: ChecksumTrace) {
+        self.checksum_auditor.add_trace(sender, key, trace);
+    }
+
     pub fn queue_reminder(&mut self, context: &Context, command: OverdueCommand) {
         self.reminders.push_command(context, command);
     }
@@ -184,9 +194,11 @@ impl Coordinator {
         let is_review_due = self.review_time.is_none_or(|time| now - time >= REVIEW_INTERVAL + margin / 8);
         if is_review_due {
             self.review_time = Some(now);
+            let lead_ids = self.stall_explanations.select_leads(context, &self.membership, &self.schedule);
+            lead_ids.into_iter().for_each(|lead_id| self.lead_penalties.penalize_lead(lead_id));
         }
         self.schedule.observe_inputs(self.membership.has_missing_input(), now);
-        let is_aborted = commands.is_empty() && is_review_due && self.is_attempt_stalled(ledger, now);
+        let is_aborted = commands.is_empty() && is_review_due && self.is_attempt_stalled(context);
         let running_step = find_running_step(ledger, held_step);
         if is_aborted {
             commands.push(Command::Abort { attempt: ledger.attempt }.into());
@@ -256,7 +268,8 @@ impl Coordinator {
         }
     }
 
-    fn is_attempt_stalled(&mut self, ledger: &Ledger, now: Instant) -> bool {
+    fn is_attempt_stalled(&mut self, context: &mut Context) -> bool {
+        let Context { ledger, now, .. } = *context;
         let is_reported = self.membership.get_reports(now).any(|(stage_index, ReceivedReport { report, .. })| {
             // A replica that the lead has not heard may still complete the quorum, until its timeout has expired.
             let is_heard = |member_id| report.members.iter().any(|member| member.member_id == member_id);
@@ -265,15 +278,24 @@ impl Coordinator {
                 && ledger.get_available_replicas(stage_index).all(is_heard)
         });
         self.schedule.is_rotation_blocked(ledger, now)
-            || self.diagnose_stall(ledger, now)
+            || self.diagnose_stall(context)
             || is_reported
-            || self.certificates.detect_replaced_version(ledger)
+            || self.diagnose_checksum_conflict(context)
+    }
+
+    /// Returns whether a conflict of checksums requires an abort now. It first blames the forger, if there is one.
+    fn diagnose_checksum_conflict(&mut self, context: &mut Context) -> bool {
+        let conflict = self.certificates.detect_replaced_version(context.ledger);
+        let links = conflict.and_then(|stage_indices| self.checksum_auditor.poll_audit(context, stage_indices));
+        links.iter().flatten().for_each(|link| self.membership.withholding.record_incident(context, *link));
+        links.is_some()
     }
 
     /// Returns whether the stall timeout has expired. If so, it blames the replicas or the leads that the save waits for.
-    fn diagnose_stall(&mut self, ledger: &Ledger, now: Instant) -> bool {
+    fn diagnose_stall(&mut self, context: &Context) -> bool {
+        let Context { ledger, now, .. } = *context;
         let list_members = || self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
-        let links = find_blocked_links(ledger, list_members());
+        let links = find_blocked_links(ledger, list_members(), |awaited| awaited.is_stalled);
         // An awaited replica could claim progress for ever. Its real progress shows in that of its receivers.
         let is_awaited = |member: &&MemberSummary| links.iter().any(|(_, sender)| *sender == member.member_id);
         let mut awaited_members = Vec::from_iter(list_members().filter(is_awaited).cloned());
@@ -285,7 +307,7 @@ impl Coordinator {
         let reports = self.membership.get_reports(now).filter(|(index, _)| ledger.has_available_quorum(*index));
         let mut lead_ids = BTreeMap::from_iter(reports.map(|(stage_index, received)| (stage_index, received.lead_id)));
         if lead_ids.len() == ledger.get_stage_count() {
-            links.into_iter().for_each(|link| self.membership.withholding.record_incident(ledger, now, link));
+            links.into_iter().for_each(|link| self.membership.withholding.record_incident(context, link));
             lead_ids.retain(|stage_index, _| !self.certificates.has_successor(ledger, *stage_index));
             if 2 * lead_ids.len() <= ledger.get_stage_count() {
                 lead_ids.into_values().for_each(|lead_id| self.lead_penalties.penalize_lead(lead_id));

@@ -166,7 +166,7 @@ impl Membership {
             self.grace_periods.retain_expired_links(ledger, now, &mut links, grace_period.unwrap_or_default());
             self.quarantines.record_broken_links(ledger, now, &links, None);
         }
-        self.record_withholding(ledger, now, &undecided_stages);
+        self.record_withholding(context, timing, &undecided_stages);
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
             let start_time = self.absences.start_time;
@@ -239,14 +239,18 @@ impl Membership {
         })
     }
 
-    /// Records the missing proofs in the reports of `stage_indices`, and keeps one end of each incident a suspect.
-    fn record_withholding(&mut self, ledger: &Ledger, now: Instant, stage_indices: &BTreeSet<usize>) {
+    /// Records the missing proofs in the reports of `stage_indices` and the breaches of probations, and keeps one end of each
+    /// incident a suspect.
+    fn record_withholding(&mut self, context: &Context, timing: StepTiming, stage_indices: &BTreeSet<usize>) {
+        let Context { ledger, now, .. } = *context;
         for member in stage_indices.iter().flat_map(|stage_index| &self.reports[stage_index].report.members) {
             for peer in &member.performance.withholding_members {
-                self.withholding.record_incident(ledger, now, (member.member_id, *peer));
+                self.withholding.record_incident(context, (member.member_id, *peer));
             }
         }
         if !stage_indices.is_empty() {
+            let members = self.reports.values().flat_map(|received| &received.report.members);
+            self.withholding.check_probations(context, timing, members);
             let links = self.withholding.list_links(ledger, now);
             self.quarantines.record_broken_links(ledger, now, &links, Some(QuarantineCause::Withholding));
         }

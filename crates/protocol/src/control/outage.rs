@@ -91,8 +91,11 @@ pub(crate) fn describe_promotion_wait(ledger: &Ledger, own_id: MemberId, stage_i
 pub(crate) fn describe_quarantine(cause: QuarantineCause, addresses: &[String]) -> String {
     let reason = match cause {
         QuarantineCause::Straggler => "it computes or answers much more slowly than its peers".to_owned(),
-        QuarantineCause::Withholding => "results or their proofs did not arrive between it and its peers".to_owned(),
+        QuarantineCause::Withholding => {
+            "results or their proofs did not arrive intact between it and its peers".to_owned()
+        }
         QuarantineCause::MissingInput => "it lacks the training data or the memory for a microbatch".to_owned(),
+        QuarantineCause::Suspension => "peers have repeatedly refused its tensors".to_owned(),
         QuarantineCause::Verdict => "its stage has contradicted its results; check its hardware".to_owned(),
         QuarantineCause::UnreachablePeers | QuarantineCause::UnreachableMember => {
             let is_outgoing = cause == QuarantineCause::UnreachablePeers;

@@ -237,6 +237,17 @@ impl Schedule {
         self.is_early_in_step(now).then(|| begin(get_after_step(later_step_count)))
     }
 
+    /// Returns for how long a step may make no progress, before any abort has doubled that.
+    pub fn get_stall_timeout(&self) -> Duration {
+        let step_timeout = self.step_duration.map(|duration| duration + (9 * duration).min(MAX_STEP_MARGIN));
+        step_timeout.unwrap_or_default().max(MIN_STALL_TIMEOUT + self.work_limits.transfer_duration)
+    }
+
+    /// Returns the duration beyond which a step is unusually long. Before the first measurement, that is the longest job.
+    pub fn get_long_step_duration(&self) -> Duration {
+        if self.step_duration.is_some() { self.get_stall_timeout() } else { self.work_limits.job_duration }
+    }
+
     /// The last resort against a stall that no stage can diagnose.
     pub fn is_stalled<'a>(
         &mut self,
@@ -262,9 +273,7 @@ impl Schedule {
                 self.long_job_time = now;
             }
         }
-        let step_timeout = self.step_duration.map(|duration| duration + (9 * duration).min(MAX_STEP_MARGIN));
-        let idle_timeout = step_timeout.unwrap_or_default().max(MIN_STALL_TIMEOUT + self.work_limits.transfer_duration);
-        let idle_timeout = idle_timeout * (1 << self.abort_count.min(6));
+        let idle_timeout = self.get_stall_timeout() * (1 << self.abort_count.min(6));
         now - self.progress_time.max(self.long_job_time) > idle_timeout
             || now - self.progress_time > idle_timeout.max(self.work_limits.job_duration)
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bottleneck, Endorsement, PassCounts, ResourceTimes, StageMetrics};
+use super::{Bottleneck, ChecksumTrace, Endorsement, PassCounts, ResourceTimes, StageMetrics, StepKey};
 use crate::encoding::is_default;
 use crate::identity::Signature;
 use crate::ledger::evidence::{Submission, VersionCertificate};
@@ -31,11 +31,22 @@ pub enum ControlMessage {
     Proposals(Vec<Submission>),
     /// From a voter to the coordinator: the report of a lead that does not reach the coordinator itself.
     /// `relay_ids` lists the voters that it has passed, in order.
-    RelayedReport { lead_id: MemberId, report: Box<StageReport>, relay_ids: Vec<MemberId> },
+    RelayedReport {
+        lead_id: MemberId,
+        report: Box<StageReport>,
+        relay_ids: Vec<MemberId>,
+    },
     /// The coordinator's answer to a `RelayedReport` that it has accepted. It returns through `relay_ids`, from the last.
-    RelayedReply { lead_id: MemberId, relay_ids: Vec<MemberId> },
+    RelayedReply {
+        lead_id: MemberId,
+        relay_ids: Vec<MemberId>,
+    },
     /// To the coordinator, from a voter or from the proposer's lead.
-    RelayedProposals { proposer: MemberId, submissions: Vec<Submission>, relay_ids: Vec<MemberId> },
+    RelayedProposals {
+        proposer: MemberId,
+        submissions: Vec<Submission>,
+        relay_ids: Vec<MemberId>,
+    },
     /// From a node that needs metrics to its lead, and from there or from stage 0 to the coordinator.
     MetricsRequest,
     /// The answer, by stage.
@@ -47,26 +58,44 @@ pub enum ControlMessage {
     /// To the other validators, from one that is leaving, whose disk has failed, or whose replay blocks its stage.
     EvictionConsent,
     /// To the validators, from a voter that does not reach the coordinator of `term`.
-    CoordinatorComplaint { term: u64 },
+    CoordinatorComplaint {
+        term: u64,
+    },
     /// From a leaving member or the coordinator, to a member on which a departure relies.
-    PresenceRequest { ledger_index: u64 },
+    PresenceRequest {
+        ledger_index: u64,
+    },
     /// The answer, once the sender's disk has that index.
     Presence(Presence),
     /// Like a `PresenceRequest`, to one of the few members that would keep `copy`.
-    CopyCheckRequest { copy: CopyId, ledger_index: u64 },
+    CopyCheckRequest {
+        copy: CopyId,
+        ledger_index: u64,
+    },
     /// The answer, once the sender has hashed its copy.
-    IntactCopy { copy: CopyId, ledger_index: u64 },
+    IntactCopy {
+        copy: CopyId,
+        ledger_index: u64,
+    },
     /// To the validators of stage 0, from one that would object to the eviction of these validators, which are not live.
     /// Each has the age of its last vote in milliseconds.
     VoteWitness(Vec<(MemberId, u32)>),
     /// From a validator, to a member whose eviction the ledger announces with `nonce`.
-    EvictionProbe { nonce: u64 },
+    EvictionProbe {
+        nonce: u64,
+    },
     /// The answer, which that validator passes to the others, and each of those to the coordinator.
     Refutations(Vec<Refutation>),
     /// To one validator, from a member that has repeated a mandatory command in vain.
     OverdueProposal(Box<Submission>),
     /// That command, from that validator to the others, and from each of those to the coordinator.
-    Reminder { proposer: MemberId, submission: Box<Submission> },
+    Reminder {
+        proposer: MemberId,
+        submission: Box<Submission>,
+    },
+    /// From the coordinator, to the workers of the stages whose checksums of a step differ.
+    ChecksumTraceRequest(StepKey),
+    ChecksumTrace(StepKey, Box<ChecksumTrace>),
 }
 
 /// Shows that a member has run since its eviction was announced.
@@ -248,6 +277,8 @@ pub struct AwaitedResult {
     /// Each result is computed from those with a lower index.
     pub phase_index: u32,
     pub sender: MemberId,
+    /// The wait is longer than those within an ordinary short step.
+    pub is_stalled: bool,
 }
 
 /// Names a seed without revealing it.

@@ -34,7 +34,7 @@ pub use self::step::{Delegation, GradientPart, StepBody, StepMessage, StepTag, T
 pub use self::transfer::{CheckpointMessage, OperationOffer, TransferMessage};
 pub(crate) use self::transfer::{MAX_OFFER_COUNT, PUSH_CREDIT_BYTES};
 pub use self::verification::{Challenge, ResultId, ResultItem, VerificationMessage};
-pub use self::version_checksum::VersionChecksums;
+pub use self::version_checksum::{ChecksumTrace, StepKey, VersionChecksums};
 use crate::compression::{compress_record, decompress_record};
 use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, decode_known_fields, encode_versioned, split_header};
 use crate::ledger::Ledger;

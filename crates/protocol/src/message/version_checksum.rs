@@ -4,8 +4,11 @@
 //! other stages. Each stage therefore derives a checksum of all stages' versions from its own version and the tensors
 //! that it used. The coordinator saves a step only if the checksums of all stages are equal.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::MemberId;
 use crate::version::Digest;
 
 /// Two wrapping sums of version digests, which accompany a tensor across a boundary.
@@ -32,6 +35,26 @@ impl VersionChecksums {
         let get_total = |gradient: Self| gradient.total.wrapping_add(u32::from(gradient.upstream != expected));
         Self { upstream: self.upstream, total: output_gradient.map_or(expected, get_total) }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StepKey {
+    pub step: u64,
+    pub attempt: u64,
+}
+
+/// The totals that a replica has exchanged in one step. Each value is the wrapping sum over the microbatches concerned.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChecksumTrace {
+    pub received_gradients: BTreeMap<MemberId, u32>,
+    /// The sender of a gradient that belongs to another activation.
+    pub mismatching_sender: Option<MemberId>,
+    pub sent_gradients: BTreeMap<MemberId, u32>,
+    pub contribution: u32,
+    /// At the owner of the first shard, the contributions that it has received.
+    pub terms: BTreeMap<MemberId, u32>,
+    /// That owner, and the checksum of its sum, which enters the step's record.
+    pub sum: Option<(MemberId, u32)>,
 }
 
 #[cfg(test)]

@@ -81,6 +81,16 @@ impl Participant {
                     self.omission_monitor.add_command(context, command, true);
                 }
             }
+            ControlMessage::ChecksumTraceRequest(key) if sender_stage == 0 => {
+                if let Some(trace) = self.replica.create_checksum_trace(context, key) {
+                    context.send(sender, Message::Control(ControlMessage::ChecksumTrace(key, Box::new(trace))));
+                }
+            }
+            ControlMessage::ChecksumTrace(key, trace) => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.add_checksum_trace(sender, key, *trace);
+                }
+            }
             ControlMessage::PresenceRequest { ledger_index } => {
                 self.answer_presence_request(environment, sender, ledger_index)
             }

@@ -87,8 +87,12 @@ impl Participant {
         }
         self.metrics_poller.describe_stages(ledger, &mut status);
         self.replica.describe_activity(ledger, environment.now, &mut status);
-        if let Some(awaited) =
-            self.group.own_report.performance.awaited_result.filter(|_| status.wait_reasons.is_empty())
+        if let Some(awaited) = self
+            .group
+            .own_report
+            .performance
+            .awaited_result
+            .filter(|it| it.is_stalled && status.wait_reasons.is_empty())
         {
             status.wait_reasons.extend(self.metrics_poller.describe_awaited_result(ledger, environment.now, awaited));
         }

@@ -47,8 +47,8 @@ use crate::context::Context;
 use crate::io::{InitialWeights, RoleOutput, StoredContents, TransferSpool};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{
-    Health, MemberReport, Message, MissingInput, Performance, SeedMessage, StepMessage, TransferMessage,
-    VerificationMessage,
+    ChecksumTrace, Health, MemberReport, Message, MissingInput, Performance, SeedMessage, StepKey, StepMessage,
+    TransferMessage, VerificationMessage,
 };
 use crate::planning::LinkSurvey;
 use crate::status::Status;
@@ -201,6 +201,10 @@ impl Replica {
         if context.is_registered() {
             self.trainer.handle_message(context, &mut self.chain, sender, message);
         }
+    }
+
+    pub fn create_checksum_trace(&self, context: &Context, key: StepKey) -> Option<ChecksumTrace> {
+        self.trainer.create_checksum_trace(context, key)
     }
 
     pub fn handle_verification_message(

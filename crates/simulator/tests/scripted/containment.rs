@@ -1,8 +1,7 @@
-//! Bad tensors are refused and redone elsewhere, and a node that keeps sending them is evicted.
+//! Bad tensors are refused and redone elsewhere, and a node that keeps sending them is suspended.
 
 use bytes::Bytes;
 use shapeshift_protocol::Message;
-use shapeshift_protocol::ledger::admission::AdmissionStatus;
 use shapeshift_protocol::message::{StepBody, TensorKind};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -37,21 +36,23 @@ fn repeat_sender_is_suspended_and_training_is_unaffected() {
             }
             true
         });
-        cluster.wait_until(|cluster| !cluster.list_replicas(1).contains(&faulty));
+        let faulty_id = cluster.get_member_id(faulty).unwrap();
+        cluster.wait_until(|cluster| cluster.ledger.get_suspension_end(faulty_id).is_some());
+        cluster.wait_until(|cluster| {
+            assert!(!cluster.ledger.is_available(faulty_id), "a suspended replica has work");
+            cluster.ledger.get_saved_step() + 1 >= final_step
+        });
         let loss = get_loss_at_step(&mut cluster, final_step);
         assert!((loss - expected_loss).abs() < 1e-3, "loss {loss} differs from {expected_loss} with value {value}");
-        assert_eq!(
-            cluster.ledger.admission.get_status(cluster.get_member_id(faulty).unwrap()),
-            Some(AdmissionStatus::Inactive)
-        );
         assert!(cluster.get_status(faulty).activity.starts_with("suspended until epoch 16"));
-        assert_eq!(cluster.ledger.replicas.iter().flatten().count(), 8);
+        assert_eq!((0..3).flat_map(|index| cluster.ledger.get_available_replicas(index)).count(), 8);
     }
 }
 
 /// Applies each group of `incidents`, the indices of refused replicas of stage 1, to its own step and attempt of an
-/// overlapped run with five replicas a stage. Returns how many that stage keeps.
-fn count_replicas_after_refusals(incidents: &[&[usize]]) -> usize {
+/// overlapped run with five replicas a stage. With `is_aborted`, that attempt ends before the step is saved. Returns how
+/// many replicas of that stage are neither evicted nor suspended.
+fn count_replicas_after_refusals(incidents: &[&[usize]], is_aborted: bool) -> usize {
     let mut config = create_config(3, 5);
     (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 3);
     let mut cluster = TestCluster::start(config);
@@ -63,28 +64,31 @@ fn count_replicas_after_refusals(incidents: &[&[usize]]) -> usize {
             ledger.index += 1;
             ledger.record_invalid_tensor(reporter, sender, ledger.index, Some(ledger.get_saved_step() + 2));
         }
+        ledger.saved.as_mut().unwrap().position.step += if is_aborted { 0 } else { 2 };
         ledger.abort_attempt();
-        ledger.saved.as_mut().unwrap().position.step += 2;
+        ledger.saved.as_mut().unwrap().position.step += if is_aborted { 2 } else { 0 };
         senders.iter().for_each(|sender| ledger.set_availability(*sender, ledger.admission.is_active(*sender)));
     }
     assert!(!ledger.is_paused);
+    assert!(senders.iter().all(|id| ledger.admission.is_active(*id) == ledger.get_suspension_end(*id).is_none()));
     senders.into_iter().filter(|sender| ledger.admission.is_active(*sender)).count()
 }
 
 #[test]
 fn refusals_of_several_replicas_in_aborted_attempts_evict_nobody() {
-    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..]; 3]), 5);
-    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..], &[0, 2], &[0]].repeat(20)), 5);
+    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..]; 3], true), 5);
+    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..], &[0, 2], &[0]].repeat(20), true), 5);
 }
 
 #[test]
 fn minority_that_keeps_sending_invalid_tensors_is_evicted_with_overlapped_steps() {
-    assert_eq!(count_replicas_after_refusals(&[&[0][..]; 3]), 4);
-    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..]; 12]), 3);
+    assert_eq!(count_replicas_after_refusals(&[&[0][..]; 3], false), 4);
+    assert_eq!(count_replicas_after_refusals(&[&[0][..]; 12], true), 4);
+    assert_eq!(count_replicas_after_refusals(&[&[0, 1][..]; 12], true), 3);
 }
 
 #[test]
-fn false_reports_by_one_member_evict_at_most_one_replica() {
+fn false_reports_by_one_member_suspend_at_most_one_replica() {
     let mut cluster = TestCluster::form(create_config(3, 5));
     let byzantine_member = cluster.get_member_id(cluster.list_replicas(2)[0]).unwrap();
     let mut ledger = cluster.ledger.clone();
@@ -98,18 +102,38 @@ fn false_reports_by_one_member_evict_at_most_one_replica() {
     }
     cluster.forge_ledger(|current| *current = ledger);
     cluster.wait_for_steps(3);
-    assert_eq!(cluster.list_replicas(1).len(), 4);
+    assert_eq!((cluster.list_replicas(1).len(), cluster.ledger.get_available_replicas(1).count()), (5, 4));
 }
 
-/// The ledger receives the same reports as in `minority_that_keeps_sending_invalid_tensors_is_evicted_with_overlapped_steps`.
 #[test]
-#[should_panic(expected = "known issue: refusals in aborted attempts count against a sole sender")]
-fn known_issue_sole_sender_of_tensors_that_no_peer_has_recomputed_is_not_suspended() {
-    assert_eq!(
-        count_replicas_after_refusals(&[&[0][..]; 3]),
-        5,
-        "known issue: refusals in aborted attempts count against a sole sender"
-    );
+fn sole_sender_of_tensors_that_no_peer_has_recomputed_is_not_suspended() {
+    assert_eq!(count_replicas_after_refusals(&[&[0][..]; 11], true), 5);
+}
+
+#[test]
+fn false_reports_by_a_minority_of_each_stage_evict_nobody() {
+    let mut cluster = TestCluster::form(create_config(3, 5));
+    let mut ledger = cluster.ledger.clone();
+    let reporters = Vec::from_iter(ledger.replicas.iter().flat_map(|replicas| replicas.iter().copied().take(2)));
+    let targets = Vec::from_iter(ledger.replicas[1].iter().copied().skip(2));
+    for target in targets.iter().copied() {
+        for reporter in reporters.iter().cycle().take(30) {
+            ledger.set_availability(target, ledger.admission.is_active(target));
+            ledger.index += 1;
+            ledger.record_invalid_tensor(*reporter, target, ledger.index, None);
+            ledger.saved.as_mut().unwrap().position.step += 1;
+        }
+    }
+    ledger.saved = cluster.ledger.saved.clone();
+    assert!(targets.iter().all(|target| ledger.get_suspension_end(*target).is_some()));
+    cluster.forge_ledger(|current| *current = ledger);
+    cluster.wait_for_steps(3);
+    assert!(targets.iter().all(|target| cluster.ledger.is_validator(*target) && cluster.ledger.is_live(*target)));
+    assert_eq!(cluster.list_replicas(1).len(), 5);
+
+    // A stage does not wait for the end of a suspension.
+    cluster.list_replicas(1)[..2].iter().for_each(|index| cluster.stop_node(*index));
+    cluster.wait_for_steps(3);
 }
 
 #[test]

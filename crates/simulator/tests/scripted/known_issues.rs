@@ -6,7 +6,7 @@ mod mistyped_keys;
 use std::time::Duration;
 
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::message::{ControlMessage, StepBody, VerificationMessage};
+use shapeshift_protocol::message::VerificationMessage;
 use shapeshift_protocol::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer};
 use shapeshift_protocol::{Input, Ledger, Message, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, TestRun, create_config};
@@ -101,24 +101,4 @@ fn known_issue_replica_that_declines_some_proofs_is_quarantined() {
         !cluster.is_serving(faulty)
     });
     assert!(is_quarantined, "known issue: a producer may decline to prove a small share of its results");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a withholder gets work again after each quarantine")]
-fn known_issue_withholder_stalls_the_run_only_once() {
-    let mut cluster = TestCluster::form(create_config(2, 3));
-    let faulty = cluster.list_replicas(1)[1];
-    cluster.interceptor = Box::new(move |sender, _, message| {
-        if let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message {
-            heartbeat.report.performance.is_advancing |= sender == faulty;
-        }
-        sender != faulty || !matches!(message, Message::Step(step) if matches!(step.body, StepBody::Tensor { .. }))
-    });
-    let mut stall_count = 0;
-    while stall_count < 2 && cluster.elapsed < Duration::from_secs(600) {
-        let start_time = cluster.elapsed;
-        cluster.wait_for_steps(1);
-        stall_count += usize::from(cluster.elapsed - start_time > Duration::from_secs(20));
-    }
-    assert!(stall_count < 2, "known issue: a withholder gets work again after each quarantine");
 }

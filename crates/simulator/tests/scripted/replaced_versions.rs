@@ -9,7 +9,7 @@ use bytes::Bytes;
 use shapeshift_model::CodecConfig;
 use shapeshift_protocol::Message;
 use shapeshift_protocol::ledger::Command;
-use shapeshift_protocol::message::{StepBody, StepMessage};
+use shapeshift_protocol::message::{ChecksumTrace, ControlMessage, StepBody, StepMessage};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 /// A step and an attempt.
@@ -119,15 +119,64 @@ fn forge_checksums() -> (TestCluster, usize) {
 }
 
 #[test]
-fn save_steps_although_a_replica_forges_checksums() {
-    forge_checksums();
+fn forger_of_checksums_loses_its_work() {
+    let (cluster, byzantine_index) = forge_checksums();
+    assert!(!cluster.is_serving(byzantine_index));
 }
 
+/// Selects the checksum that a forger changes.
+type ChecksumSelector = fn(&mut StepBody) -> Option<&mut u32>;
+
+/// Changes the forger's trace, and returns whether to send it.
+type TraceFilter = fn(&mut ChecksumTrace) -> bool;
+
 #[test]
-#[should_panic(expected = "known issue: nothing identifies the forger of a checksum")]
-fn known_issue_forger_of_checksums_loses_its_work() {
-    let (cluster, byzantine_index) = forge_checksums();
-    assert!(!cluster.is_serving(byzantine_index), "known issue: nothing identifies the forger of a checksum");
+fn steps_stop_running_twice_whatever_a_forger_changes_and_states() {
+    let selectors: [ChecksumSelector; 4] = [
+        |body| if let StepBody::Tensor { checksums, .. } = body { Some(&mut checksums.total) } else { None },
+        |body| if let StepBody::Tensor { checksums, .. } = body { Some(&mut checksums.upstream) } else { None },
+        |body| if let StepBody::Contribution(part) = body { part.checksum.as_mut() } else { None },
+        |body| if let StepBody::Shard(part) = body { part.checksum.as_mut() } else { None },
+    ];
+    let filters: [TraceFilter; 4] = [
+        |_| true,
+        |_| false,
+        |trace| {
+            trace.sent_gradients.values_mut().for_each(|total| *total = total.wrapping_add(1));
+            true
+        },
+        |trace| {
+            *trace = ChecksumTrace::default();
+            true
+        },
+    ];
+    for (selector_index, select_checksum) in selectors.into_iter().enumerate() {
+        for (filter_index, filter_trace) in filters.into_iter().enumerate() {
+            let mut cluster = TestCluster::form(create_config(3, 3));
+            cluster.wait_for_steps(10);
+            // Only the first shard's checksum enters the record, and its owner's own term crosses no link.
+            let plan = &cluster.ledger.plans.last().unwrap().stages[1];
+            let forger_id = plan.get_active_shares().nth(usize::from(selector_index == 2)).unwrap().member_id;
+            let forger = cluster.list_replicas(1).into_iter().find(|it| cluster.get_member_id(*it) == Some(forger_id));
+            cluster.interceptor = Box::new(move |sender, _, message| match message {
+                Message::Step(message) if Some(sender) == forger => {
+                    select_checksum(&mut message.body).into_iter().for_each(|it| *it = it.wrapping_add(1));
+                    true
+                }
+                Message::Control(ControlMessage::ChecksumTrace(_, trace)) if Some(sender) == forger => {
+                    filter_trace(trace)
+                }
+                _ => true,
+            });
+            let (case, first_attempt) =
+                (format!("selector {selector_index}, filter {filter_index}"), cluster.ledger.attempt);
+            cluster.wait_for_steps(15);
+            let attempt = cluster.ledger.attempt;
+            cluster.wait_for_steps(20);
+            assert!(attempt > first_attempt, "{case}: no forged checksum was used");
+            assert_eq!((cluster.ledger.attempt, cluster.ledger.is_available(forger_id)), (attempt, false), "{case}");
+        }
+    }
 }
 
 /// One replica gets an earlier step's sum, so it sends tensors of a version that no other replica has.

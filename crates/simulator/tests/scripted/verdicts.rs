@@ -17,6 +17,7 @@ use super::scheduled_changes::create_change;
 use super::withholding::quarantine_node;
 
 const MAX_DETECTION_STEP_COUNT: u64 = 50;
+const SOLE_OWNER: usize = 1;
 const WRONG_RESULTS: [FaultKind; 6] =
     [FaultKind::Zeros, FaultKind::Noise, FaultKind::SignFlip, FaultKind::Scale, FaultKind::Stale, FaultKind::Skip];
 
@@ -70,12 +71,12 @@ fn remove_the_producer_of_every_kind_of_wrong_result() {
     }
 }
 
-/// Whether a replica that owns every shard of its stage loses its work for sign-flipped weight gradients.
-fn detect_wrong_own_contribution(whitening_threshold: Option<usize>) -> bool {
-    let mut config = create_config(2, 3);
-    config.codec = CodecConfig { gradient_bits: 4, whitening_threshold, ..CodecConfig::default() };
-    let (mut cluster, faulty) = (TestCluster::start(config), 1);
-    let member_id = cluster.get_member_id(faulty).unwrap();
+/// Returns a run in which node `SOLE_OWNER` owns every shard of stage 0.
+fn form_with_sole_owner(replica_count: usize, codec: CodecConfig) -> TestCluster {
+    let mut config = create_config(2, replica_count);
+    config.codec = CodecConfig { gradient_bits: 4, ..codec };
+    let mut cluster = TestCluster::start(config);
+    let member_id = cluster.get_member_id(SOLE_OWNER).unwrap();
     cluster.entry_filter = Box::new(move |ledger, bytes| {
         let mut commands = ledger.decode_entry(&bytes).unwrap();
         for command in &mut commands {
@@ -85,26 +86,42 @@ fn detect_wrong_own_contribution(whitening_threshold: Option<usize>) -> bool {
         ledger.encode_entry(&commands).into()
     });
     cluster.complete_formation();
-    let fault = ArithmeticFault { result: Some(ResultKind::WeightGradient), ..FaultKind::SignFlip.into() };
-    inject_fault(&mut cluster, faulty, fault);
-    (0..3 * MAX_DETECTION_STEP_COUNT).any(|_| {
+    cluster
+}
+
+fn create_whitened_codec(whitening_step: f32, whitening_feedback: f32) -> CodecConfig {
+    CodecConfig { whitening_threshold: Some(0), whitening_step, whitening_feedback, ..CodecConfig::default() }
+}
+
+/// Whether `SOLE_OWNER` is without work after any of the next `step_count` steps.
+fn loses_work(cluster: &mut TestCluster, step_count: u64) -> bool {
+    (0..step_count).any(|_| {
         cluster.wait_for_steps(1);
-        !cluster.ledger.is_available(member_id)
+        !cluster.is_serving(SOLE_OWNER)
     })
 }
 
 #[test]
 fn detect_a_shard_owners_wrong_contribution() {
-    assert!(detect_wrong_own_contribution(None));
+    let plain_codec = CodecConfig { whitening_threshold: None, ..CodecConfig::default() };
+    for codec in [plain_codec, create_whitened_codec(1.0, 1.0 / 3.0), create_whitened_codec(1.0, 1.0)] {
+        let mut cluster = form_with_sole_owner(3, codec);
+        let fault = ArithmeticFault { result: Some(ResultKind::WeightGradient), ..FaultKind::SignFlip.into() };
+        inject_fault(&mut cluster, SOLE_OWNER, fault);
+        assert!(loses_work(&mut cluster, 3 * MAX_DETECTION_STEP_COUNT), "{codec:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a shard owner's whitened contribution is not checked")]
-fn known_issue_shard_owners_wrong_whitened_contribution_is_detected() {
-    assert!(
-        detect_wrong_own_contribution(Some(0)),
-        "known issue: a shard owner's whitened contribution is not checked"
-    );
+fn approve_an_honest_shard_owners_whitened_contribution() {
+    for (replica_count, whitening_step) in [(3, 0.2), (3, 1.0), (3, 1.5), (8, 1.0), (8, 1.5)] {
+        let mut cluster = form_with_sole_owner(replica_count, create_whitened_codec(whitening_step, 1.0));
+        assert!(!loses_work(&mut cluster, 300), "replica_count={replica_count} whitening_step={whitening_step}");
+        let statuses = cluster.list_replicas(0).into_iter().map(|index| cluster.get_status(index).verification);
+        let [timeout_count, check_count] =
+            statuses.fold([0; 2], |[a, b], it| [a + it.timeout_count, b + it.check_count]);
+        assert!(20 * timeout_count <= check_count, "timeout_count={timeout_count} check_count={check_count}");
+    }
 }
 
 /// Has stale weights, lossy codecs and constant rotation.

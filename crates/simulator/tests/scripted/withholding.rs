@@ -7,8 +7,8 @@ use std::time::Duration;
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::QuarantineCause;
 use shapeshift_protocol::message::{
-    Challenge, ControlMessage, Priority, ResultId, ResultItem, StageReport, StepBody, TensorKind, TransferMessage,
-    VerificationMessage,
+    Challenge, ControlMessage, MissingInput, Priority, ResultId, ResultItem, StageReport, StepBody, TensorKind,
+    TransferMessage, VerificationMessage,
 };
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Message};
@@ -63,6 +63,61 @@ fn quarantine_a_replica_that_withholds_any_kind_of_result() {
         },
     ];
     filters.into_iter().for_each(check_quarantine);
+}
+
+#[test]
+fn withholder_stalls_the_run_only_once() {
+    for changes_coordinator in [false, true] {
+        let mut cluster = TestCluster::form(create_config(2, 3));
+        let faulty = cluster.list_replicas(1)[1];
+        cluster.interceptor = Box::new(move |sender, _, message| {
+            if let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message {
+                heartbeat.report.performance.is_advancing |= sender == faulty;
+            }
+            sender != faulty || !matches!(message, Message::Step(step) if matches!(step.body, StepBody::Tensor { .. }))
+        });
+        let (mut stall_count, mut return_count, mut was_serving) = (0, 0, true);
+        while cluster.elapsed < Duration::from_secs(600) {
+            let (start_time, step) = (cluster.elapsed, cluster.ledger.get_saved_step());
+            cluster.wait_until(|cluster| {
+                let is_serving = cluster.ledger.is_available(cluster.get_member_id(faulty).unwrap());
+                return_count += usize::from(!std::mem::replace(&mut was_serving, is_serving) && is_serving);
+                cluster.ledger.get_saved_step() > step
+            });
+            let is_stall = cluster.elapsed - start_time > Duration::from_secs(6);
+            stall_count += usize::from(is_stall);
+            if is_stall && changes_coordinator {
+                let term = cluster.term;
+                cluster.partition = [cluster.leader.unwrap()].into();
+                cluster.wait_until(|cluster| cluster.term > term);
+                cluster.partition.clear();
+                cluster.wait_for_steps(3);
+            }
+        }
+        assert_eq!((stall_count, return_count), (1, 1), "changes_coordinator={changes_coordinator}");
+    }
+}
+
+#[test]
+fn replica_on_probation_keeps_its_work_while_a_peer_fails() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let probationer = cluster.list_replicas(1)[1];
+    quarantine_node(&mut cluster, probationer);
+    cluster.run_for(Duration::from_secs(120));
+    cluster.wait_until(|cluster| cluster.is_serving(probationer));
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(500)));
+    for stage_index in [0, 1, 2] {
+        cluster.wait_for_steps(3);
+        let mut replicas = cluster.list_replicas(stage_index).into_iter();
+        let peer = replicas.rfind(|index| *index != probationer && cluster.leader != Some(*index)).unwrap();
+        cluster.partition = [peer].into();
+        cluster.wait_for_steps(2);
+        cluster.partition.clear();
+        assert_ne!(
+            cluster.ledger.get_quarantine_cause(cluster.get_member_id(probationer).unwrap()),
+            Some(QuarantineCause::Withholding)
+        );
+    }
 }
 
 /// A path that drops full datagrams delivers heartbeats, but no tensors.
@@ -251,6 +306,53 @@ fn replace_a_lead_that_drops_acknowledgements_or_misreports_a_replica() {
         cluster.wait_until(|cluster| !cluster.get_status(lead).is_lead);
         cluster.wait_for_steps(5);
         assert!(replicas.iter().all(|index| cluster.is_serving(*index)));
+        assert_eq!(Vec::from_iter(cluster.ledger.lead_penalties.keys()), [&cluster.get_member_id(lead).unwrap()]);
+    }
+}
+
+/// Each report explains the stall, so that the stall timeout does not expire and no replica objects.
+#[test]
+fn replace_a_lead_whose_false_reports_explain_a_stall() {
+    let falsifications: [fn(&mut StageReport, u64); 4] = [
+        |report, _| {
+            report.certificates.clear();
+            for member in &mut report.members {
+                (member.health.is_current, member.health.missing_input) = (false, Some(MissingInput::Memory));
+            }
+        },
+        |report, _| {
+            report.certificates.clear();
+            report.members.iter_mut().for_each(|member| member.performance.is_advancing = true);
+        },
+        |report, report_count| {
+            report.certificates.clear();
+            report.stalled_attempt = Some(report_count % 64);
+        },
+        |report, report_count| {
+            report.certificates.clear();
+            report.members.iter_mut().for_each(|member| member.health.is_current = report_count % 40 < 4);
+        },
+    ];
+    for (index, falsify_report) in falsifications.into_iter().enumerate() {
+        println!("falsification {index}");
+        let mut cluster = TestCluster::form(create_config(3, 3));
+        cluster.wait_for_steps(3);
+        let (lead, mut report_count) = (cluster.list_replicas(1)[0], 0);
+        assert!(cluster.get_status(lead).is_lead);
+        cluster.interceptor = Box::new(move |sender, _, message| {
+            match message {
+                Message::Control(ControlMessage::Report(report)) if sender == lead => {
+                    report_count += 1;
+                    falsify_report(report, report_count)
+                }
+                Message::Control(ControlMessage::Heartbeat(heartbeat)) if sender == lead => {
+                    heartbeat.demotion_count = 0
+                }
+                _ => {}
+            }
+            true
+        });
+        cluster.wait_for_steps(10);
         assert_eq!(Vec::from_iter(cluster.ledger.lead_penalties.keys()), [&cluster.get_member_id(lead).unwrap()]);
     }
 }

@@ -28,6 +28,8 @@ const GRADIENT_NOISE_FACTOR: f64 = 2.5;
 const MIN_TOLERANCE: f64 = 1e-25;
 /// A term is the difference of two partial sums in f32, so its error is relative to those.
 const CANCELLATION_TOLERANCE: f64 = 1e-5;
+/// The rounding errors of a whitened sum, as a fraction of its norm times `codec.whitening_step`. Uniform errors give 0.29.
+const SUM_FEEDBACK_FACTOR: f64 = 0.4;
 /// The relative error of a block of 64 values with one outlier, times the largest code.
 const BLOCK_ERROR_FACTOR: f64 = 2.3;
 
@@ -81,10 +83,11 @@ fn compare_exactly(claimed: &[f32], expected: &[f32]) -> Check {
     Check { finding, error_ratio, sketch: Sketch::from_values(expected, 0) }
 }
 
-/// Compares the sketch of a contribution with the sum of its claimed `terms`.
+/// Compares the sketch of a contribution with the sum of its claimed `terms`. `owned_sum` is the sketch of the shard's sum
+/// if the producer owns it.
 fn compare_terms(
     config: StageConfig,
-    contribution: &Sketch,
+    (contribution, owned_sum): (&Sketch, Option<&Sketch>),
     terms: &[Sketch],
     [term_noise, term_sensitivity]: [f64; 2],
 ) -> (Finding, f64) {
@@ -92,7 +95,15 @@ fn compare_terms(
     terms.iter().for_each(|term| sum.add_multiple(1.0, term));
     let (error, norm) = (compute_distance(contribution.as_slice(), sum.as_slice()), sum.compute_norm());
     if let ReductionCodec::Whitened(_) = config.create_gradient_codec() {
-        let limit = (0.1 + 0.5 * f64::from(config.codec.whitening_step)) * norm + MIN_TOLERANCE;
+        // An owner also feeds back the rounding errors of its previous sum, whose norm is about that of this one. The terms
+        // replace the contribution in that norm, so that a wrong one does not raise its own limit.
+        let shard_norm = owned_sum.cloned().map_or(0.0, |mut shard| {
+            shard.add_multiple(-1.0, contribution);
+            shard.add_multiple(1.0, &sum);
+            shard.compute_norm()
+        });
+        let (step, feedback) = (f64::from(config.codec.whitening_step), f64::from(config.codec.whitening_feedback));
+        let limit = (0.1 + 0.5 * step) * norm + SUM_FEEDBACK_FACTOR * feedback * step * shard_norm + MIN_TOLERANCE;
         return (if error <= limit { Finding::Correct } else { Finding::Unverifiable }, 0.0);
     }
     // The producer may have changed its device between the contribution and the terms.
@@ -247,9 +258,12 @@ impl<D: Device> Executor<D> {
             ClaimedWork::Tensor { kind, microbatch } => {
                 self.check_tensor(config, &state, (*kind, &job.output), microbatch)
             }
-            ClaimedWork::Contribution { parent, projection, sketches, term_index, microbatch } => {
+            ClaimedWork::Contribution { parent, projection, sketches, term_index, microbatch, owned_sum } => {
                 let values = decode_values(parent, job.output, &projection.blocks)?;
-                let contribution = Sketch::from_values(&values, projection.seed);
+                let sum_values =
+                    owned_sum.clone().map(|sum| decode_values(parent, sum, &projection.blocks)).transpose()?;
+                let sum_sketch = sum_values.map(|values| Sketch::from_values(&values, projection.seed));
+                let contribution = (&Sketch::from_values(&values, projection.seed), sum_sketch.as_ref());
                 let (layout, term_noise) = (D::get_host_state(&state).get_weights().get_layout(), Cell::new(0.0));
                 let recompute_term = |state: &D::State| {
                     let sum = &mut self.device.create_sum(state, 0)?;
@@ -260,10 +274,10 @@ impl<D: Device> Executor<D> {
                     Ok(Recomputation { values: term.as_slice().to_vec(), noise: term_noise.get() + sum_error })
                 };
                 let claimed = sketches.get(*term_index).ok_or_else(create_invalid_output_error)?.as_slice();
-                let is_suspected = compare_terms(config, &contribution, sketches, [0.0; 2]).0 == Finding::Wrong;
+                let is_suspected = compare_terms(config, contribution, sketches, [0.0; 2]).0 == Finding::Wrong;
                 let (check, sensitivity) = self.compare_results(&state, claimed, is_suspected, recompute_term)?;
                 let (finding, error_ratio) =
-                    compare_terms(config, &contribution, sketches, [term_noise.get(), sensitivity]);
+                    compare_terms(config, contribution, sketches, [term_noise.get(), sensitivity]);
                 Ok(Check {
                     finding: check.finding.max(finding),
                     error_ratio: check.error_ratio.max(error_ratio),

@@ -9,7 +9,7 @@ use crate::ledger::{Ledger, MemberId, Plan, QuarantineCause};
 /// Limits the ledger entries if replacements for two broken links undo each other.
 const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(super) type Link = (MemberId, MemberId);
+pub(in crate::control) type Link = (MemberId, MemberId);
 
 /// Whether a plan in `ledger` makes the members `first` and `second` exchange tensors.
 pub(in crate::control) fn is_link_planned(ledger: &Ledger, first: MemberId, second: MemberId) -> bool {

@@ -10,7 +10,7 @@ mod withholding;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-pub(super) use self::links::is_link_planned;
+pub(super) use self::links::{Link, is_link_planned};
 pub(super) use self::prediction::StepTiming;
 use self::prediction::{PeakDelays, is_step_shorter_without};
 use self::withholding::MIN_INCIDENT_DURATION;
@@ -69,7 +69,7 @@ impl Quarantines {
             // Other causes are reported again while they last, whereas a member without work withholds nothing.
             let min_duration = match cause {
                 QuarantineCause::Withholding => MIN_INCIDENT_DURATION + MIN_DURATION_AFTER_STALL,
-                QuarantineCause::MissingInput => continue,
+                QuarantineCause::MissingInput | QuarantineCause::Suspension => continue,
                 _ => MIN_DURATION,
             };
             quarantines.record_suspicion(now, member_id, cause, min_duration);
@@ -169,6 +169,7 @@ impl Quarantines {
         live_replicas: &BTreeSet<MemberId>,
     ) -> BTreeMap<MemberId, QuarantineCause> {
         let suspects = live_replicas.iter().filter_map(|&id| match self.find_suspicion(id, now) {
+            _ if ledger.get_suspension_end(id).is_some() => Some((id, QuarantineCause::Suspension, true)),
             Some(suspicion) => Some((id, suspicion.cause, suspicion.is_blocking)),
             None if self.is_suspected(id, now) && !ledger.is_available(id) => {
                 Some((id, QuarantineCause::Straggler, false))

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::MemberId;
-use crate::message::{ResultItem, StepBody, TensorKind, VersionChecksums};
+use crate::message::{ChecksumTrace, ResultItem, StepBody, TensorKind, VersionChecksums};
 
 /// Bounds the size of one request.
 const MAX_REQUESTED_TENSOR_COUNT: usize = 1024;
@@ -171,6 +171,26 @@ impl Pipeline {
             checksum = checksum.wrapping_add(batch.derive_checksums(weights, TensorKind::Gradient).total);
         }
         Some((self.sum.clone()?, SumMetadata { loss, checksum: Some(checksum) }))
+    }
+
+    /// Returns the fields of the trace that concern the passes.
+    pub fn create_checksum_trace(&self, context: &Context, scope: &StepScope) -> ChecksumTrace {
+        let (mut trace, kind) = (ChecksumTrace::default(), TensorKind::Gradient);
+        let add_total = |sum: &mut u32, total| *sum = sum.wrapping_add(total);
+        for (index, batch) in self.microbatches.iter().filter(|(index, _)| scope.routes.is_owned(**index)) {
+            let total = batch.derive_checksums(scope.weights.find_weights(*index), kind).total;
+            add_total(&mut trace.contribution, total);
+            if let Some(recipient) = scope.routes.get_destination(context, kind, *index) {
+                add_total(trace.sent_gradients.entry(recipient).or_default(), total);
+            }
+            if let Some(((sender, _), received)) =
+                batch.received[kind as usize].as_ref().zip(batch.checksums[kind as usize])
+            {
+                add_total(trace.received_gradients.entry(*sender).or_default(), received.total);
+                trace.mismatching_sender = trace.mismatching_sender.or((received.total != total).then_some(*sender));
+            }
+        }
+        trace
     }
 
     fn reset_sum(&mut self, create_progress: fn() -> Progress) {

@@ -26,8 +26,9 @@ pub(super) struct ReductionRecord {
     /// The owner and the blocks of each shard.
     pub shards: Vec<(MemberId, Range<usize>)>,
     pub microbatch_owners: Vec<MemberId>,
-    /// An owner's contribution includes the rounding errors of its last sum, so no sketch can confirm it.
-    pub has_error_feedback: bool,
+    /// `ChecksumTrace::terms` and `ChecksumTrace::sum`.
+    pub term_checksums: BTreeMap<MemberId, u32>,
+    pub sum_checksum: Option<(MemberId, u32)>,
     /// This node's contributions, and its sums with their terms.
     pub payloads: Payloads,
 }

@@ -140,8 +140,7 @@ impl Reduction {
             matrix_ends = codec.list_matrix_ends(&Layout::new(&config.model, context.stage_index));
         }
         let microbatch_owners = scope.routes.get_owners(context.stage_index).to_vec();
-        let mut record = ReductionRecord::new(plan.revision, ranges.clone(), microbatch_owners);
-        record.has_error_feedback = matches!(codec, ReductionCodec::Whitened(_));
+        let record = ReductionRecord::new(plan.revision, ranges.clone(), microbatch_owners);
         let contributors = BTreeSet::from_iter(record.microbatch_owners.iter().copied());
         let owners = BTreeSet::from_iter(ranges.iter().map(|(owner, _)| *owner));
         let peers = owners.intersection(&contributors).copied().filter(|id| *id != context.member_id);
@@ -366,7 +365,10 @@ impl Reduction {
         };
         let (revision, loss) = (self.revision, shard.contributions.values().map(|part| part.loss).sum());
         let checksum = shard.contributions.values().try_fold(0_u32, |sum, part| Some(sum.wrapping_add(part.checksum?)));
-
+        if shard_index == 0 {
+            let terms = shard.contributions.iter().filter_map(|(member_id, part)| Some((*member_id, part.checksum?)));
+            self.record.term_checksums = terms.collect();
+        }
         let metadata = SumMetadata { loss, checksum };
         let lane = if self.stripes.len() > 1 { JobLane::Reduction } else { JobLane::State };
         scope.submit_job(context, lane, JobPriority::CriticalPath, job, move |result| {
@@ -425,6 +427,9 @@ impl Reduction {
             Ok(bytes) => bytes,
             Err(error) => return context.report_invalid_tensor(shard.owner, scope.tag.position.step, error),
         };
+        if part.shard_index == 0 {
+            self.record.sum_checksum = part.checksum.map(|checksum| (shard.owner, checksum));
+        }
         let is_first = shard.sum.replace((GradientPart { bytes, delegation: None, ..part }, context.now)).is_none();
         self.has_started = true;
         if let Some(delegation) = part.delegation.as_ref().filter(|it| is_first && it.delegate == context.member_id) {

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
-use crate::message::{Message, StepBody, StepMessage, StepTag};
+use crate::message::{ChecksumTrace, Message, StepBody, StepMessage, StepTag};
 use crate::replica::ReplicaJobResult;
 use crate::replica::chain::{Chain, Derivation};
 use crate::version::{Digest, Position, Version};
@@ -187,6 +187,12 @@ impl StepWork {
 
     pub(super) fn get_reduction_record(&self) -> &ReductionRecord {
         self.reduction.as_ref().map_or(&self.finished_reduction, |reduction| &reduction.record)
+    }
+
+    pub(super) fn create_checksum_trace(&self, context: &Context) -> ChecksumTrace {
+        let ReductionRecord { term_checksums, sum_checksum, .. } = self.get_reduction_record();
+        let trace = self.pipeline.create_checksum_trace(context, &self.scope);
+        ChecksumTrace { terms: term_checksums.clone(), sum: *sum_checksum, ..trace }
     }
 
     /// Returns `None` unless the run verifies work, and all results follow from the present weights and inputs.

@@ -9,6 +9,8 @@ use crate::message::{PassCounts, PassLag};
 const MIN_COUNTED_STEP_AGE: Duration = Duration::from_secs(2);
 /// A younger step is far from the stall timeout, so its progress is not worth the bytes in a heartbeat.
 const MIN_REPORTED_STEP_AGE: Duration = Duration::from_secs(10);
+/// A replica names the result that it lacks after this long without progress.
+const MIN_REPORTED_WAIT: Duration = Duration::from_secs(2);
 /// Outlasts the loss of several heartbeats and reports.
 const REPORT_DURATION: Duration = Duration::from_secs(3);
 
@@ -72,6 +74,10 @@ impl StepProgress {
         };
         (now - self.start_time > MIN_COUNTED_STEP_AGE)
             .then(|| PassCounts(step, [count_items(WorkItem::Forward), count_items(WorkItem::Backward)]))
+    }
+
+    pub fn is_waiting(&self, now: Instant) -> bool {
+        now - self.advance_time > MIN_REPORTED_WAIT
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {

@@ -16,7 +16,9 @@ use super::token_reader::{ReadOutput, TokenReader};
 use super::verification::Verifier;
 use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{AwaitedResult, MissingInput, PassLag, StepMessage, StepTag, VerificationMessage};
+use crate::message::{
+    AwaitedResult, ChecksumTrace, MissingInput, PassLag, StepKey, StepMessage, StepTag, VerificationMessage,
+};
 use crate::planning::{PassKind, SpeedEstimate};
 use crate::replica::chain::Chain;
 use crate::version::{Digest, Position, Version};
@@ -71,9 +73,15 @@ impl Trainer {
 
     pub fn find_awaited_result(&self, context: &Context) -> Option<AwaitedResult> {
         let step = context.ledger.get_saved_step() + 1;
-        let work = self.steps.get(&step).filter(|work| work.progress.is_stalled(context.now))?;
+        let work = self.steps.get(&step).filter(|work| work.progress.is_waiting(context.now))?;
         let (input, sender) = work.find_awaited_input(context)?;
-        Some(AwaitedResult { step, phase_index: input.get_phase_index(context), sender })
+        let (phase_index, is_stalled) = (input.get_phase_index(context), work.progress.is_stalled(context.now));
+        Some(AwaitedResult { step, phase_index, sender, is_stalled })
+    }
+
+    pub fn create_checksum_trace(&self, context: &Context, key: StepKey) -> Option<ChecksumTrace> {
+        let work = self.steps.get(&key.step).filter(|work| work.scope.tag.attempt == key.attempt)?;
+        Some(work.create_checksum_trace(context))
     }
 
     /// Members that asked for an update which the chain now has, each with the update's parent.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
@@ -30,6 +31,8 @@ struct PendingChallenge {
     has_two_working_checkers: bool,
     /// This node is the checker, and has found the result wrong.
     is_disputed: bool,
+    /// For a producer's contribution to its own shard, the sum of that shard.
+    owned_sum: Option<Bytes>,
 }
 
 impl PendingChallenge {
@@ -89,7 +92,6 @@ impl Challenger {
     ) -> Option<()> {
         let mut is_sample = self.count_result(context, work, (producer, item.get_kind())).is_some();
         if item.get_kind() == ResultKind::ShardSum
-            && !work.get_reduction_record().has_error_feedback
             && work.get_reduction_record().microbatch_owners.contains(&producer)
             && let Some(sampler) = self.count_result(context, work, (producer, ResultKind::WeightGradient))
         {
@@ -106,7 +108,15 @@ impl Challenger {
         let ((producer, item), (bytes, _)) = inputs.find(|((sender, _), _)| *sender == claim.producer)?;
         let is_sample =
             std::mem::take(&mut self.samplers.get_mut(&(producer, item.get_kind()))?.awaits_own_contribution);
-        self.send_challenge(context, producer, is_sample.then(|| record.identify_result(item, bytes))?)
+        let result = is_sample.then(|| record.identify_result(item, bytes))?;
+        self.send_challenge(context, producer, result)?;
+        self.find_pending(producer, result)?.owned_sum = Some(claim.output.clone());
+        Some(())
+    }
+
+    /// Returns the sum of which `claim` proves the producer's own term, if this node has challenged that term.
+    pub fn find_owned_sum(&mut self, claim: &Claim) -> Option<Bytes> {
+        self.find_pending(claim.producer, claim.result)?.owned_sum.clone()
     }
 
     fn send_challenge(&mut self, context: &mut Context, producer: MemberId, result: ResultId) -> Option<()> {
@@ -140,6 +150,7 @@ impl Challenger {
             transcript_digest: None,
             has_two_working_checkers,
             is_disputed: false,
+            owned_sum: None,
         });
         sampler.last_order = result.get_order();
         self.challenge_count += 1;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use shapeshift_model::compute::{Check, CheckJob, ClaimedWork, Finding, JobError, ShardProjection};
 use shapeshift_model::{Sketch, compute_distance};
 
@@ -37,6 +38,14 @@ pub(crate) struct CheckInput {
     received: ReceivedEvidence,
     /// At stage 0, those of the microbatch that the check recomputes.
     tokens: Option<MicrobatchTokens>,
+    /// See [`ClaimedWork::Contribution`].
+    owned_sum: Option<Bytes>,
+}
+
+impl CheckInput {
+    pub(super) fn new(record: Arc<StepRecord>, received: ReceivedEvidence, owned_sum: Option<Bytes>) -> Self {
+        Self { record, received, tokens: None, owned_sum }
+    }
 }
 
 impl CheckOutput {
@@ -70,13 +79,9 @@ fn create_read_job(context: &Context, record: &StepRecord, claim: &Claim) -> Opt
     Some(ReadJob { state: record.weights.find_weights(index)?.state.clone(), corpora: vec![corpus] })
 }
 
-/// Returns `None` unless `claim` is well-formed, its inputs are authentic, and this node has the same weights and plan.
-fn create_job(
-    context: &Context,
-    record: &StepRecord,
-    claim: &Claim,
-    tokens: Option<&MicrobatchTokens>,
-) -> Option<CheckJob> {
+/// Returns `None` unless the claim is well-formed, its inputs are authentic, and this node has the same weights and plan.
+fn create_job(context: &Context, CheckInput { record, received, tokens, owned_sum }: &CheckInput) -> Option<CheckJob> {
+    let (claim, tokens) = (&received.evidence.claim, tokens.as_ref());
     let (item, microbatch_index) = (claim.result.item, find_claimed_microbatch(record, claim));
     let sources = record.list_inputs(context, item, microbatch_index)?;
     let is_authentic = sources.len() == claim.inputs.len()
@@ -98,6 +103,7 @@ fn create_job(
             sketches: terms.sketches.clone(),
             term_index: terms.term_index,
             microbatch: microbatch?,
+            owned_sum: owned_sum.clone(),
         },
         _ => return None,
     };
@@ -125,8 +131,8 @@ fn vote_in_dispute(
 }
 
 impl Checker {
-    pub fn start_check(&mut self, context: &mut Context, record: Arc<StepRecord>, received: ReceivedEvidence) {
-        let ReceivedEvidence { sender, ref evidence, .. } = received;
+    pub fn start_check(&mut self, context: &mut Context, input: CheckInput) {
+        let ReceivedEvidence { sender, ref evidence, .. } = input.received;
         let period = (context.ledger.attempt, context.ledger.get_saved_step());
         if std::mem::replace(&mut self.period, period) != period {
             self.job_counts.values_mut().for_each(|(_, finished_count)| *finished_count = 0);
@@ -143,19 +149,19 @@ impl Checker {
             return;
         }
         *running_count += 1;
-        let Some(job) = create_read_job(context, &record, claim) else {
-            return self.submit_check(context, CheckInput { record, received, tokens: None });
+        let Some(job) = create_read_job(context, &input.record, claim) else {
+            return self.submit_check(context, input);
         };
         context.submit_job(JobLane::Data, JobPriority::Deferred, job, |result| {
             let tokens = result.ok().and_then(|(mut microbatches, _)| microbatches.pop());
-            let input = Box::new(CheckInput { record, received, tokens });
+            let input = Box::new(CheckInput { tokens, ..input });
             Box::new(ReplicaJobResult::Verification(VerificationJobResult::TokensRead(input)))
         });
     }
 
-    pub fn submit_check(&mut self, context: &mut Context, CheckInput { record, received, tokens }: CheckInput) {
-        let ReceivedEvidence { sender, is_urgent, evidence, .. } = received;
-        let Some(job) = create_job(context, &record, &evidence.claim, tokens.as_ref()) else {
+    pub fn submit_check(&mut self, context: &mut Context, input: CheckInput) {
+        let (job, ReceivedEvidence { sender, is_urgent, evidence, .. }) = (create_job(context, &input), input.received);
+        let Some(job) = job else {
             self.job_counts.entry(sender).and_modify(|(running_count, _)| *running_count -= 1);
             return;
         };

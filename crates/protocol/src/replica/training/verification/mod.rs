@@ -132,7 +132,8 @@ impl Verifier {
         if received.sender == claim.producer {
             self.challenger.sample_own_contribution(context, &record, claim);
         }
-        self.checker.start_check(context, record, received);
+        let owned_sum = self.challenger.find_owned_sum(claim);
+        self.checker.start_check(context, CheckInput::new(record, received, owned_sum));
     }
 
     pub(super) fn check_early_evidence(&mut self, context: &mut Context, open_steps: &BTreeMap<u64, StepWork>) {

@@ -105,7 +105,7 @@ impl SampleSchedule {
         };
         let is_counted = |owner: &MemberId| match self.kind {
             ResultKind::ShardSum => *owner == producer,
-            _ => *owner == member_id || (*owner == producer && !work.get_reduction_record().has_error_feedback),
+            _ => *owner == member_id || *owner == producer,
         };
         factor * owners.filter(is_counted).count()
     }
