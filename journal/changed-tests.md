@@ -266,3 +266,6 @@ Three tests of `containment.rs` changed with the rules for [false reports](bugs/
   one after three saved steps, and after 12 aborted attempts.
 
 `save_steps_although_a_replica_forges_checksums` is contained in `forger_of_checksums_loses_its_work`.
+
+After an independent review, `test_full_gateway_stays_within_max_memory` requires 64 answers again, from three accounts and two addresses, which fill the gateway.
+The replay of version 38 has a test of its remaining guard (`replay_of_version_38_fails_if_it_drops_a_leading_save`), and requires that a charge without a reservation has no effect.

@@ -47,7 +47,7 @@ All rows but that of throttled UDP and the bottleneck are by reading.
 | Published models need spare memory. `--accept-loss` revives revoked keys | The required memory now covers a published model. Revocations [are repeated](bugs/accepted-loss-revives-revoked-key.md), but the other side of a partition cannot know them |
 | Lower speeds and higher traffic | Corrections of measurements. [Performance](../docs/reference/performance.md) has the present ones |
 | Stop strings are charged, `--max-upload` can mean no work, and `already executed` exits with 1 | Intended, and documented |
-| `doctor` missed used tokens, `init` mistyped keys, and `limit` too small a budget | Fixed: [`doctor`](bugs/doctor-passes-unusable-tokens.md), [`init`](bugs/mistyped-key-is-accepted.md), [`limit`](bugs/limit-accepts-too-little-memory.md) |
+| `doctor` missed used tokens, `init` mistyped keys, and `limit` too small a budget | Fixed, for `init` only with the checksum: [`doctor`](bugs/doctor-passes-unusable-tokens.md), [`init`](bugs/mistyped-key-is-accepted.md), [`limit`](bugs/limit-accepts-too-little-memory.md) |
 | A gateway can charge without a request, and a former treasurer can test names | [The first](bugs/charge-without-request.md) and [the second](bugs/former-signers-test-names.md) have their files |
 | Draft models evaded `--max-memory`. A checkpoint from before the first rotation cannot be published | The first is fixed. The second [lacks the private basis](published-models.md) that lets it rotate |
 | A killed node's history can lack its last events | Inherent unless the node waits for that file, which would let a slow disk stall it. The manual says so |

@@ -19,7 +19,7 @@ stage, no ratifications and no checked versions.
 - `awaits_upgrade` is true for every converted ledger, and `has_raft_rules` only for those of releases up to 0.4.0.
 - A new refusal does not apply while a ledger awaits its upgrade. A proposal that the replay refuses was therefore refused by 0.5.0 too, and does
   not stop the node. With the rule for earlier releases, one mistyped proposal among the last 256 entries would have stopped every node.
-- A dropped save or charge still refuses the replay, with no file changed.
+- A dropped save that leads its entry still refuses the replay, with no file changed. A [charge without a reservation](bugs/repeated-charge-blocks-upgrade.md) does not.
 - The restart includes the entry on which the validators are locked. It cannot compare the header's state digest, so it checks the prevotes and the
   digest of the commands. Without that, an upgrade lost an entry that only a straggler had committed
   (`upgrade_includes_the_entry_that_only_stragglers_have_committed`).

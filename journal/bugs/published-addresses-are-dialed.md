@@ -21,8 +21,8 @@ In a run without a relay, no member can then direct its packets into its private
 A second reading of iroh's sending code found no filter either. It ignores a limit below eight candidates, and noq probes them before iroh's hooks or selector run. Its routes by prefix need a local
 address within the prefix, so no socket can absorb the private ranges. Filtering only the published addresses would pass the test and stop no attacker. A fix needs a change in iroh.
 
-The certificate is no separate hole. Only a party on the path can answer a QUIC handshake, and it can get the real relay to report another address by rewriting the source, as every router in
-`test_home_networks.py` does without any key. The node then publishes a false address, which a member can do anyway. The manual lists this as an inherent limit.
+Pinning the certificate would gain little. Only a party on the path can answer a QUIC handshake, and it can get the real relay to report another address by rewriting the source, as every router in
+`test_home_networks.py` does without any key. The node then publishes a false address, which a member can do anyway. A pin would only confine that party to addresses at which it receives. It needs a stored key for the relay and a new form of its URL, and was not built.
 
 **Tests.** `dial_policy::tests::node_with_plain_quic_dials_private_addresses_only_if_one_is_trusted`. Expected to fail: `dial_policy::tests::known_issue_untrusted_private_address_is_not_dialed` and
 `relay::tests::known_issue_certificate_of_another_host_is_refused`. None sends a packet.

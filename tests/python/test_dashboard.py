@@ -219,6 +219,23 @@ def test_narrow_viewport_clips_nothing(page: Page, overview: Any) -> None:
     assert page.locator("#wait-reasons").evaluate("element => element.scrollHeight - element.clientHeight") == 0
 
 
+def test_credit_table_fits_beside_a_scroll_bar(page: Page, overview: Any) -> None:
+    # A headless browser hides scroll bars, so the viewport is 15 pixels narrower instead.
+    page.set_viewport_size({"width": 360 - 15, "height": 700})
+    credit = {"training_tokens": 888e6, "served_tokens": 8.88e6, "share": 1}
+    overview["contributors"] = [credit | {"identity": f"{index:064x}"} for index in range(100)]
+    expect(page.locator("#contributors tr")).to_have_count(100)
+    assert page.locator(".scroll").last.evaluate("element => element.scrollWidth - element.clientWidth") == 0
+
+
+def test_wait_reason_appears_once_with_its_command_as_code(page: Page, overview: Any) -> None:
+    reason = "training has diverged, and `propose rollback --step 0` restores it"
+    overview.update(wait_reasons=[reason], activity=f"waiting: {reason}")
+    expect(page.locator("#wait-reasons li")).to_contain_text("training has diverged")
+    assert page.locator("#wait-reasons code").all_text_contents() == ["propose rollback --step 0"]
+    assert page.locator("#activity").text_content() == "This node: waiting"
+
+
 def test_keyboard_reaches_prompt_and_keeps_focus(page: Page, overview: Any, cluster: LocalCluster) -> None:
     overview["stages"] *= 11
     cells = page.locator("#stages .member")

@@ -1,6 +1,7 @@
 """Neither a full gateway nor exports take a node above its memory budget."""
 
 import asyncio
+import itertools
 import os
 import resource
 import signal
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import aiohttp
 import openai
 import pytest
 from completion_client import Answer, create_session, request_answer
@@ -24,6 +26,22 @@ async def request_answers(cluster: LocalCluster, count: int) -> list[Answer]:
     request, api_key = {"prompt": "tea is", "max_tokens": 32}, cluster.read_api_key()
     async with create_session() as session:
         return await asyncio.gather(*(request_answer(session, cluster.url, api_key, request) for _ in range(count)))
+
+
+async def request_answers_from_two_addresses(cluster: LocalCluster, api_keys: list[str]) -> list[Answer]:
+    """Neither one account nor one address may use all of a gateway's connections."""
+    request = {"prompt": "tea is", "max_tokens": 32}
+    connector = aiohttp.TCPConnector(limit=0, local_addr=("127.0.0.2", 0))
+    async with create_session() as first, aiohttp.ClientSession(connector=connector, timeout=first.timeout) as second:
+        clients = itertools.islice(itertools.cycle(itertools.product(api_keys, [first, second])), CLIENT_COUNT)
+        return await asyncio.gather(*(request_answer(session, cluster.url, key, request) for key, session in clients))
+
+
+def create_account(cluster: LocalCluster, name: str) -> str:
+    path = cluster.directory / f"{name}.key"
+    options = ["--create", "--api-key-file", path, "--deposit", 1_000_000_000, "--data-dir", cluster.directory]
+    run_command("propose", "account", name, *options)
+    return path.read_text().strip()
 
 
 def limit_gateway_memory(cluster: LocalCluster, extra_bytes: int) -> int:
@@ -63,9 +81,10 @@ def test_grammar_workers_and_long_choices_stay_within_max_memory(tmp_path: Path)
 def test_full_gateway_stays_within_max_memory(tmp_path: Path) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with run_cluster(tmp_path, 1) as cluster:
+        api_keys = [create_account(cluster, name) for name in ["alice", "bob", "carol"]]
         budget_bytes = limit_gateway_memory(cluster, 40_000_000)
-        answers = asyncio.run(request_answers(cluster, CLIENT_COUNT))
-        assert sum(answer.finish_reason is not None for answer in answers) >= 48
+        answers = asyncio.run(request_answers_from_two_addresses(cluster, api_keys))
+        assert sum(answer.finish_reason is not None for answer in answers) >= 64
         assert any(answer.status == 503 and answer.has_retry_after for answer in answers)
         assert read_peak_memory_bytes(cluster.restarted_processes[0].pid) <= budget_bytes
 

@@ -19,8 +19,12 @@ const API_KEY_RETRY_MILLISECONDS = 10000;
 
 let refusal = { apiKey: "", reason: "", retryTime: 0 };
 
+// The node's messages put commands between backticks.
+const formatCommands = (text) =>
+  text.split("`").map((part, index) => (index % 2 === 1 ? createElement("code", {}, part) : new Text(part)));
+
 function renderNotices(id, notices) {
-  const items = notices.map((notice) => createElement("li", {}, notice));
+  const items = notices.map((notice) => createElement("li", {}, ...formatCommands(notice)));
   const [visibleList, details, summary, collapsedList] = getElement(id).querySelectorAll("ul, details, summary");
   const collapsedItems = items.splice(VISIBLE_NOTICE_COUNT);
   getElement(id).hidden = items.length === 0;
@@ -140,7 +144,9 @@ function describeRollback({ recent_rollback: rollback }) {
 function renderOverview(overview) {
   resolvePseudonym(overview);
   renderState(describeState(overview), overview.wait_reasons);
-  getElement("activity").textContent = overview.activity && `This node: ${overview.activity}`;
+  const repeatsReason = overview.wait_reasons.some((reason) => overview.activity === `waiting: ${reason}`);
+  const activity = repeatsReason ? "waiting" : overview.activity;
+  updateChildren(getElement("activity"), formatCommands(activity && `This node: ${activity}`));
   renderNotices("warnings", [...describeRollback(overview.history), ...overview.warnings]);
   renderTiles(overview);
   renderCharts(overview);

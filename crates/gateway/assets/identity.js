@@ -69,7 +69,8 @@ function describeCredit(identity, overview) {
   if (!credit) return "No credit is listed.";
   const [trained, served] = [credit.training_tokens, credit.served_tokens].map(formatCompact);
   const label = operator ? "Its operator's credit" : "Credit";
-  return `${label}: ${trained} tokens trained, ${served} served, a share of ${formatPercent(credit.share)}.`;
+  const share = `a share of ${formatPercent(credit.share)} of the next charge, which is lower while it is not available`;
+  return `${label}: ${trained} tokens trained, ${served} served, ${share}.`;
 }
 
 function findIdentities(prefix, overview) {

@@ -115,7 +115,10 @@ impl History {
             }
         }
         let rate = self.compute_throughput(now);
-        if let Some(rate) = rate.filter(|_| has_new_save && now >= self.catch_up_deadline) {
+        // Overlapped steps are saved in bursts, so a shorter window overstates the rate.
+        let has_full_window =
+            self.recent_saves.front().is_some_and(|(time, _)| now - time >= THROUGHPUT_WINDOW_SECONDS);
+        if let Some(rate) = rate.filter(|_| has_new_save && has_full_window && now >= self.catch_up_deadline) {
             self.curves.throughput.add_point(overview.saved_step, rate);
         }
         let is_training = !overview.is_paused && overview.saved_step < overview.total_steps;
@@ -208,6 +211,25 @@ mod tests {
             history.record_overview(saved_step as f64, &overview);
         }
         assert_eq!(history.tokens_per_second, 400.0);
+    }
+
+    #[test]
+    fn burst_of_the_first_saves_is_no_point_of_the_throughput() {
+        let mut history = History::default();
+        // Two steps are saved every 4 s, one second apart.
+        for second in 0..60 {
+            let saved_step = 2 * (second / 4) + (second % 4).min(2);
+            let overview = Overview {
+                saved_step,
+                saved_tokens: saved_step * 100,
+                total_steps: 99,
+                is_initialized: true,
+                ..Default::default()
+            };
+            history.record_overview(second as f64, &overview);
+        }
+        let points: Vec<(u64, f64)> = serde_json::from_value(serde_json::json!(history.curves.throughput)).unwrap();
+        assert!(points.len() > 20 && points.iter().all(|(_, rate)| (45.0..55.0).contains(rate)), "{points:?}");
     }
 
     #[test]

@@ -4,7 +4,9 @@
 
 use serde_json::{Value, json};
 use shapeshift_formats::released_genesis::insert_later_settings;
-use shapeshift_migration::{ReleasedEntry, ReleasedLedger, migrate_contents, migrate_endorsed_ledger, migrate_ledger};
+use shapeshift_migration::{
+    MigrationError, ReleasedEntry, ReleasedLedger, migrate_contents, migrate_endorsed_ledger, migrate_ledger,
+};
 use shapeshift_protocol::encoding::{TAGGED_FORMAT, decode_versioned, encode_versioned};
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, StoredLedger};
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal, ProposalTerms};
@@ -291,6 +293,8 @@ fn replay_of_version_38_accepts_a_charge_whose_reservation_is_settled_or_refused
                     .map(|it| ledger.metering.find_account(it).unwrap().request_count)
                     .sum::<u64>()
             };
+            // A key that is added later is not revoked.
+            let has_all_keys = ledger.metering.get_keys() == final_ledger.metering.get_keys();
             let has_reservation = ledger.serving.leases.values().any(|lease| !lease.reservations.is_empty());
             if count_requests(&ledger) == count_requests(&final_ledger) {
                 break;
@@ -307,13 +311,42 @@ fn replay_of_version_38_accepts_a_charge_whose_reservation_is_settled_or_refused
             }
             if has_reservation || !ledger.metering.get_sealed_names().is_empty() {
                 let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
-                let error = migrate_endorsed_ledger(&snapshot, later).err().map(|error| error.to_string());
-                assert_eq!(error, None, "{name}");
-                case_counts[usize::from(has_reservation)] += 1;
+                let replayed =
+                    migrate_endorsed_ledger(&snapshot, later).unwrap_or_else(|error| panic!("{name}: {error}"));
+                let count_all_requests = |ledger: &Ledger| {
+                    ledger.metering.create_report().members.iter().map(|it| it.request_count).sum::<u64>()
+                };
+                let has_lost_charge = count_all_requests(&replayed) < count_all_requests(&final_ledger);
+                assert!(has_lost_charge || !has_all_keys, "{name}: a charge without a reservation has counted");
+                case_counts[usize::from(has_reservation)] += usize::from(has_all_keys);
             }
         }
     }
     assert!(!case_counts.contains(&0), "{case_counts:?}");
+}
+
+#[test]
+fn replay_of_version_38_fails_if_it_drops_a_leading_save() {
+    let stored = StoredLedger::from_contents(&read_fixture_contents("v38/crashed", 0)).unwrap().unwrap();
+    let mut case_count = 0;
+    for batch_count in 0..stored.batches.len() {
+        let (earlier, later) = stored.batches.split_at(batch_count);
+        let mut ledger = migrate_endorsed_ledger(&stored.snapshot, earlier).unwrap();
+        let Some(entry) = later[0].entries.first() else { continue };
+        let commands = ledger.decode_entry(&entry.bytes).unwrap();
+        if matches!(commands.first(), Some(Command::Save(save)) if save.ledger_index == ledger.index) {
+            // The save now belongs to an aborted attempt.
+            ledger.attempt += 1;
+            let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: None };
+            let error = migrate_endorsed_ledger(&snapshot, later).err();
+            assert!(
+                matches!(error, Some(MigrationError::UnreplayableEntry { index, .. }) if index == entry.index),
+                "{error:?}"
+            );
+            case_count += 1;
+        }
+    }
+    assert!(case_count > 0);
 }
 
 #[test]
