@@ -6,5 +6,6 @@
   stalls, heartbeats and uplinks.
 - **Fix:** Voters report the mean duration of their writes of votes. A coordinator whose writes have taken 150 ms and four times as long as another voter's for 10 s transfers the role. No
   transfer for another reason goes to a disk that is that much slower, so the role does not return.
-- **Not followed up:** The tester saw once each that a coordinator also keeps its role with 25% of packet loss, and with 500 ms of added delay.
+- **Open:** The tester saw once each that a coordinator also keeps its role with 25% of packet loss, and with 500 ms of added delay (`known_issue_distant_coordinator_passes_its_role`).
+  No fix was tried. Voters report only their longest round trip, which is the same at both ends of a slow link.
 - **Test:** `role_settles_on_the_only_voter_with_a_fast_disk`.

@@ -85,6 +85,7 @@ the fault. If the target selects no node, the fault waits for the next match. Ev
 | `quarantined` | The coordinator [quarantines](failure-handling.md#quarantine) a replica. |
 | `work_disputed`, `verdict_recorded` | A node's recomputation contradicts a training result; the ledger has a [verdict](verified-work.md#verdicts) in its stage. |
 | `wrong_result` | At a gateway, two operators have contradicted a replica's inference result. |
+| `loss_accepted` | Follows `registered`, with the ledger indices that the last recovery with `--accept-loss` has given up. `check-history` ignores their saves. |
 | `fork_detected`, `history_set_aside` | A node has stopped at a [fork](consensus.md#forks); has replaced a ledger whose last entries a recovery has given up. |
 | `download_started`, `caught_up`, `state_sent` | A node fetches its stage; has finished; has sent state to a peer. |
 | `rejected`, `storage_failed`, `corruption_detected` | A message was refused; a write failed; a local file failed its check. |

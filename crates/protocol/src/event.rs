@@ -162,6 +162,10 @@ pub enum Event {
         saved: Option<Position>,
         other_saved: Option<Position>,
     },
+    /// The ledger in which this process has registered continues a restart that has given up these entries.
+    LossAccepted {
+        ledger_indices: std::ops::Range<u64>,
+    },
     /// This node exits for good, so its status can no longer list the proposals that a recovery has lost.
     ProposalsLost {
         warning: String,

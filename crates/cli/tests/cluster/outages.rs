@@ -131,6 +131,23 @@ fn follows_nodes_to_new_addresses() {
 }
 
 #[test]
+fn validators_find_each_other_at_new_addresses_while_nothing_commits() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 3"));
+    local.wait_for_step(3);
+    let stages = [0, 1, 2].map(|stage_index| workspace.read_stage_nodes(stage_index));
+    // Five of nine are no quorum, and only the voter keeps its address.
+    stages.iter().flatten().filter(|node| node.pid != stages[0][0].pid).for_each(NodeEntry::kill_process);
+    let moved_nodes = stages[1..].iter().flat_map(|nodes| &nodes[..2]).enumerate();
+    let _processes =
+        Vec::from_iter(moved_nodes.map(|(index, node)| start_copy(&workspace, node, &format!("moved-{index}"))));
+    wait_until("a survey that hears all running nodes", || {
+        let output = workspace.run_command("propose recover --dry-run --data-dir moved-3");
+        String::from_utf8_lossy(&output.stdout).matches("Silent in stage").count() == 4
+    });
+}
+
+#[test]
 fn hands_over_when_the_coordinator_and_a_lead_leave() {
     let workspace = Workspace::new();
     workspace.append_config("[membership]\neviction_timeout = \"1h\"");

@@ -40,6 +40,11 @@ impl AcceptedLoss {
         Self { generation, unix_time_ms, base_index, results_digest, excluded_members, execution_digests, is_forming }
     }
 
+    /// Returns the indices of the entries that the restart has given up, if any were committed.
+    pub fn get_abandoned_indices(&self) -> std::ops::Range<u64> {
+        self.base_index + 1..self.generation * super::generation::GENERATION_SPAN
+    }
+
     /// Returns the proposals of `ledger` that the restart may have given up, for a node that never gets the new ledger.
     pub fn list_unconfirmed_proposals(&self, ledger: &Ledger) -> Vec<LostProposal> {
         let is_followed = ledger.restart_seal.as_ref().is_some_and(|seal| seal.accepted_loss.as_ref() == Some(self));

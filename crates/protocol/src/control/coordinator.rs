@@ -306,7 +306,7 @@ impl Coordinator {
         }
         let reports = self.membership.get_reports(now).filter(|(index, _)| ledger.has_available_quorum(*index));
         let mut lead_ids = BTreeMap::from_iter(reports.map(|(stage_index, received)| (stage_index, received.lead_id)));
-        if lead_ids.len() == ledger.get_stage_count() {
+        if lead_ids.len() == ledger.get_stage_count() && !self.schedule.has_recent_outage(now) {
             links.into_iter().for_each(|link| self.membership.withholding.record_incident(context, link));
             lead_ids.retain(|stage_index, _| !self.certificates.has_successor(ledger, *stage_index));
             if 2 * lead_ids.len() <= ledger.get_stage_count() {

@@ -43,6 +43,8 @@ pub(super) struct Schedule {
     step_duration: Option<Duration>,
     /// The time of the last save, abort, or report of an advancing step.
     progress_time: Instant,
+    /// When a stage last lacked an available quorum.
+    outage_time: Option<Instant>,
     /// When a replica last reported a job older than `LONG_JOB_DURATION`.
     long_job_time: Instant,
     work_limits: WorkLimits,
@@ -72,6 +74,7 @@ impl Schedule {
             step_save_time: None,
             step_duration: None,
             progress_time: now,
+            outage_time: None,
             long_job_time: now,
             work_limits: WorkLimits::new(ledger.get_config()),
             abort_count: 0,
@@ -248,6 +251,11 @@ impl Schedule {
         if self.step_duration.is_some() { self.get_stall_timeout() } else { self.work_limits.job_duration }
     }
 
+    /// Whether a stage's outage may explain a stall that [`Self::is_stalled`] has just found.
+    pub fn has_recent_outage(&self, now: Instant) -> bool {
+        self.outage_time.is_some_and(|time| now - time < MIN_STALL_TIMEOUT)
+    }
+
     /// The last resort against a stall that no stage can diagnose.
     pub fn is_stalled<'a>(
         &mut self,
@@ -258,6 +266,9 @@ impl Schedule {
         let has_quorums = (0..ledger.get_stage_count()).all(|stage_index| ledger.has_available_quorum(stage_index));
         let is_idle = ledger.get_transition(ledger.get_saved_position()).is_none()
             || (self.missing_input_time.is_some() && ledger.rotation.is_none());
+        if !has_quorums {
+            self.outage_time = Some(now);
+        }
         if !does_rotation_await_step(ledger) && (!has_quorums || is_idle) {
             self.progress_time = now;
         }

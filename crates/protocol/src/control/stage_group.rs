@@ -228,7 +228,9 @@ impl StageGroup {
     fn extend_deadlines_after_pause(&mut self, context: &Context) {
         let pause = context.now - std::mem::replace(&mut self.poll_time, context.now);
         let is_stalled = pause > STALL_THRESHOLD + context.environment.timeout_margin / 4;
-        self.own_pauses.record_interval(pause, is_stalled);
+        // Nobody else judges a lead, and its own margin grows with its pauses.
+        let is_outage = if self.is_lead() { pause > STALL_THRESHOLD + self.median_margin / 4 } else { is_stalled };
+        self.own_pauses.record_interval(pause, is_outage);
         if is_stalled {
             for peer in self.peers.values_mut() {
                 peer.detector.extend_deadline(pause);

@@ -13,7 +13,7 @@ use crate::message::AdmissionMessage;
 
 /// The ledger keeps every identity that the run has had, whereas the transport's peer table is bounded.
 const MAX_ABSENT_MEMBER_COUNT: usize = 4096;
-const MAX_FORWARDED_RECORD_COUNT: usize = 64;
+const MAX_FORWARDED_RECORD_COUNT: usize = 128;
 
 #[derive(Clone, Copy, PartialEq)]
 struct MemberState {
@@ -143,8 +143,8 @@ impl AddressBook {
         }
     }
 
-    /// Returns the records of stage 0, whose voters must reach each other before an address can commit, and this node's
-    /// own record if the ledger has other addresses.
+    /// Returns the records of stage 0 and then of the other validators, which must reach each other before an address can
+    /// commit, and this node's own record if the ledger has other addresses.
     pub fn list_records(&mut self, context: &Context) -> Vec<AddressRecord> {
         let (ledger, environment) = (context.ledger, &*context.environment);
         let own_record = self.records.get(&environment.public_key);
@@ -156,11 +156,13 @@ impl AddressBook {
             let sequence_number = minimum_number.max(environment.get_unix_time().as_millis() as u64);
             self.records.insert(environment.public_key, AddressRecord::new(environment, ledger, sequence_number));
         }
-        let is_forwarded = |record: &&AddressRecord| {
-            let member_id = ledger.find_member_id(&record.contact.public_key);
-            member_id.is_some_and(|id| id != context.member_id && ledger.get_member_stage(id) == Some(0))
-        };
-        let forwarded = self.records.values().filter(is_forwarded).take(MAX_FORWARDED_RECORD_COUNT);
+        let mut forwarded = Vec::from_iter(self.records.values().filter_map(|record| {
+            let member_id = ledger.find_member_id(&record.contact.public_key).filter(|id| *id != context.member_id)?;
+            let stage_index = ledger.get_member_stage(member_id)?;
+            (stage_index == 0 || ledger.is_validator(member_id)).then_some((stage_index, record))
+        }));
+        forwarded.sort_by_key(|(stage_index, _)| *stage_index);
+        let forwarded = forwarded.into_iter().map(|(_, record)| record).take(MAX_FORWARDED_RECORD_COUNT);
         self.records.get(&environment.public_key).into_iter().chain(forwarded).cloned().collect()
     }
 }

@@ -189,6 +189,9 @@ impl Participant {
                 let (ledger_index, saved) = (ledger.index, ledger.get_saved_position());
                 let training_loss = ledger.saved.as_ref().and_then(|saved| omit_zero_loss(saved.training_loss));
                 context.emit_event(Event::Registered { stage_index, incarnation, ledger_index, saved, training_loss });
+                if let Some(loss) = ledger.restart_seal.as_ref().and_then(|seal| seal.accepted_loss.as_ref()) {
+                    context.emit_event(Event::LossAccepted { ledger_indices: loss.get_abandoned_indices() });
+                }
             }
             _ => {}
         }

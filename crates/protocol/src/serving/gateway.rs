@@ -179,7 +179,7 @@ impl Gateway {
         match tasks.and_then(|tasks| self.admit_tasks(context, first_id, tasks)) {
             Ok(requests) => {
                 let is_queued = requests.iter().any(|request| request.phase == Phase::Queued || request.slot.is_vacant);
-                requests.iter().for_each(|request| self.backlogs.record_admission(request.slot.client_id));
+                self.backlogs.record_admission(&requests);
                 self.requests.extend(request_ids.clone().zip(requests));
                 self.has_queue_changed |= is_queued;
                 request_ids.filter(|_| !is_queued).for_each(|request_id| self.find_prefix_hit(context, request_id));

@@ -47,20 +47,14 @@ struct StoredProgress {
     /// The highest ledger index in either log.
     index: u64,
     step: u64,
-    epoch: u64,
+    rotation_count: u64,
 }
 
 impl StoredProgress {
-    fn from_ledger(ledger: &Ledger) -> Self {
-        let (step, epoch) = ledger.get_saved_position().map_or((0, 0), |position| (position.step, position.epoch));
-        Self { index: ledger.index, step, epoch }
-    }
-
     /// Whether `ledger` is so much later that a validator which had crashed at this point would no longer be live.
     fn is_outdated(self, ledger: &Ledger) -> bool {
-        let Self { step, epoch, .. } = Self::from_ledger(ledger);
-        let epoch_count = epoch.saturating_sub(self.epoch + UNTIMED_EPOCH_COUNT);
-        step > self.step + MAX_LIVE_STEP_COUNT
+        let epoch_count = ledger.rotation_count.saturating_sub(self.rotation_count + UNTIMED_EPOCH_COUNT);
+        ledger.get_saved_step() > self.step + MAX_LIVE_STEP_COUNT
             || ledger.rotation_interval.saturating_mul(epoch_count.try_into().unwrap_or(u32::MAX)) > MAX_LIVE_DURATION
     }
 }
@@ -74,7 +68,13 @@ pub(super) struct DiskCheck {
 impl DiskCheck {
     pub fn new(stored_ledger: &Ledger, vote_log_index: u64) -> Self {
         let index = vote_log_index.max(stored_ledger.index);
-        Self { stored: Some(StoredProgress { index, ..StoredProgress::from_ledger(stored_ledger) }) }
+        Self {
+            stored: Some(StoredProgress {
+                index,
+                step: stored_ledger.get_saved_step(),
+                rotation_count: stored_ledger.rotation_count,
+            }),
+        }
     }
 
     pub fn update_lost_votes(
@@ -103,8 +103,10 @@ impl DiskCheck {
 
 /// Whether the ledger shows that this node has run after its disk reached `stored`.
 fn contradicts_disk(environment: &Environment, feed: &LedgerFeed, stored: StoredProgress) -> bool {
-    let (ledger, last_voted_index) = (feed.get_ledger(), stored.index + MAX_ENTRY_INDEX_STEP);
-    if ledger.index <= last_voted_index || ledger.compare_generation(stored.index).is_ne() {
+    let ledger = feed.get_ledger();
+    // A node stores the first ledger of a later generation before it takes any part in that.
+    let last_voted_index = ledger.get_generation().first_index.max(stored.index + MAX_ENTRY_INDEX_STEP);
+    if ledger.index <= last_voted_index {
         return false;
     }
     let Some(member_id) = ledger.find_member_id(&environment.public_key) else { return false };

@@ -185,3 +185,24 @@ fn role_settles_on_the_only_voter_with_a_fast_disk() {
         assert_eq!((cluster.leader, change_count), (Some(fast_voter), 0), "fast_index={fast_index}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the choice of the coordinator ignores round trips")]
+fn known_issue_distant_coordinator_passes_its_role() {
+    let mut cluster = form_cluster(2, 3);
+    let (coordinator, (message_sender, messages)) = (cluster.leader.unwrap(), mpsc::channel());
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        sender != coordinator || message_sender.send((recipient, message.clone())).is_err()
+    });
+    let mut delayed_messages = std::collections::VecDeque::new();
+    let (step_count, _) = count_progress(&mut cluster, 120, |cluster| {
+        run_tick(cluster);
+        delayed_messages.extend(messages.try_iter().map(|it| (cluster.elapsed + Duration::from_millis(300), it)));
+        while let Some((_, (recipient, message))) = delayed_messages.pop_front_if(|(time, _)| *time <= cluster.elapsed)
+        {
+            cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[coordinator].identity, message });
+        }
+    });
+    assert!(step_count > 0);
+    assert_ne!(cluster.leader, Some(coordinator), "known issue: the choice of the coordinator ignores round trips");
+}

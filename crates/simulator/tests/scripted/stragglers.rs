@@ -148,6 +148,19 @@ fn replace_slow_leads_and_a_slow_coordinator() {
 }
 
 #[test]
+fn replace_a_pausing_lead_whose_machine_has_raised_its_timeout_margin() {
+    let mut fixture = Fixture::new(4, |cluster, stage_index| {
+        let is_target = |index: &usize| stage_index == 1 && cluster.get_status(*index).is_lead;
+        Vec::from_iter(cluster.list_replicas(stage_index).into_iter().find(is_target))
+    });
+    let lead = *fixture.targets.first().unwrap();
+    fixture.cluster.set_timeout_margin(lead, Duration::from_secs(2));
+    let unavailable_sets = fixture.run_fault(Some(Fault::Pauses), 20);
+    assert!(!fixture.cluster.get_status(lead).is_lead);
+    assert_eq!(unavailable_sets.last(), Some(&fixture.targets));
+}
+
+#[test]
 fn exclude_nobody_if_all_nodes_are_equally_slow() {
     let mut fixture = Fixture::new(4, TestCluster::list_replicas);
     let term = fixture.cluster.term;

@@ -287,7 +287,7 @@ fn wiped_first_voter_accepts_a_snapshot_that_the_other_two_have_signed() {
 
 #[test]
 fn validator_notices_a_backup_from_many_steps_or_epochs_ago() {
-    for is_paused in [false, true] {
+    for (is_paused, has_recovery) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut config = create_config(2, 3);
         config.rotation.interval = Duration::from_secs(if is_paused { 30 } else { 3600 });
         let mut cluster = TestCluster::form(config);
@@ -297,6 +297,11 @@ fn validator_notices_a_backup_from_many_steps_or_epochs_ago() {
         cluster.run_for(Duration::from_secs(2));
         let restored = cluster.list_replicas(1)[2];
         let (backup, backup_step) = (cluster.read_disk(restored), cluster.ledger.get_saved_step());
+        if has_recovery {
+            let voters = cluster.list_replicas(0);
+            submit_recovery(&mut cluster, &voters);
+            cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1 && cluster.is_serving(restored));
+        }
         // No endorsement has its votes, which would also expose the backup.
         cluster.interceptor =
             Box::new(move |sender, _, message| sender != restored || !matches!(message, Message::Consensus(_)));

@@ -356,3 +356,26 @@ fn replace_a_lead_whose_false_reports_explain_a_stall() {
         assert_eq!(Vec::from_iter(cluster.ledger.lead_penalties.keys()), [&cluster.get_member_id(lead).unwrap()]);
     }
 }
+
+#[test]
+fn stage_that_returns_just_before_the_stall_timeout_gets_nobody_blamed() {
+    for (tick_count, outage_milliseconds) in (0..4).flat_map(|count| [28_500, 29_000, 29_500].map(|it| (count, it))) {
+        let mut config = create_config(3, 3);
+        (config.rotation.interval, config.membership.eviction_timeout) =
+            (Duration::from_secs(1), Duration::from_secs(600));
+        (config.training.batch_tokens, config.training.microbatch_sequences) = (12 * config.model.sequence_length, 1);
+        let mut cluster = TestCluster::form(config);
+        (0..9).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(10 * index as u64)));
+        cluster.wait_for_steps(2);
+        cluster.wait_until(|it| {
+            it.ledger.rotation.as_ref().is_some_and(|next| next.after_step > it.ledger.get_saved_step())
+        });
+        cluster.run_for(2 * tick_count * TICK_INTERVAL);
+        let replicas = cluster.list_replicas(1);
+        replicas.iter().for_each(|index| cluster.stop_node(*index));
+        cluster.run_for(Duration::from_millis(outage_milliseconds));
+        replicas.iter().for_each(|index| cluster.restart_node(*index));
+        cluster.wait_for_steps(3);
+        assert_eq!(list_quarantined_nodes(&cluster), [], "outage_milliseconds={outage_milliseconds}");
+    }
+}

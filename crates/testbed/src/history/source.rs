@@ -1,5 +1,6 @@
 //! Finds and reads history files.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -51,6 +52,24 @@ impl History {
     }
 }
 
+/// Removes the events of the entries that the founders have given up. A lost node may never have learned of that.
+pub(super) fn remove_abandoned_events(histories: &mut [History]) {
+    let ranges: HashSet<_> = (histories.iter().flat_map(History::list_events))
+        .filter_map(|event| match event {
+            Event::LossAccepted { ledger_indices } => Some(ledger_indices.clone()),
+            _ => None,
+        })
+        .collect();
+    for history in histories {
+        history.records.retain(|record| match &record.event {
+            Event::Saved { ledger_index, .. }
+            | Event::RolledBack { ledger_index, .. }
+            | Event::Registered { ledger_index, .. } => !ranges.iter().any(|range| range.contains(ledger_index)),
+            _ => true,
+        });
+    }
+}
+
 /// Reads every `*.jsonl` file in or below `directory` that holds events, together with its rolled predecessor.
 pub fn read_histories(directory: &Path) -> anyhow::Result<Vec<History>> {
     let mut paths = Vec::new();
@@ -69,6 +88,7 @@ pub fn read_histories(directory: &Path) -> anyhow::Result<Vec<History>> {
         }
         histories.extend(History::new(name, records));
     }
+    remove_abandoned_events(&mut histories);
     ensure!(!histories.is_empty(), "--data-dir {} contains no history of an admitted node", directory.display());
     Ok(histories)
 }

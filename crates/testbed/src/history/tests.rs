@@ -7,6 +7,7 @@ use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
 use shapeshift_protocol::{Event, PublicKey};
 
 use super::progress::check_progress;
+use super::source::remove_abandoned_events;
 use super::{Findings, History, Promise, check_histories};
 
 /// The initial weights, a step, a rotation and a step.
@@ -90,6 +91,22 @@ fn accepts_valid_and_truncated_histories() {
     for count in 0..13 {
         assert_eq!(list_violations(|records| drop(records.drain(..count))), []);
         assert_eq!(list_violations(|records| records.truncate(count)), []);
+    }
+}
+
+#[test]
+fn accepts_the_loss_of_exactly_the_saves_that_the_founders_have_given_up() {
+    for (first_index, is_violated) in [(21, false), (31, true)] {
+        let mut histories: Vec<_> = (0..6).map(build_history).collect();
+        let (records, saved) = (&mut histories[2].records, Some(get_version(1, 1).position));
+        records.truncate(7);
+        let registration =
+            Event::Registered { stage_index: 1, incarnation: 2, ledger_index: 101, saved, training_loss: None };
+        append_event(records, 1.0, registration);
+        append_event(records, 0.0, Event::LossAccepted { ledger_indices: first_index..100 });
+        remove_abandoned_events(&mut histories);
+        let violations = check_histories(&histories, Duration::from_secs(60)).violations;
+        assert_eq!(!violations.is_empty(), is_violated, "{violations:?}");
     }
 }
 

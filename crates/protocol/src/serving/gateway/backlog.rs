@@ -20,6 +20,8 @@ const MIN_WAITING_COUNT: usize = 64;
 struct Backlog {
     /// The answers without a token.
     waiting_count: usize,
+    /// The requests of those answers, each of which can have many choices.
+    request_count: usize,
     /// The answers that have had their first token. It decays, and so equals those within the intended wait.
     started_count: f64,
     /// The answers that were refused for the backlog. It decays likewise.
@@ -36,6 +38,10 @@ impl Backlog {
     fn get_limit(&self) -> usize {
         MIN_WAITING_COUNT.max(self.started_count as usize)
     }
+
+    fn exceeds_count(&self, answer_count: usize) -> bool {
+        self.waiting_count > answer_count && self.request_count > MIN_WAITING_COUNT
+    }
 }
 
 #[derive(Default)]
@@ -45,9 +51,12 @@ pub(super) struct Backlogs {
 }
 
 impl Backlogs {
-    /// Counts an admitted answer before the next update does.
-    pub fn record_admission(&mut self, client_id: u64) {
-        self.by_client.entry(client_id).and_modify(|backlog| backlog.waiting_count += 1);
+    /// Counts the admitted `choices` of one request before the next update does.
+    pub fn record_admission(&mut self, choices: &[Request]) {
+        if let Some(backlog) = choices.first().and_then(|choice| self.by_client.get_mut(&choice.slot.client_id)) {
+            backlog.waiting_count += choices.len();
+            backlog.request_count += 1;
+        }
     }
 
     pub fn record_first_token(&mut self, client_id: u64) {
@@ -68,11 +77,15 @@ impl Backlogs {
         }
         let decay = (-elapsed.div_duration_f64(progress_timeout / WAIT_DIVISOR)).exp();
         for backlog in self.by_client.values_mut() {
-            (backlog.waiting_count, backlog.started_count) = (0, backlog.started_count * decay);
+            (backlog.waiting_count, backlog.request_count, backlog.started_count) =
+                (0, 0, backlog.started_count * decay);
             *backlog.refused_count.get_mut() *= decay;
         }
+        let mut group_id = None;
         for request in requests.filter(|request| is_waiting(request)) {
-            self.by_client.entry(request.slot.client_id).or_default().waiting_count += 1;
+            let backlog = self.by_client.entry(request.slot.client_id).or_default();
+            backlog.waiting_count += 1;
+            backlog.request_count += usize::from(group_id.replace(request.group_id) != Some(request.group_id));
         }
         self.by_client.retain(|_, backlog| {
             let is_excessive = 2 * backlog.waiting_count > backlog.get_limit();
@@ -85,7 +98,7 @@ impl Backlogs {
     pub fn check_client(&self, now: Instant, progress_timeout: Duration, client_id: u64) -> Result<(), ServingError> {
         let is_persistent = |time| now - time > progress_timeout.saturating_mul(QUEUE_TIMEOUT_FACTOR);
         match self.by_client.get(&client_id).filter(|backlog| backlog.excess_time.is_some_and(is_persistent)) {
-            Some(backlog) if backlog.waiting_count > backlog.get_limit() => {
+            Some(backlog) if backlog.exceeds_count(backlog.get_limit()) => {
                 backlog.refused_count.update(|count| count + 1.0);
                 Err(ServingError::MemberBacklog { waiting_count: backlog.waiting_count })
             }
@@ -97,7 +110,7 @@ impl Backlogs {
     /// they exceed its limit by half. A client that only waits for its burst keeps all of it.
     pub fn list_dropped_requests(&mut self, requests: &BTreeMap<u64, Request>) -> Vec<(u64, ServingError)> {
         let is_excessive = |backlog: &Backlog| {
-            2 * backlog.waiting_count > 3 * backlog.get_limit()
+            backlog.exceeds_count(3 * backlog.get_limit() / 2)
                 && backlog.refused_count.get() > backlog.get_limit() as f64
         };
         let mut dropped_requests = Vec::new();
@@ -111,6 +124,7 @@ impl Backlogs {
                 let error = ServingError::MemberBacklog { waiting_count: backlog.waiting_count };
                 dropped_requests.extend(group.iter().map(|(request_id, _)| (**request_id, error.clone())));
                 backlog.waiting_count = backlog.waiting_count.saturating_sub(group.len());
+                backlog.request_count -= 1;
             }
         }
         dropped_requests

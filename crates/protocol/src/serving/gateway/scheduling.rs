@@ -37,7 +37,7 @@ fn has_waiting_streams(queues: &ClientQueues) -> bool {
 
 impl Gateway {
     /// Sends decoding steps and prompt chunks, each kind while it has less than one window in flight. A client whose
-    /// decoding steps wait sends no prompts, so the window also bounds its started answers.
+    /// decoding steps wait starts no answer, so the window also bounds its started ones. Those still rebuild lost caches.
     pub(super) fn send_chunks(&mut self, context: &mut Context, worker: &mut Worker) {
         let (config, model) = (context.ledger.get_config(), &context.ledger.get_config().model);
         let (window_bytes, row_bytes) = (self.chunk_window.get_byte_count(model.stage_count), get_row_bytes(model));
@@ -75,7 +75,9 @@ impl Gateway {
         self.send_queued_chunks(context, worker, &mut decoding_queues, window_bytes, draft_limit);
         for (client_id, prompts) in &mut prompt_queues {
             if !decoding_queues[client_id].streams.is_empty() {
-                prompts.streams.clear();
+                prompts
+                    .streams
+                    .retain(|(_, (request_id, _))| self.requests[request_id].task.count_generated_tokens() > 0);
             }
         }
         // Only half of the cache memory can be pending, so that scoring, which has no admission per stream, fits.

@@ -1,7 +1,7 @@
 //! More paid load than the links, the disks or the draft model can carry.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use shapeshift_model::{ModelConfig, Seed, StageState, StageWeights};
@@ -75,6 +75,41 @@ fn persistent_overload_is_refused_and_leaves_a_short_backlog() {
 #[test]
 fn heavy_overload_also_drops_its_first_backlog() {
     assert_overload_leaves_a_short_backlog(440, 4);
+}
+
+#[test]
+fn few_concurrent_requests_with_many_choices_are_never_refused() {
+    let mut cluster = create_cluster_with_slow_links();
+    let choice = GenerationRequest { prompt: vec![1; 28], ..create_paid_choice("alice", 1, None) };
+    let mut requests = VecDeque::from_iter((0..3).map(|_| cluster.submit_choices(0, vec![choice.clone(); 40])));
+    let end_time = cluster.elapsed + Duration::from_secs(150);
+    while cluster.elapsed < end_time {
+        for request_id in requests.pop_front().unwrap() {
+            cluster.wait_for_answer(request_id);
+        }
+        requests.push_back(cluster.submit_choices(0, vec![choice.clone(); 40]));
+    }
+}
+
+#[test]
+fn interrupted_answers_continue_beside_those_that_fill_the_window() {
+    let mut cluster = create_cluster_with_slow_links();
+    // More answers start on fast links than the window later carries.
+    let slow_uplink = cluster.uplink_bytes_per_second.take();
+    let request = GenerationRequest { max_draft_tokens: Some(0), ..create_paid_choice("alice", 200, None) };
+    let request_ids =
+        Vec::from_iter((0..400).map(|_| cluster.submit_request(0, ServingRequest::Generate(request.clone()))));
+    let count_responses = |cluster: &Cluster| Vec::from_iter(request_ids.iter().map(|id| cluster.responses[id].len()));
+    cluster.run_until(|cluster| count_responses(cluster).iter().all(|count| *count > 0));
+    cluster.uplink_bytes_per_second = slow_uplink;
+    cluster.run_for(Duration::from_secs(3));
+    cluster.restart_node(cluster.find_busy_nodes(1)[0]);
+    cluster.run_for(Duration::from_secs(3));
+    let earlier_counts = count_responses(&cluster);
+    cluster.run_for(Duration::from_secs(60));
+    let counts = Vec::from_iter(earlier_counts.into_iter().zip(count_responses(&cluster)));
+    // One result may have been on its way.
+    assert!(counts.iter().all(|(earlier, later)| *later > earlier + 1), "{counts:?}");
 }
 
 #[test]

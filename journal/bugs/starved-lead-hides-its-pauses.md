@@ -1,0 +1,7 @@
+# A lead without CPU time kept its role and its work
+
+- **Found by:** an independent tester of training under faults.
+- **Symptom:** A stage's lead ran with `nice 19` beside two busy loops. The run stayed at about 30% of its rate, whereas a follower with the same fault lost its work.
+- **Cause:** Only a lead judges a lead. It counted a pause only beyond its timeout margin, which those pauses had raised.
+- **Fix:** A lead measures its pauses against the median margin of its followers. So a stage in which most machines are overloaded still keeps its lead.
+- **Test:** `replace_a_pausing_lead_whose_machine_has_raised_its_timeout_margin`.
