@@ -19,6 +19,9 @@ use crate::serving::worker::Worker;
 /// Half the bandwidth-delay product of 32 hops at 100 Mbit/s and 80 ms.
 const MAX_PENDING_PROMPT_BYTES: usize = 8 << 20;
 
+/// While started answers rebuild their caches, the others keep this part of their window.
+const REBUILD_WINDOW_DIVISOR: usize = 4;
+
 /// One client's decoding steps or prompts.
 #[derive(Default)]
 struct ClientQueue {
@@ -72,12 +75,15 @@ impl Gateway {
             }
         }
         decoding_queues.values_mut().for_each(|queue| queue.streams.make_contiguous().sort_unstable());
-        self.send_queued_chunks(context, worker, &mut decoding_queues, window_bytes, draft_limit);
+        let is_started =
+            |requests: &BTreeMap<u64, Request>, request_id| requests[&request_id].task.count_generated_tokens() > 0;
+        let mut prompts = prompt_queues.values().flat_map(|queue| &queue.streams);
+        let has_rebuilds = prompts.any(|(_, (request_id, _))| is_started(&self.requests, *request_id));
+        let max_decoding_bytes = if has_rebuilds { window_bytes / REBUILD_WINDOW_DIVISOR } else { window_bytes };
+        self.send_queued_chunks(context, worker, &mut decoding_queues, max_decoding_bytes, draft_limit);
         for (client_id, prompts) in &mut prompt_queues {
             if !decoding_queues[client_id].streams.is_empty() {
-                prompts
-                    .streams
-                    .retain(|(_, (request_id, _))| self.requests[request_id].task.count_generated_tokens() > 0);
+                prompts.streams.retain(|(_, (request_id, _))| is_started(&self.requests, *request_id));
             }
         }
         // Only half of the cache memory can be pending, so that scoring, which has no admission per stream, fits.
