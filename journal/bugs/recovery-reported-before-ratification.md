@@ -5,7 +5,7 @@
 **Cause.** `propose recover` returned after the first commit. If the named voter crashed before it had ratified the new committee, the other
 stage kept committing, but no certificate had a signer that the returning voters could authenticate.
 
-**Fix.** The command also waits up to 5 s for the first ratification. After a crash before that, members that lack the new ledger still wait for
-the named voters or another recovery, and `status` says so. A seal that names the first committee would remove that wait.
+**Fix.** The command first waited up to 5 s for the first ratification. The seal now names the first committee, which
+[counts as ratified](crashed-voter-stops-admission-after-recovery.md), so that wait is gone.
 
 **Test.** That test then passed 8 of 8 runs. One took 65 s instead of 15 s, which was not traced.
