@@ -24,7 +24,7 @@ code or the named test was read, and nothing new was run.
 
 | Limit | Cause fixed? |
 | --- | --- |
-| Overload marked live replicas as failed | [Yes](bugs/false-failures-under-overload.md). The simulated run still saves nothing during a delay of 20 s, and resumes afterward. No proof says that it must stall |
+| Overload marked live replicas as failed | [Mostly](bugs/false-failures-under-overload.md). In one simulated run with a delay of 20 s for 50 minutes, no step was saved in the first 5, and 22 in the next 40. One of ten samples had an unavailable replica. No timeout tells every late replica from a dead one |
 | One old disk forked a forming run, so formation needs all three first voters | [Yes](bugs/old-disk-forks-forming-run.md), and the requirement is inherent: two quorums of two among three share only one voter, which may have the old disk |
 | 2,048 nodes saved no step | Yes. [They save](limits-on-many-machines.md) on 160 machines |
 | Requests waited 25 s after a stage restarted without one replica | [Yes](bugs/lost-pins-block-new-requests.md) |
@@ -35,7 +35,7 @@ code or the named test was read, and nothing new was run.
 | Throttled UDP, and the wrong bottleneck | Yes: [the first](bugs/throttled-udp.md), and [the second](bugs/overstated-uplink-hides-bottleneck.md) |
 | A restarted holder of a partial dataset could not leave, and verified stores were downloaded again | [Yes](bugs/partial-copy-delays-a-leaver.md) |
 
-All rows but that of throttled UDP and the bottleneck are by reading.
+All rows but the first, and that of throttled UDP and the bottleneck, are by reading.
 
 ## Other weakened statements
 
