@@ -48,6 +48,10 @@ could collect announcements during outages and use them later. A leaving replica
 In the simulator, 15 of 35 replicas failed at once. The validating stages shrank 15.75 to 16.25 s later, and the later stage without a
 majority after 16.25 s. The evictions at the full timeout came after 61 s in a validating stage, and after 61.25 s in the later ones.
 
+With 20 real processes, the last of six stages lost three of its five replicas. It shrank after 15.16, 15.23 and 15.20 s without the check, and after
+15.13, 15.17 and 15.19 s with it, always under one coordinator. An earlier pair of runs with random victims took 15.2 s without it and 16.0 s with it.
+Neither check was run with thousands of nodes.
+
 ## Limits
 
 - The coordinator alone still decides on registrations, promotions and work ([open](bugs/coordinator-omits-promotions.md)).
