@@ -14,7 +14,9 @@ then have it in B too. An acknowledgement from the client would distinguish the 
 The loss is bounded by that gateway's reservations, and a cut-off gateway computes no further token. [Charging after delivery](charging-after-delivery.md) and
 [replicated charges](replicated-charges.md) have the measurements.
 
-A recovery without `--accept-loss` is refused if it could lose a charge. With that option, the founders give up the missing entries, and their charges and reservations with them.
+A recovery without `--accept-loss` is refused if it could lose a charge. With that option, the charges of the missing entries are lost for good unless a node returns with them. Not repeating them then is an [open bug](bugs/unreplicated-charge-is-lost.md).
+
+A gateway may return at any time, and most never do, so a bounded ledger must also forget the reservations of some absent ones.
 
 ## Late charges
 
@@ -27,9 +29,9 @@ balance is exceeded or the charge waits. It [waits as a debt](bugs/late-charge-d
 A key is any string of the client's. To charge every new key and no old one, the ledger must decide whether a key is among the `n` used ones. Two different sets of
 used keys need two different states, since some key is old in one and new in the other. That takes at least `n` bits, so a ledger of bounded size forgets.
 
-| Option | Why it removes nothing |
+| Option | Limit |
 | --- | --- |
-| Keep keys for a fixed time | Any rate above the capacity divided by that time forgets, or has to refuse new requests |
+| Keep keys for a fixed time | Any rate above the capacity divided by that time forgets, or has to refuse new requests. Refusing is safe, so the second charge of a prompt retry is an [open bug](bugs/old-idempotency-key-is-charged-again.md) |
 | A Bloom filter of forgotten keys | It fills, and then new requests are free or refused |
 | Keys that carry a time or a counter | Clients choose their keys, usually at random |
 

@@ -234,7 +234,9 @@ These changes of the serving tests have had no independent check:
 | --- | --- |
 | `known_issue_late_charge_covers_its_whole_answer` | Required usage above the quota, or that a lost gateway's funds stay reserved, both of which other tests forbid. Its replacement requires the whole charge once the quota allows it |
 | `refuse_overlapping_retry_instead_of_charging_it_for_later_step` | Required the 429 that was [the bug](bugs/retry-overlapping-charge-is-refused.md). Its replacement requires an answer and one charge |
-| `no_lost_pin_delays_a_new_request` of the ledger | Requires that the memory covers all pins. It counts cached steps toward the pins that entitle a request to the served version, which is weaker if there are any |
+| `no_lost_pin_delays_a_new_request` of the ledger | Requires that the memory covers all pins. Its condition for the served version was weaker for a while, and is restored |
+| `known_issue_unpaid_work_at_one_gateway_counts_at_the_others` | Is a plain test, which waits for the commit of the cancellations before it asks the other gateway. No message can have reached that gateway earlier |
+| `known_issue_retry_at_another_gateway_waits_for_the_charge` | Replaced by a retry that does not wait, and by `retry_that_the_hold_does_not_cover_waits_for_the_charge` |
 | `never_exceed_quota_or_balance` | Also extends and reduces reservations |
 
 These changes came with the fixes of memory limits, and have had no independent check.

@@ -5,3 +5,16 @@
 - **Cause:** each gateway lets its oldest answer grow beyond its share. If the replicas refused that growth, the wait counted toward the progress timeout.
 - **Fix:** an answer that a replica refuses for a full cache waits for the other gateways' answers.
 - **Test:** `oldest_answers_of_several_gateways_finish_although_they_outgrow_the_memory`.
+
+## That wait had no end
+
+- **Found by:** an independent tester of the clients.
+- **Symptom:** A long answer was silent for 103 s, for as long as another gateway had short ones.
+- **Cause:** The other gateway refilled its share with younger answers, and could not know of the wait.
+- **Fix:** After five refusals, the gateway records the answer's start in its lease. Until that answer has a token, younger ones of all gateways get no memory, and give up their caches
+  when they would grow. That is the rule within one gateway. The report of a gateway that is not live is ignored.
+- **Rejected:** Subtracting the needed memory from the others' shares, which frees nothing if a replica's own limit is lower. Preferring the first report to the oldest
+  answer, with which two long answers would keep evicting each other.
+- **Cost:** New answers of all gateways wait meanwhile, for up to 256 tokens of the running ones, and can time out. A dishonest gateway can cause that wait, as it can by filling the caches.
+- **Rerun:** The tester's stream was silent for 7 s, and all 39 short answers were complete (one run).
+- **Test:** `long_answer_precedes_the_younger_answers_of_another_gateway`.

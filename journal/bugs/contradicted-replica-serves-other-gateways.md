@@ -13,7 +13,7 @@ gateway counts its attestation. A restart clears the mark, because it reloads th
 | Reports of two gateways | A run with one busy gateway would never exclude anybody |
 | Signed attestations | 3 ms a traversal at the gateway |
 
-A lying gateway can exclude honest replicas from serving until they restart, but never more than half of a stage's operators,
+A report [now needs signed results](gateway-excludes-honest-replicas.md). Two false witnesses can exclude honest replicas, but never more than half of a stage's operators,
 and never its last two.
 
 **Tests.** `contradicted_replica_serves_no_gateway_until_it_restarts` replaces the expected failure. It checks the routes of

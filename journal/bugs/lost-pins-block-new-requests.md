@@ -10,9 +10,9 @@
   A replica keeps the served version and its candidate first, then the pins of answers, of cache hits, the retired ones, and those of scoring. Its required memory covers the first two groups and two more versions.
 - **A regression:** The first fix covered only the first two groups. A tester showed that two later answers then evicted a running cache hit, or an answer that spanned a rollback
   (`finish_a_hit_beside_two_later_answers_with_the_required_memory`). More than two such versions at once still exceeded it, because the ledger
-  allowed six pins and two cached steps. The cached steps now count toward the six, which the required memory covers (`required_memory_covers_cache_hits_and_lost_answers_together`).
-  They count twice against a second active pin, so two losses still delay no request. Beside cache hits and lost answers, a new request can therefore share an older version.
-  Covering all eight would have cost every node twice the additional memory.
+  allowed six pins and two cached steps. It now covers all eight (`required_memory_covers_cache_hits_and_lost_answers_together`).
+  Counting the cached steps toward the six would have saved 0.5 GB for the 8B model. That was built and undone: a review showed that new requests then shared an older version
+  beside one lost answer, and waited beside four.
 - **Rejected:** Revoking a reported pin. A restart and a short pause look like a loss, and the old answers can still finish once the holder returns.
 - **Cost:** The required memory grows by four versions: from 8.7 to 9.7 GB for the 8B model with a GPU. Without one, each version takes 1.1 GB. A lost answer now always waits for
   `serving.progress_timeout`. The first request that meets an unreported loss still makes three attempts: 2.5 s in the simulator, or 8 s if a replica is silent too. The next takes 0.7 s.

@@ -8,5 +8,5 @@
   optional limits. Until the first publication, tapes use that room. A node whose `--max-memory` is below the new requirement warns, and omits models before it delays training.
 - **Rejected:** Room for all four from the start, which few runs would use.
 - **Cost:** Together with [two more pinned versions](lost-pins-block-new-requests.md), `estimate` requires 3.7, 6.1 and 10.7 GB instead of 3.4, 5.6 and 9.7 GB for the three example
-  models with a GPU. Without one, the 8B model needs 29.6 instead of 26.0 GB.
+  models with a GPU. Two further pins have since added 0.1, 0.2 and 0.5 GB.
 - **Test:** `required_memory_covers_the_published_models`.

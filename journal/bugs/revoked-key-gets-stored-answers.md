@@ -5,5 +5,5 @@
 - **Cause:** A computed answer meets the current ledger in its reservation. A stored answer has none, nor has a retry that joins a running attempt.
 - **Fix:** Both wait for a read barrier, and then check the key and its grant of top log-probabilities.
 - **Cost:** Such a retry takes one commit and up to 250 ms more. While the gateway cannot commit, it gets a 503 after 10 s.
-  `/v1/models` still takes no barrier, because it returns only the model's name and context length.
+  `/v1/models` took no barrier at first, and now does (`test_outdated_gateway_lists_no_models_for_a_revoked_key`).
 - **Test:** `test_outdated_gateway_replays_nothing_for_a_revoked_key` in `tests/python/test_charges.py`.

@@ -11,5 +11,15 @@
 - **Found by:** the project itself, by reading.
 - **Symptom:** A gateway followed a recovery that lacked some of its entries. Its delivered answers were free, although the new ledger had their reservations.
 - **Cause:** `discard_history` failed every started request, and the next lease update released those reservations.
-- **Fix:** A complete answer stays if its reservation has survived. A charge or a reservation in the entries that the founders have given up stays lost.
+- **Fix:** A complete answer stays if its reservation has survived.
+- **Open:** A charge that has committed in the entries that the founders have given up stays lost (`known_issue_charge_that_a_recovery_has_given_up_is_repeated`). A returning node
+  has the accounts' totals, but no signed charge, and its reservation may be lost too. Repeating it needs a proof from the other history. That was not built.
 - **Test:** `delivered_answer_is_charged_after_a_recovery_has_replaced_its_gateways_ledger`.
+
+## An evicted gateway's stored charges expired
+
+- **Found by:** an independent review, by reading.
+- **Symptom:** A gateway returned with its disk after 65,536 entries. The ledger had deleted its reservations, so its charges counted as settled.
+- **Fix:** The age counts from the gateway's return. The ledger keeps 8,192 reservations of absent gateways that way, those of the latest first.
+- **Cost:** Up to that many reservations of gateways that never return stay in the ledger.
+- **Test:** `evicted_gateway_settles_its_charges_after_its_return`.

@@ -124,10 +124,13 @@ A retry at another gateway cannot get an earlier attempt's step if training has 
 generated. It then gets the served step, and shares that attempt's funds. It waits for the earlier attempts only if those hold less than a new
 request needs, or if there are eight of them.
 
+A stored answer is replayed with its own chat template and model, even a withdrawn one. Another gateway uses the present template, charges no longer
+prompt, and gives a free 404 for a withdrawn model. `model` is part of the body, unless it is `shapeshift`.
+
 A gateway stores 16,384 complete answers, up to 524,288 tokens, in memory, and forgets first the oldest of the account
 that has the most. Each choice is an answer, and each scored prompt token and each top log-probability counts as a token.
 A retry that computes nothing has a [limit](serving.md#limits) of its own, and never queues. Every retry waits for one commit, which shows whether its key is still valid.
-A gateway that is cut off from the ledger therefore gives a 503 instead of a stored answer. Only `/v1/models` trusts the gateway's own copy of the keys.
+A gateway that is cut off from the ledger therefore gives a 503 instead of a stored answer. So does `/v1/models`.
 A gateway that is cut off together with a quorum of the validators still commits. If the founders recover without them and accept the loss, it
 answers for keys and funds as they were, until the partition heals.
 

@@ -62,7 +62,8 @@ Other nodes receive no evidence, and no ledger stores it ([journal](../command-e
 | A registration | The member's signature | Fence a node, or redirect its traffic |
 | An admission | The invitation | Create vetted members, which count toward quorums |
 | A lease update, final charges | The gateway's signature | Charge, or release a pinned version, in another gateway's name |
-| A lease's expiry, a contradiction, the [check](../../docs/reference/operations.md#checkpoints) of a version | The signature of a member of stage 0 | Nothing more, as long as it is such a member |
+| A contradiction | Three signed results of one stage for one input, of which two operators' agree | Nothing |
+| A lease's expiry, the [check](../../docs/reference/operations.md#checkpoints) of a version | The signature of a member of stage 0 | Nothing more, as long as it is such a member |
 | A report of checkpoints, datasets or an invalid tensor; a request for access | The member's signature, at most 1,024 ledger indices old | Have the last copy of a checkpoint or a dataset leave, or evict members on invented reports |
 | A verdict, a founders' proposal, a vote of the draw, a ratification | Signatures within the command, which every node verifies | |
 | Plans, depths, availability, rotations, seed commitments, aborts, penalties of leads | None | Stall the run, choose who gets work, or change the pace of rotations |
@@ -167,8 +168,8 @@ the epochs of which it was allowed to receive that stage. For a vetted member th
   a limit can get the next stage reported.
 - **Verified answers tolerate one wrong operator a stage.** Not caught: two operators of one stage that return the same
   wrong bits, by collusion or through a common bug; a gateway that alters the prompt or the answer of its own clients;
-  and weights that training has poisoned. A Byzantine replica can also make requests
-  fail, by dropping chunks or altering others' attestations, and its gateway may then suspect a correct replica for two
+  and weights that training has poisoned. A Byzantine replica can also delay requests
+  by a few timeouts, and its gateway may then suspect a correct neighbor for two
   minutes. A replica with a wrong inference result is [excluded from serving](serving.md#verified-answers), but not removed.
 - **Distillation** from paid answers is limited only by their price, and by the founders' grant of top log-probabilities.
   With `echo`, any account gets the probability of a chosen token at the price of a prompt token. The

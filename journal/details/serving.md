@@ -39,7 +39,7 @@ one step, log-probabilities differ by rounding only, which can change a token on
   computes with that version or refuses. At most two versions are pinned for answers; when both are in use, a new answer takes the newer. Probes and
   validation have two pins of their own, and get the newest [saved version](../../docs/glossary.md). A pin ends with its last request or [prefix cache](#prefix-caches).
   Superseded versions are held in memory, so a restarted replica has only the saved one. A pin that is lost, abandoned or diverged is *retired*: it
-  finishes its answers, but leaves its slot to new ones, up to six versions in all, which include the steps of prefix caches. The required memory covers all six. Every replica decodes a version as soon as it is pinned.
+  finishes its answers, but leaves its slot to new ones, up to six versions in all, and the required memory covers those and the two steps of prefix caches. Every replica decodes a version as soon as it is pinned.
 - **Routes.** Each node chooses the next hop of a new sequence by round-trip time and reported load, and avoids replicas
   that are silent, have refused, could not pass the sequence on before, or have much less free cache memory than another. It computes all waiting rows of one version in one batch,
   on threads that have priority over training passes. `status` names a request or a batch that has stalled for a third of `serving.progress_timeout`.
@@ -47,8 +47,8 @@ one step, log-probabilities differ by rounding only, which can change a token on
 - **Failover.** If a hop breaks, the gateway sends the prompt and the tokens so far over a new route, which rebuilds the
   key-value caches in one traversal. If no replica of a stage holds the version any more, an answer that has returned
   nothing restarts with a newer version. Any other ends in an error after `serving.progress_timeout`. Either reports a
-  superseded version as lost after three attempts. After a timeout, a sequence avoids the replicas of the last stage that
-  returned nothing. If the gateway itself fails, the client retries at any gateway.
+  superseded version as lost after three attempts. After a timeout, a sequence avoids the hop at which it has stalled, and the replicas of the last stage that
+  returned nothing. After repeated failures, it avoids the replicas that have reported or caused them. If the gateway itself fails, the client retries at any gateway.
 - **Progress.** All waits of a request, except for its client, share one `serving.progress_timeout`. Each token, and each result for a part of a prompt, restarts it. So does the
   rebuilding of caches, up to three times between two tokens. The timeout is suspended while a prompt waits for others
   that advance.
@@ -82,7 +82,7 @@ only if two operators attest the same bits in every stage.
 
 | Situation | Result |
 | --- | --- |
-| The lanes differ in a stage | The gateway repeats the sequence with a third lane. The replica that the two others contradict earns no work credit for the answer. The ledger excludes it from the answers of all gateways until it restarts, and every node's `status` names it (`serving.wrong_replicas`). It still trains and votes. If fewer than two or than half of the stage's operators would remain, only this gateway avoids it. The founders can [remove](../../docs/reference/operations.md#proposals) it. |
+| The lanes differ in a stage | The gateway repeats the sequence with a third lane. The replica that the two others contradict earns no work credit for the answer. The ledger excludes it from the answers of all gateways until it restarts, and the third time for as long as its stage can do without it, and every node's `status` names it (`serving.wrong_replicas`). It still trains and votes. If fewer than two or than half of the stage's operators would remain, only this gateway avoids it. The founders can [remove](../../docs/reference/operations.md#proposals) it. |
 | No two operators of a stage agree | The request fails after `serving.progress_timeout`, free of charge. |
 | A replica is removed or evicted while its result is in flight | The gateway discards the result and repeats the sequence on other replicas, also with `verify_answers = false`. |
 | A stage has one available operator | Its quarantined replicas serve too. Without any, 503, although that replica holds the version. |
@@ -157,7 +157,8 @@ queue. The check of a version, and one validation or probe, start even at a full
 
 An answer reserves cache memory for 256 tokens at a time, within its account's part. If all answers wait for more, or all of an account
 that has used up its part, the youngest of them gives up its caches and rebuilds them later.
-The gateways that have answers divide the replicas' memory equally, and each runs at least one answer.
+The gateways that have answers divide the replicas' memory equally, and each runs at least one answer. While the replicas refuse a started answer
+for full caches, no younger answer of any gateway gets memory. An answer of a lost version holds memory only during its attempts.
 A stalled client holds its request's slot until the HTTP timeout, but no cache and no version.
 
 ## Metering
@@ -203,8 +204,8 @@ for up to 30 s, and exits with 10 or 11. A second signal ends neither wait; the 
 signal ends it. A delivered answer stays free if:
 
 - the gateway crashes during the answer's last write, or before the charge is synced or sent if its machine is lost or its disk is slow;
-- the charge reaches no peer that survives, and the gateway does not return with its disk within 65,536 ledger entries and 8 further crashes
-  after its eviction or replacement;
+- the charge reaches no peer that survives, and its disk returns only after 8 processes of the gateway have run without it, or 65,536 ledger entries after
+  the first of them or after a removal. That age also applies to an evicted gateway once those that left later have over 8,192 reservations;
 - a recovery with `--accept-loss` gives up the entry of its reservation or of its charge.
 
 If a charge commits after its reservation's release, the account pays what its free funds cover, and the rest as soon as it has any.

@@ -228,6 +228,28 @@ def test_outdated_gateway_replays_nothing_for_a_revoked_key(cluster: LocalCluste
         retry.result()
 
 
+def test_outdated_gateway_lists_no_models_for_a_revoked_key(cluster: LocalCluster, gateways: list[Node]) -> None:
+    follower, account = find_follower(cluster, gateways), create_account(cluster, "listing", 1000)
+    other = next(node for node in gateways if node != follower)
+    client = account.create_client(follower).with_options(max_retries=0)
+    key_options = [option for path in (cluster.directory / "founders").glob("*.key") for option in ("--key", path)]
+    complete_prompt(client.with_options(max_retries=10), 1)
+    follower.set_partition(1)
+    try:
+        run_command("propose", "account", account.name, "--revoke-keys", "--data-dir", other.directory, *key_options)
+        with pytest.raises(openai.InternalServerError):
+            client.models.list()
+    finally:
+        follower.set_partition(0)
+    cluster.wait_until("the gateway's return", lambda: is_key_refused(client))
+
+
+def is_key_refused(client: openai.OpenAI) -> bool:
+    with pytest.raises(openai.APIStatusError) as error:
+        client.models.list()
+    return error.value.status_code == 401
+
+
 def test_gateway_crash_charges_only_written_answers(cluster: LocalCluster, gateways: list[Node]) -> None:
     """It leaves a gateway down, so it is the last test of the cluster."""
     follower = find_follower(cluster, gateways)

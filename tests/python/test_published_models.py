@@ -233,3 +233,27 @@ def test_a_lower_cache_limit_shortens_a_published_context(run: PublishingRun) ->
     token_count = get_context_length()
     answer = run.client.completions.create(model="long", prompt="a" * (token_count - 2), max_tokens=2)
     assert answer.usage is not None and answer.usage.total_tokens == token_count
+
+
+def test_a_stored_answer_outlasts_its_template_and_its_name(run: PublishingRun) -> None:
+    run.propose("publish", "retried", "--step", run.expected_answers["first"].step)
+
+    def send_chat(model: str, key: str) -> Any:
+        answer = run.client.chat.completions.create(
+            model=model,
+            messages=[{"role": "user", "content": "a"}],
+            max_tokens=4,
+            extra_headers={"Idempotency-Key": key},
+        )
+        return answer.model, answer.choices, answer.usage
+
+    models = ["shapeshift", "retried"]
+    expected_answers = [send_chat(model, model) for model in models]
+    template = "{% for message in messages %}<the turn of the {{ message.role }}> {{ message.content }}{% endfor %}"
+    run.propose("configure", f"serving.chat_template={template}")
+    run.propose("unpublish", "retried")
+    keys, previous_count = map(str, itertools.count()), expected_answers[0][2].prompt_tokens
+    run.cluster.wait_until(
+        "the new template", lambda: send_chat("shapeshift", next(keys))[2].prompt_tokens != previous_count
+    )
+    assert [send_chat(model, model) for model in models] == expected_answers

@@ -45,9 +45,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Whether the answer for a request's first choice is stored or in progress.
     fn has_answer(&self, request_id: &[u8; 32], request_digest: &[u8; 32]) -> bool;
 
+    /// Returns the model, as it was then, of an answer for `request_id` that is stored or in progress.
+    fn find_answered_model(&self, request_id: &[u8; 32]) -> Option<Arc<ServedModel>>;
+
     /// Starts the choices of one HTTP request, which get their slots and funds together or not at all. Returns one
-    /// source for each of `requests`.
-    fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource>;
+    /// source for each of `requests`, whose prompts are for `model`.
+    fn start_generations(&self, requests: Vec<GenerationRequest>, model: Arc<ServedModel>) -> Vec<TokenSource>;
 
     /// Cancels the remaining work of an answer that is complete because a stop string has matched.
     fn stop_generation(&self, generation_id: u64);
@@ -139,7 +142,7 @@ pub struct GenerationRequest {
     pub has_idempotency_key: bool,
     /// A hash of the endpoint and the body. A `request_id` that returns with another digest is a conflict.
     pub request_digest: [u8; 32],
-    /// The `request_digest` of release 0.3.0, if it differs.
+    /// The `request_digest` of an earlier release, if it differs.
     pub released_digest: Option<[u8; 32]>,
     /// The request's `model`.
     pub model_name: Option<String>,

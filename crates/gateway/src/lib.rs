@@ -11,6 +11,7 @@ mod curves;
 mod dashboard;
 mod deadline;
 mod delivery;
+mod digests;
 mod echo;
 mod error;
 mod history;

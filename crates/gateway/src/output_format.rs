@@ -29,7 +29,7 @@ struct SchemaDefinition {
 
 /// The Lark expression for `response_format`.
 pub(crate) struct FormatExpression {
-    text: String,
+    pub(crate) text: String,
     is_strict: bool,
 }
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use serde::Deserialize;
+use serde_json::json;
 use shapeshift_data::Tokenizer;
 
 use crate::backend::{GenerationOptions, ServedModel};
+use crate::digests::RequestDigests;
 use crate::echo::Echo;
 use crate::error::ApiError;
 use crate::messages::take_messages;
@@ -100,24 +102,23 @@ impl CompletionRequest {
     pub(crate) fn parse_body(
         endpoint: Endpoint,
         body: &[u8],
-        model: &ServedModel,
+        (model_name, model): (Option<&str>, &ServedModel),
         has_answer: impl Fn(&[u8; 32]) -> bool,
     ) -> Result<Self, ApiError> {
         let mut parameters = Parameters::parse_body(body)?;
-        let (mut digest, mut released_digest) = (parameters.compute_digest(), None);
-        if model.is_published {
-            digest = blake3::keyed_hash(&digest, model.name.as_bytes()).into();
-        }
+        let mut digests = RequestDigests::new(parameters.compute_digest(), model_name, model);
         let mut stop_strings = take_stop_strings(&mut parameters)?;
         let tools = if endpoint == Endpoint::Chat { Tools::take(&mut parameters)? } else { None };
         let format = take_response_format(&mut parameters)?;
         let grammar_source = format_grammar(&model.tokenizer, tools.as_ref(), format.as_ref());
-        let source = grammar_source.as_ref().map(|source| &source.text);
-        if tools.is_some() || source.is_some() {
-            // The order of their keys changes the prompt and the grammar.
-            let json = serde_json::json!([tools.as_ref().map(|tools| &tools.definitions.values), source]).to_string();
-            digest = blake3::keyed_hash(&digest, json.as_bytes()).into();
-        }
+        // The order of their keys changes the prompt and the grammar. The grammar of tools depends on the chat template.
+        let schemas = match &tools {
+            Some(tools) => {
+                Some(json!([tools.definitions.values, tools.allows_parallel_calls, format.as_ref().map(|it| &it.text)]))
+            }
+            None => grammar_source.as_ref().map(|source| json!([null, source.text])),
+        };
+        schemas.iter().for_each(|schemas| digests.append_bytes(schemas.to_string().as_bytes()));
         let (prompt_name, prompts, top_count, echoes_prompt) = match endpoint {
             Endpoint::Completion => (
                 "prompt",
@@ -136,12 +137,13 @@ impl CompletionRequest {
                     take_messages(&mut parameters, &model.tokenizer, tools.as_ref(), forced_start)?;
                 if !tool_calls.is_empty() {
                     let json = serde_json::to_vec(&tool_calls).map_err(ApiError::from_internal)?;
-                    (digest, released_digest) = (blake3::keyed_hash(&digest, &json).into(), Some(digest));
+                    digests.append_tool_calls(&json);
                 }
                 ("messages", vec![(prompt, None)], top_count, false)
             }
         };
         let stream_options: Option<StreamOptions> = parameters.take_optional("stream_options", "an object")?;
+        let RequestDigests { digest, released_digest } = digests;
         let request = Self {
             endpoint,
             digest,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::slice;
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::header;
@@ -25,7 +26,7 @@ use crate::tool_calls::FunctionCall;
 pub(crate) struct Responder {
     pub(crate) request: CompletionRequest,
     pub(crate) request_id: [u8; 32],
-    pub(crate) model: ServedModel,
+    pub(crate) model: Arc<ServedModel>,
     /// Seconds since the Unix epoch.
     pub(crate) created: u64,
 }

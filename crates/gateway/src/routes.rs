@@ -134,12 +134,29 @@ impl FromRequestParts<Arc<ApiState>> for ApiKey {
     }
 }
 
-async fn list_models(State(state): SharedState, _: ApiKey) -> Result<Json<Value>, ApiError> {
+/// An [`ApiKey`] that the current ledger has not revoked, for the requests that make no reservation.
+struct CurrentApiKey;
+
+impl FromRequestParts<Arc<ApiState>> for CurrentApiKey {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ApiState>) -> Result<Self, ApiError> {
+        let ApiKey(api_key) = ApiKey::from_request_parts(parts, state).await?;
+        state.backend.get_account(&api_key, ReadConsistency::Current).await?;
+        Ok(Self)
+    }
+}
+
+async fn list_models(State(state): SharedState, _: CurrentApiKey) -> Result<Json<Value>, ApiError> {
     let models = Vec::from_iter(state.backend.list_models()?.iter().map(|model| format_model(model, state.start_time)));
     Ok(Json(json!({"object": "list", "data": models})))
 }
 
-async fn get_model(State(state): SharedState, _: ApiKey, Path(name): Path<String>) -> Result<Json<Value>, ApiError> {
+async fn get_model(
+    State(state): SharedState,
+    _: CurrentApiKey,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, ApiError> {
     let model = state.backend.find_model(Some(&name)).await?;
     if name != model.name {
         let message = format!("the model {name:?} does not exist; this run serves {:?}", model.name);
@@ -193,17 +210,29 @@ async fn create_completion(
     let read_body = state.body_reader.read_body(body, &api_key, state.backend.get_memory_fraction());
     let body = deadline.suspend_during(read_body).await?;
     let model_name = read_model_name(body.get_bytes());
-    let model = state.backend.find_model(model_name.as_deref()).await?;
+    let present_model = state.backend.find_model(model_name.as_deref()).await.map(Arc::new);
     let permit = Arc::clone(&state.tokenization_permits).acquire_owned().await.map_err(ApiError::from_internal)?;
     let idempotent_request_id = derive_request_id(&api_key, &headers);
-    let (parser_model, backend) = (model.clone(), Arc::clone(&state.backend));
+    let (name, backend) = (model_name.clone(), Arc::clone(&state.backend));
     let parser = tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        let has_answer = |digest: &_| idempotent_request_id.is_some_and(|id| backend.has_answer(&id, digest));
-        CompletionRequest::parse_body(endpoint, body.get_bytes(), &parser_model, has_answer)
-            .map(|request| (request, body))
+        let has_answer = |choice_index, digest: &_| {
+            idempotent_request_id.is_some_and(|id| backend.has_answer(&derive_choice_id(id, choice_index), digest))
+        };
+        let parse_request = |model: Arc<ServedModel>| {
+            let named_model = (name.as_deref(), &*model);
+            let request =
+                CompletionRequest::parse_body(endpoint, body.get_bytes(), named_model, |it| has_answer(0, it))?;
+            Ok::<_, ApiError>((request, model))
+        };
+        // A replay needs the prompt and the stop strings of its first attempt, although the model may have changed.
+        let answered_model = idempotent_request_id.and_then(|id| backend.find_answered_model(&id));
+        let replay = answered_model.and_then(|model| parse_request(model).ok());
+        let replay =
+            replay.filter(|(request, _)| (0..request.choices.len()).all(|index| has_answer(index, &request.digest)));
+        replay.map_or_else(|| parse_request(present_model?), Ok).map(|parsed| (parsed, body))
     });
-    let (mut request, body) = parser.await.map_err(ApiError::from_internal)??;
+    let ((mut request, model), body) = parser.await.map_err(ApiError::from_internal)??;
     let mut grammar = None;
     if let Some(source) = request.grammar_source.take() {
         let account_id = state.backend.find_account_id(&api_key).ok_or(Refusal::InvalidApiKey)?;
@@ -249,7 +278,7 @@ async fn create_completion(
         let (metrics, tokenizer) = (Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
         Answer::new(delivery, source, metrics, (&request, choice_index), tokenizer, grammar.clone(), deadline.clone())
     };
-    let sources = state.backend.start_generations(generations);
+    let sources = state.backend.start_generations(generations, Arc::clone(&model));
     let answers = deliveries.into_iter().zip(sources).enumerate().map(create_answer).collect();
     Responder { request, request_id, model, created: get_unix_time() }.create_response(answers).await
 }

@@ -130,6 +130,7 @@ impl Ledger {
             is_available: false,
             quarantine: None,
             is_contradicted: false,
+            contradiction_count: 0,
         };
         self.members.insert(member_id, member);
         self.member_ids.insert(public_key, member_id);
@@ -166,6 +167,7 @@ impl Ledger {
         incarnation: u64,
         addresses: Option<&[String]>,
     ) -> Result<(), Refusal> {
+        let stays_contradicted = self.stays_contradicted(member_id);
         let member = self.members.get_mut(&member_id).filter(|member| {
             member.registration_count + 1 == registration_count && addresses.is_none_or(are_addresses_bounded)
         });
@@ -173,7 +175,8 @@ impl Ledger {
         member.registration_count = registration_count;
         addresses.into_iter().for_each(|addresses| member.addresses = addresses.to_vec());
         if member.incarnation != incarnation {
-            (member.incarnation, member.incarnation_index, member.is_contradicted) = (incarnation, self.index, false);
+            (member.incarnation, member.incarnation_index, member.is_contradicted) =
+                (incarnation, self.index, stays_contradicted);
             if let Some(saved) = &mut self.saved {
                 saved.stages[member.stage_index].holders.remove(&member_id);
             }

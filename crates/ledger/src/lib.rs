@@ -102,6 +102,9 @@ pub struct Member {
     /// Whether two operators have contradicted an inference result of `incarnation`, which then computes no answers.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub is_contradicted: bool,
+    /// The number of its processes that were contradicted.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub contradiction_count: u8,
 }
 
 /// The newest version that is durable in every stage.

@@ -7,7 +7,7 @@ use crate::checkpoints::CheckpointState;
 use crate::identity::PublicKey;
 use crate::serving::Purpose;
 use crate::version::Position;
-use crate::{Genesis, Member, MemberId, SavedVersion};
+use crate::{Genesis, Member, MemberId, Offense, SavedVersion};
 
 #[derive(Clone, Copy)]
 pub(crate) struct RunView<'a> {
@@ -16,6 +16,7 @@ pub(crate) struct RunView<'a> {
     pub admission: &'a AdmissionState,
     pub saved: Option<&'a SavedVersion>,
     pub checkpoints: &'a CheckpointState,
+    pub verdicts: &'a BTreeMap<MemberId, Offense>,
 
     pub ledger_index: u64,
     /// See [`crate::Ledger::awaits_upgrade`].
@@ -55,6 +56,7 @@ macro_rules! borrow_run_view {
             admission: &$ledger.admission,
             saved: $ledger.saved.as_ref(),
             checkpoints: &$ledger.checkpoints,
+            verdicts: &$ledger.verdicts,
             ledger_index: $ledger.index,
             awaits_upgrade: $ledger.awaits_upgrade(),
         }

@@ -86,7 +86,11 @@ impl Backend for ScriptedBackend {
         false
     }
 
-    fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
+    fn find_answered_model(&self, _: &[u8; 32]) -> Option<Arc<ServedModel>> {
+        None
+    }
+
+    fn start_generations(&self, requests: Vec<GenerationRequest>, _: Arc<ServedModel>) -> Vec<TokenSource> {
         let start_generation = |request: GenerationRequest| {
             let ((sender, mut receiver), max_token_count) = (mpsc::unbounded_channel(), request.max_token_count);
             self.script.iter().take(max_token_count).for_each(|token| sender.send(token.clone()).unwrap());

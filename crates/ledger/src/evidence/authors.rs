@@ -46,7 +46,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
         Command::Checkpoint(
             CheckpointCommand::ReportFiles { member_id, .. } | CheckpointCommand::ReportLostPin { member_id, .. },
         ) => Some(Author::QuorumMember(member_id)),
-        Command::Lease(LeaseCommand { update: None, .. }) | Command::Contradiction(_) => Some(Author::Gateway),
+        Command::Lease(LeaseCommand { update: None, .. }) => Some(Author::Gateway),
         Command::Checkpoint(CheckpointCommand::ReportCheck { .. } | CheckpointCommand::ReportLostVersion { .. }) => {
             Some(Author::QuorumGateway)
         }
@@ -56,6 +56,7 @@ fn get_required_author(command: &Command) -> Option<Author> {
         | Command::ShrinkStage(_)
         | Command::Register { .. }
         | Command::SettleFinalCharges(_)
+        | Command::Contradiction(_)
         | Command::Admission(AdmissionCommand::Enqueue(_)) => None,
         // Every node verifies these, from the signatures that they contain or from its ledger.
         Command::Verdict(_)

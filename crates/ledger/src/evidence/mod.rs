@@ -6,6 +6,7 @@
 mod authors;
 mod holders;
 mod proposed_entry;
+mod results;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::authors::AuthorSignature;
 pub use self::holders::{VersionCertificate, has_checksum_conflict};
 pub use self::proposed_entry::ProposedEntry;
+pub use self::results::SignedResult;
 use crate::admission::{AdmissionCommand, Candidate, InvitationError, Redemption};
 use crate::identity::{PublicKey, Signature};
 use crate::version::Position;
@@ -30,6 +32,8 @@ pub enum Evidence {
     /// One for each candidate.
     Invitations(Vec<Redemption>),
     Author(AuthorSignature),
+    /// The wrong result, and the two that contradict it.
+    Results(Box<[SignedResult; 3]>),
 }
 
 /// A command on its way to the validators.
@@ -117,6 +121,8 @@ impl Ledger {
             }
             (Command::SettleFinalCharges(charges), _) if !charges.is_pending(self) => Err(EvidenceError::Outdated),
             (Command::SettleFinalCharges(charges), _) => charges.check_signature(self),
+            (Command::Contradiction(report), Evidence::Results(results)) => self.check_contradiction(*report, results),
+            (Command::Contradiction(_), _) => Err(EvidenceError::Missing("three signed results")),
             _ => self.check_author(command, evidence),
         }
     }

@@ -241,3 +241,36 @@ fn only_a_step_without_targets_has_a_loss_of_zero() {
     let is_zero = [None, Some(1), Some(batch_tokens)].map(|count| ledger.mark_zero_loss(0.0, count) == 0.0);
     assert_eq!(is_zero, [false, false, true]);
 }
+
+#[test]
+fn contradiction_needs_two_other_outputs_for_the_same_input() {
+    let ledger = create_ledger();
+    let report = crate::Contradiction { member_id: MemberId(3), incarnation: 7 };
+    // Each result has a member, its signer, an incarnation, an input and an output.
+    let check_results = |results: [[u8; 5]; 3]| {
+        let results = results.map(|[member, signer, incarnation, input, output]| {
+            let (process, key) = ((MemberId(member.into()), incarnation.into()), create_key(MemberId(signer.into())));
+            SignedResult::new(&ledger, process, ([input; 32], [output; 16]), &key)
+        });
+        ledger.check_evidence(&Command::Contradiction(report), &Evidence::Results(results.into()))
+    };
+    let valid_results = [[3, 3, 7, 1, 1], [4, 4, 8, 1, 2], [5, 5, 9, 1, 2]];
+    assert_eq!(check_results(valid_results), Ok(()));
+    let changes = [
+        (0, [3, 0, 7, 1, 1]),
+        (0, [3, 3, 6, 1, 1]),
+        (0, [3, 3, 7, 2, 1]),
+        (0, [3, 3, 7, 1, 2]),
+        (0, [4, 4, 7, 1, 1]),
+        (1, [0, 0, 8, 1, 2]),
+        (1, [4, 0, 8, 1, 2]),
+        (2, [4, 4, 8, 1, 2]),
+        (2, [5, 5, 9, 2, 2]),
+        (2, [5, 5, 9, 1, 3]),
+    ];
+    for (index, result) in changes {
+        let mut results = valid_results;
+        results[index] = result;
+        assert!(check_results(results).is_err(), "{results:?}");
+    }
+}

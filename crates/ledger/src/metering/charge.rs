@@ -272,6 +272,13 @@ impl Metering {
         total.map_or(Ok(()), |(account, tokens)| account.check_funds(tokens, self.prices))
     }
 
+    /// Returns the length of the prompt for which an attempt with the key and the fingerprint of `idempotency` has paid.
+    pub fn find_paid_prompt(&self, key_hash: &KeyHash, idempotency: Idempotency) -> Option<u64> {
+        let receipt = self.find_account(key_hash)?.receipts.find_receipt(&idempotency, None, 0)?;
+        (receipt.fingerprint == idempotency.fingerprint && receipt.charged_tokens.completion > 0)
+            .then_some(receipt.charged_tokens.prompt)
+    }
+
     /// Returns the step of the answer that has last been charged under the idempotency key of `request`.
     pub fn get_charged_step(&self, request: &ReservationRequest) -> Option<u64> {
         let receipts = &self.find_account(&request.key_hash)?.receipts;

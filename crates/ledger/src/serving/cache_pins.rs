@@ -11,7 +11,7 @@ use crate::version::Position;
 use crate::view::{RunView, borrow_run_view};
 
 /// Each step of the default model is a copy of its weights on every replica.
-const MAX_CACHED_STEP_COUNT: usize = 2;
+pub(super) const MAX_CACHED_STEP_COUNT: usize = 2;
 /// Each epoch of a model is a copy of its bases. The default interval gives 20 epochs in the lifetime of a cache.
 const MAX_CACHED_EPOCH_COUNT: usize = 24;
 
@@ -37,18 +37,14 @@ impl ServingLedger {
     }
 
     /// Grants those of `pins` that fit. `previous_pins` must hold their versions, so that the replicas still do.
-    /// A pin for scoring does not suffice, because the required memory has no room for it.
     pub(super) fn add_cache_pins(
         &self,
-        run: RunView,
         lease: &mut Lease,
         previous_pins: &BTreeSet<(Purpose, Position)>,
         pins: &[(Purpose, Position)],
     ) {
         for version in pins.iter().map(ModelVersion::from) {
-            if previous_pins
-                .iter()
-                .any(|pin| version == pin.into() && (pin.0 != Purpose::Scoring || run.awaits_upgrade))
+            if previous_pins.iter().any(|pin| version == pin.into())
                 && version.fits_cache_pins(self.list_pins().chain(&lease.pins))
             {
                 lease.pins.insert(version.get_cache_pin());

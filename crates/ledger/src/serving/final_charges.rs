@@ -1,5 +1,6 @@
 //! Charges that their gateway has signed, so that they can commit after it was lost, replaced or removed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -14,10 +15,13 @@ use crate::view::RunView;
 use crate::{Ledger, MemberId, Refusal};
 
 const SIGNATURE_DOMAIN: &str = "shapeshift final charges v1";
-/// After a crash nobody settles a process's reservations, so the ledger deletes them after this many entries.
+/// After a crash nobody settles a process's reservations, so the ledger deletes them after this many entries. Those in
+/// which an evicted gateway is absent do not count, because its disk may hold charges.
 const RETENTION_ENTRY_COUNT: u64 = 1 << 16;
 /// Bounds `Lease::older_processes` for a gateway that crashes repeatedly.
 const MAX_OLDER_PROCESS_COUNT: usize = 7;
+/// Bounds the reservations of all absent gateways, most of which never return.
+const MAX_ABSENT_RESERVATION_COUNT: usize = 8192;
 
 /// The reservations that the first lease update of a newer process, or the expiry of a departed one, has released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,8 +35,8 @@ pub(super) struct ReplacedProcess {
 impl Lease {
     /// Whether only `FinalCharges` can still settle `request_id` of the process `incarnation`.
     pub fn has_replaced_reservation(&self, incarnation: u64, request_id: u64) -> bool {
-        let mut processes = self.older_processes.iter().chain(&self.replaced_process);
-        processes.any(|process| process.incarnation == incarnation && process.reservations.contains_key(&request_id))
+        self.list_processes()
+            .any(|process| process.incarnation == incarnation && process.reservations.contains_key(&request_id))
     }
 
     /// Whether `request_id` of the process `incarnation` has a reservation that is not settled.
@@ -63,7 +67,19 @@ impl Lease {
         }
     }
 
-    pub(super) fn remove_expired_processes(&mut self, ledger_index: u64) {
+    fn list_processes(&self) -> impl Iterator<Item = &ReplacedProcess> {
+        self.older_processes.iter().chain(&self.replaced_process)
+    }
+
+    /// Restarts the age of the released reservations at the first update after an absence.
+    pub(super) fn record_return(&mut self, ledger_index: u64) {
+        if std::mem::take(&mut self.is_absent) {
+            let processes = self.older_processes.iter_mut().chain(&mut self.replaced_process);
+            processes.for_each(|process| process.release_index = ledger_index);
+        }
+    }
+
+    fn remove_expired_processes(&mut self, ledger_index: u64) {
         let is_expired =
             |process: &ReplacedProcess| ledger_index.saturating_sub(process.release_index) > RETENTION_ENTRY_COUNT;
         self.replaced_process.take_if(|process| is_expired(process));
@@ -119,6 +135,25 @@ impl FinalCharges {
 }
 
 impl ServingLedger {
+    /// Deletes old released reservations, except those of the absent gateways that have left last.
+    pub(super) fn remove_expired_processes(&mut self, run: RunView) {
+        let mut leases =
+            Vec::from_iter(self.leases.iter_mut().filter(|(_, lease)| lease.list_processes().next().is_some()));
+        leases.sort_by_key(|(_, lease)| Reverse(lease.list_processes().map(|process| process.release_index).max()));
+        let mut absent_count = 0;
+        for (&gateway, lease) in leases {
+            let reservation_count: usize = lease.list_processes().map(|process| process.reservations.len()).sum();
+            lease.is_absent = (lease.is_absent || !run.admission.is_active(gateway))
+                && reservation_count > 0
+                && !run.admission.is_removed(gateway)
+                && !run.awaits_upgrade;
+            absent_count += if lease.is_absent { reservation_count } else { 0 };
+            if !lease.is_absent || absent_count > MAX_ABSENT_RESERVATION_COUNT {
+                lease.remove_expired_processes(run.ledger_index);
+            }
+        }
+    }
+
     /// Keeps the age of the released reservations, although a restart skips `index_count` ledger indices.
     pub(crate) fn skip_indices(&mut self, index_count: u64) {
         for lease in self.leases.values_mut() {

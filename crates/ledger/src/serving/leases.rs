@@ -106,6 +106,12 @@ pub struct Lease {
     /// The previous values of `replaced_process`, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) older_processes: Vec<ReplacedProcess>,
+    /// Whether the gateway was evicted with released reservations, and has not updated its lease since.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(super) is_absent: bool,
+    /// The ledger index at which its oldest answer that lacks cache memory has started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub starved_index: Option<u64>,
 }
 
 impl Lease {
@@ -160,6 +166,9 @@ pub struct LeaseUpdate {
     pub lost_versions: BTreeSet<ModelVersion>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unpaid_work: Option<UnpaidWorkReport>,
+    /// Replaces `Lease::starved_index`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub starved_index: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -263,6 +272,7 @@ impl ServingLedger {
         let mut lease = self.leases.remove(gateway).unwrap_or_default();
         lease.next_number += 1;
         lease.granted_pins.clear();
+        lease.starved_index = update.as_ref().and_then(|update| update.starved_index);
         match update {
             None => {
                 lease.expired_reservations.extend(lease.reservations.clone());
@@ -282,6 +292,7 @@ impl ServingLedger {
         }
         if let Some(update) = update {
             lease.applied_number = Some(*number);
+            lease.record_return(run.ledger_index);
             self.update_pins(run, &mut lease, update);
             self.update_reservations(run, metering, &mut lease, update);
             metering.allocate_revenue();
@@ -296,9 +307,8 @@ impl ServingLedger {
                 self.validation.clone_from(&update.validation);
             }
         }
-        let ServingLedger { versions, leases, lost_versions, .. } = self;
-        leases.insert(*gateway, lease);
-        let departed_leases = leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
+        self.leases.insert(*gateway, lease);
+        let departed_leases = self.leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
         for (_, lease) in departed_leases {
             let (incarnation, mut reservations) = (lease.incarnation, std::mem::take(&mut lease.expired_reservations));
             if !reservations.is_empty() {
@@ -307,7 +317,8 @@ impl ServingLedger {
                 lease.add_replaced_process(run, incarnation, reservations);
             }
         }
-        leases.values_mut().for_each(|lease| lease.remove_expired_processes(run.ledger_index));
+        self.remove_expired_processes(run);
+        let ServingLedger { versions, leases, lost_versions, .. } = self;
         let pins = leases.values().flat_map(|lease| &lease.pins).map(ModelVersion::from);
         versions.retain(|&position, _| pins.clone().any(|pin| pin == ModelVersion { position, checkpoint: None }));
         lost_versions.retain(|version| pins.clone().any(|pin| pin == *version));
@@ -320,7 +331,7 @@ impl ServingLedger {
         let previous_versions = previous_pins.iter().map(ModelVersion::from);
         self.lost_versions.extend(previous_versions.filter(|version| update.lost_versions.contains(version)));
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
-        self.add_cache_pins(run, lease, &previous_pins, &update.cache_pins);
+        self.add_cache_pins(lease, &previous_pins, &update.cache_pins);
         for &purpose in update.acquired_purposes.iter().filter(|it| !matches!(it, Purpose::PrefixCache(_))) {
             let Some(position) = self.select_position(run, purpose, &lease.pins) else {
                 continue;
@@ -430,7 +441,8 @@ pub(super) fn apply_settlement(
     let token_count = token_count - (count_cached_tokens(metering) - previous_cached_count);
     let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, MAX_ROUTE_COUNT).flatten();
     let route = Vec::from_iter(stage_indices.zip(route).filter_map(|(stage_index, member_id)| {
-        let operator = run.get_operator(*member_id)?;
+        let operator =
+            run.get_operator(*member_id).filter(|_| run.awaits_upgrade || !run.verdicts.contains_key(member_id))?;
         (run.members[member_id].stage_index == stage_index).then_some((operator, stage_index))
     }));
     route.iter().for_each(|&(operator, stage_index)| metering.add_served_tokens(operator, stage_index, token_count));

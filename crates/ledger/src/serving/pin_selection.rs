@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use super::cache_pins::MAX_CACHED_STEP_COUNT;
 use super::{ModelVersion, Purpose, ServingLedger};
 use crate::version::Position;
 use crate::view::{RunView, borrow_run_view};
@@ -10,8 +11,7 @@ use crate::{Ledger, RunConfig};
 
 /// The most versions that are pinned for one purpose and that new requests can share.
 const MAX_ACTIVE_PIN_COUNT: usize = 2;
-/// The same, including retired pins and the steps that only prefix caches pin. It allows two losses or rollbacks within
-/// the duration of one answer.
+/// The same, including retired pins. It allows two losses or rollbacks within the duration of one answer.
 const MAX_PIN_COUNT: usize = 3 * MAX_ACTIVE_PIN_COUNT;
 
 /// Why a version is pinned. A replica that lacks the memory for all of them drops the last variants first.
@@ -28,7 +28,7 @@ impl RunConfig {
     /// Returns how many superseded versions a replica must be able to keep for answers: all that they can pin, the
     /// served one, and its candidate unless that is always the saved one.
     pub fn count_required_serving_versions(&self) -> usize {
-        MAX_PIN_COUNT + 1 + usize::from(self.get_max_depth() > 1)
+        MAX_PIN_COUNT + MAX_CACHED_STEP_COUNT + 1 + usize::from(self.get_max_depth() > 1)
     }
 }
 
@@ -61,14 +61,7 @@ impl ServingLedger {
         let is_active = |position: &Position| !self.is_retired(run, (purpose, *position));
         // The charges of a stored entry need the version that its release has pinned, which counted every pin.
         let mut counted = pinned_positions.iter().copied().filter(|position| run.awaits_upgrade || is_active(position));
-        let (active_count, mut pin_count) = (counted.clone().count(), pinned_positions.len());
-        if purpose == Purpose::Generation && !run.awaits_upgrade {
-            let cached_positions = self.get_positions(Purpose::PrefixCache(None), other_pins);
-            let cached_steps = BTreeSet::from_iter(cached_positions.difference(&pinned_positions).map(|it| it.step));
-            // The cached steps count twice against a second active pin, which leaves room for a first one after a loss.
-            pin_count += cached_steps.len() * (1 + active_count);
-        }
-        let has_room = active_count < MAX_ACTIVE_PIN_COUNT && pin_count < MAX_PIN_COUNT;
+        let has_room = counted.clone().count() < MAX_ACTIVE_PIN_COUNT && pinned_positions.len() < MAX_PIN_COUNT;
         if has_room || pinned_positions.contains(&served_position) {
             return Some(served_position);
         }

@@ -130,8 +130,12 @@ impl Backend for ClusterBackend {
         self.generations.lock().has_answer(&Idempotency::new(request_id, request_digest))
     }
 
-    fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
-        self.generations.lock().start_attempts(&self.inference, requests)
+    fn find_answered_model(&self, request_id: &[u8; 32]) -> Option<Arc<ServedModel>> {
+        self.generations.lock().find_model(Idempotency::new(request_id, &[]).key)
+    }
+
+    fn start_generations(&self, requests: Vec<GenerationRequest>, model: Arc<ServedModel>) -> Vec<TokenSource> {
+        self.generations.lock().start_attempts(&self.inference, requests, &model)
     }
 
     fn stop_generation(&self, generation_id: u64) {

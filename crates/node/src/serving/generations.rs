@@ -1,12 +1,14 @@
 //! Runs one generation for all the overlapping attempts with one idempotency key, and charges it once.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use shapeshift_gateway::{GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, TokenSource};
+use shapeshift_gateway::{
+    GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, ServedModel, TokenSource,
+};
 use shapeshift_protocol::inference::{ChargeTemplate, Payer, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::metering::{Idempotency, KeyHash};
 use tokio::sync::{mpsc, watch};
@@ -14,7 +16,7 @@ use tokio::task::JoinSet;
 
 use super::answer_memory::{AnswerReservation, estimate_choice_bytes};
 use super::backend::{convert_error, convert_requests, convert_tokens, create_payers};
-use super::replay::{ReplayCache, StoredAnswer};
+use super::replay::{ReplayCache, StoredAnswer, find_by_key};
 use super::{Finisher, Inference, PendingRequest};
 use crate::driver::Driver;
 
@@ -33,7 +35,7 @@ pub(super) struct Generations {
     /// By `GenerationRequest::generation_id`.
     attempts: HashMap<u64, Attempt>,
     /// The generations that are not settled yet.
-    by_idempotency: HashMap<Idempotency, Arc<Generation>>,
+    by_idempotency: BTreeMap<Idempotency, Arc<Generation>>,
     replay_cache: ReplayCache,
 }
 
@@ -47,6 +49,7 @@ struct Attempt {
 struct Generation {
     account_id: String,
     idempotency: Option<Idempotency>,
+    model: Arc<ServedModel>,
     max_token_count: usize,
     output: watch::Receiver<Output>,
     commands: mpsc::UnboundedSender<Command>,
@@ -117,8 +120,19 @@ impl Generations {
         self.replay_cache.get_answer(idempotency).is_some() || self.by_idempotency.contains_key(idempotency)
     }
 
+    /// Returns the model of an answer with the idempotency `key`.
+    pub fn find_model(&self, key: [u8; 16]) -> Option<Arc<ServedModel>> {
+        let running = find_by_key(&self.by_idempotency, key).map(|generation| &generation.model);
+        self.replay_cache.find_model(key).or(running).cloned()
+    }
+
     /// Starts those of `requests` that have neither a stored answer nor a generation in progress.
-    pub fn start_attempts(&mut self, inference: &Arc<Inference>, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
+    pub fn start_attempts(
+        &mut self,
+        inference: &Arc<Inference>,
+        requests: Vec<GenerationRequest>,
+        model: &Arc<ServedModel>,
+    ) -> Vec<TokenSource> {
         let (mut sources, mut new_requests, mut producers) = (Vec::new(), Vec::new(), Vec::new());
         let mut authorization = None;
         for (payer, request) in create_payers(&requests).into_iter().zip(requests) {
@@ -135,7 +149,8 @@ impl Generations {
             } else {
                 let generation = running.unwrap_or_else(|| {
                     let account_id = inference.keys.lock().get(&payer.key_hash).cloned().unwrap_or_default();
-                    let (generation, producer) = Generation::new(account_id, idempotency, request.max_token_count);
+                    let (generation, producer) =
+                        Generation::new(account_id, idempotency, Arc::clone(model), request.max_token_count);
                     self.by_idempotency.extend(idempotency.map(|idempotency| (idempotency, Arc::clone(&generation))));
                     new_requests.push((request, payer));
                     producers.push(producer);
@@ -187,7 +202,11 @@ impl Generations {
         }
         if is_complete && let Some(delivered_tokens) = delivered_tokens {
             let tokens = generation.output.borrow().tokens[..delivered_tokens].into();
-            let answer = StoredAnswer { tokens, max_token_count: generation.max_token_count };
+            let answer = StoredAnswer {
+                tokens,
+                model: Arc::clone(&generation.model),
+                max_token_count: generation.max_token_count,
+            };
             self.replay_cache.insert_answer(generation.account_id.clone(), idempotency, answer);
             self.replay_cache.evict_answers(*inference.memory_fraction.lock());
         }
@@ -195,12 +214,17 @@ impl Generations {
 }
 
 impl Generation {
-    fn new(account_id: String, idempotency: Option<Idempotency>, max_token_count: usize) -> (Arc<Self>, Producer) {
+    fn new(
+        account_id: String,
+        idempotency: Option<Idempotency>,
+        model: Arc<ServedModel>,
+        max_token_count: usize,
+    ) -> (Arc<Self>, Producer) {
         let (output_sender, output) = watch::channel(Output::default());
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let readers = Mutex::new(Some(Readers::default()));
         (
-            Arc::new(Self { account_id, idempotency, max_token_count, output, commands, readers }),
+            Arc::new(Self { account_id, idempotency, model, max_token_count, output, commands, readers }),
             (output_sender, command_receiver),
         )
     }
@@ -236,7 +260,7 @@ impl Generation {
     }
 }
 
-fn read_stored_answer(StoredAnswer { tokens, max_token_count }: StoredAnswer) -> TokenSource {
+fn read_stored_answer(StoredAnswer { tokens, max_token_count, .. }: StoredAnswer) -> TokenSource {
     let events = (0..tokens.len()).map(move |index| Ok(GenerationEvent::Token(Arc::clone(&tokens[index]))));
     TokenSource { max_token_count, events: stream::iter(events).boxed() }
 }
@@ -331,12 +355,13 @@ mod tests {
 
     use super::*;
     use crate::handle::{self, NodeHandle};
+    use crate::serving::replay::tests::create_model;
 
     #[tokio::test]
     async fn withhold_unread_tokens_only_if_their_reservation_is_released() {
         for is_released in [true, false] {
             let inference = Inference::new(NodeHandle(mpsc::unbounded_channel().0));
-            let (generation, producer) = Generation::new("alice".into(), None, 3);
+            let (generation, producer) = Generation::new("alice".into(), None, create_model(), 3);
             producer.0.send_modify(|output| output.tokens.push(Arc::default()));
             let mut task =
                 Box::pin(inference.run_generation(inference.submit_request(ServingRequest::Probe), producer));
@@ -353,7 +378,7 @@ mod tests {
     async fn send_charge_once_without_waiting_for_the_task_of_its_generation() {
         let (sender, mut inputs) = mpsc::unbounded_channel();
         let inference = Inference::new(NodeHandle(sender));
-        let (generation, producer) = Generation::new("alice".into(), None, 3);
+        let (generation, producer) = Generation::new("alice".into(), None, create_model(), 3);
         let pending = inference.submit_request(ServingRequest::Probe);
         producer.0.send_modify(|output| output.finisher = Some(pending.finisher.clone()));
         inputs.try_recv().unwrap();
@@ -372,7 +397,7 @@ mod tests {
     async fn send_charge_of_generation_whose_runtime_stops_first() {
         let (sender, mut inputs) = mpsc::unbounded_channel();
         let inference = Inference::new(NodeHandle(sender));
-        let (generation, producer) = Generation::new("alice".into(), None, 3);
+        let (generation, producer) = Generation::new("alice".into(), None, create_model(), 3);
         let mut task = Box::pin(inference.run_generation(inference.submit_request(ServingRequest::Probe), producer));
         assert!((&mut task).now_or_never().is_none());
         generation.commands.send(Command::Settle(Delivery { delivered_tokens: 3, is_complete: false })).unwrap();

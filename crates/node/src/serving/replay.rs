@@ -1,9 +1,9 @@
 //! The recent complete answers of this gateway, from which a retry gets the same answer after training has advanced.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
-use shapeshift_gateway::GeneratedToken;
+use shapeshift_gateway::{GeneratedToken, ServedModel};
 use shapeshift_protocol::metering::Idempotency;
 
 const MAX_ANSWER_COUNT: usize = 16_384;
@@ -13,13 +13,14 @@ const MAX_TOKEN_COUNT: usize = 1 << 19;
 #[derive(Clone)]
 pub(super) struct StoredAnswer {
     pub tokens: Arc<[Arc<GeneratedToken>]>,
+    pub model: Arc<ServedModel>,
     /// The limit of the attempt that started the answer. A chat's default changes with the context length.
     pub max_token_count: usize,
 }
 
 #[derive(Default)]
 pub(super) struct ReplayCache {
-    answers: HashMap<Idempotency, StoredAnswer>,
+    answers: BTreeMap<Idempotency, StoredAnswer>,
     /// By account ID, for the accounts that have an answer.
     accounts: HashMap<String, AccountAnswers>,
     token_count: usize,
@@ -36,7 +37,17 @@ fn count_tokens(answer: &StoredAnswer) -> usize {
     answer.tokens.iter().map(|token| (1 + token.prompt_scores.len()) * (1 + token.alternatives.len())).sum()
 }
 
+/// Returns a value whose idempotency has `key`, with any fingerprint.
+pub(super) fn find_by_key<T>(values: &BTreeMap<Idempotency, T>, key: [u8; 16]) -> Option<&T> {
+    let [first, last] = [0, u8::MAX].map(|byte| Idempotency { key, fingerprint: [byte; 8] });
+    values.range(first..=last).next().map(|(_, value)| value)
+}
+
 impl ReplayCache {
+    pub fn find_model(&self, key: [u8; 16]) -> Option<&Arc<ServedModel>> {
+        find_by_key(&self.answers, key).map(|answer| &answer.model)
+    }
+
     pub fn get_answer(&self, idempotency: &Idempotency) -> Option<&StoredAnswer> {
         self.answers.get(idempotency)
     }
@@ -76,13 +87,21 @@ impl ReplayCache {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
+    use shapeshift_data::Tokenizer;
+
     use super::*;
+
+    pub fn create_model() -> Arc<ServedModel> {
+        let (name, template_digests, tokenizer) = ("model".into(), Vec::new(), Tokenizer::for_bytes().into());
+        Arc::new(ServedModel { name, is_published: false, context_length: 64, template_digests, tokenizer })
+    }
 
     #[test]
     fn keep_first_answer_and_evict_oldest() {
         let tokens = Vec::from_iter(std::iter::repeat_n(Arc::default(), MAX_TOKEN_COUNT / 2));
-        let create_answer = |tokens: &[_]| StoredAnswer { tokens: tokens.into(), max_token_count: tokens.len() };
+        let create_answer =
+            |tokens: &[_]| StoredAnswer { tokens: tokens.into(), model: create_model(), max_token_count: tokens.len() };
         let keys = [1, 2, 3].map(|byte| Idempotency::new(&[byte; 32], b"body"));
         let mut cache = ReplayCache::default();
         keys.iter().for_each(|key| cache.insert_answer("alice".into(), *key, create_answer(&tokens)));
@@ -99,7 +118,11 @@ mod tests {
             let create_key = |index: usize| Idempotency::new(&[0; 32], &index.to_le_bytes());
             for index in 0..=MAX_ANSWER_COUNT.min(MAX_TOKEN_COUNT / token_count) {
                 let (account_id, length) = if index == 0 { ("alice", 1) } else { ("bob", token_count) };
-                let answer = StoredAnswer { tokens: vec![Arc::default(); length].into(), max_token_count: length };
+                let answer = StoredAnswer {
+                    tokens: vec![Arc::default(); length].into(),
+                    model: create_model(),
+                    max_token_count: length,
+                };
                 cache.insert_answer(account_id.into(), create_key(index), answer);
                 cache.evict_answers(1.0);
             }

@@ -18,6 +18,10 @@ pub(crate) struct Tokenizers {
 
 impl Tokenizers {
     pub(super) fn set_present(&mut self, dataset: &Dataset, setting: Option<String>) {
+        // Stored answers keep their tokenizers, so each further copy would stay in memory.
+        if setting.is_some() && self.present.as_ref().is_some_and(|(_, present_setting)| *present_setting == setting) {
+            return;
+        }
         let tokenizer = dataset.get_tokenizer();
         let tokenizer = setting.as_ref().map_or(tokenizer.clone(), |text| tokenizer.with_chat_template(text).into());
         self.present = Some((tokenizer, setting));

@@ -187,7 +187,7 @@ pub struct Payer {
     pub key_hash: KeyHash,
     pub idempotency: Option<Idempotency>,
     pub later_choice: Option<LaterChoice>,
-    /// The fingerprints that release 0.3.0 derives for this choice and for the first one, if they differ.
+    /// The fingerprints that an earlier release derives for this choice and for the first one, if they differ.
     pub released_fingerprints: Option<[[u8; 8]; 2]>,
 }
 
@@ -199,6 +199,15 @@ impl Payer {
         }
         self
     }
+}
+
+/// How far a stream has come at one replica.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TracedStream {
+    pub stream_number: u64,
+    /// The chunks that the replica has received.
+    pub chunk_count: u32,
+    pub next_replica: Option<MemberId>,
 }
 
 /// Why a request was refused or abandoned.
@@ -278,4 +287,14 @@ pub enum Failure {
     /// See `Chunk::max_cache_percentage`.
     #[error("a replica of stage {stage_index} has less free cache memory than another")]
     UnbalancedCache { stage_index: usize },
+    /// `suspects` are the replica whose attestation is the last invalid one, and its successor. One of them is the cause.
+    #[error("the attestation of a replica of stage {stage_index} is malformed")]
+    InvalidAttestation { stage_index: usize, suspects: [MemberId; 2] },
+}
+
+impl Failure {
+    /// Whether a stage can cause it by having too few holders of the stream's version.
+    pub(crate) fn indicates_lost_version(self) -> bool {
+        matches!(self, Self::MissingVersion { .. } | Self::SingleOperator { .. } | Self::Unreachable { .. })
+    }
 }

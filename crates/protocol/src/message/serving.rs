@@ -4,8 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use shapeshift_model::compute::OutputKind;
 
-use crate::inference::{Failure, SampledToken, Scores, ServingError};
+use crate::inference::{Failure, SampledToken, Scores, ServingError, TracedStream};
 use crate::ledger::MemberId;
+use crate::ledger::evidence::SignedResult;
 use crate::ledger::serving::{FinalCharges, ModelVersion};
 use crate::version::Position;
 
@@ -60,6 +61,8 @@ pub enum ServingMessage {
     Failed {
         stream_number: u64,
         failure: Failure,
+        /// The recipient of the sender's chunks, if that has refused them or not answered.
+        next_replica: Option<MemberId>,
     },
     /// From a gateway to a replica of stage 0 that computes a lane.
     TokenBatch(Batch),
@@ -78,6 +81,10 @@ pub enum ServingMessage {
         index: u32,
         masks: Vec<Bytes>,
     },
+    /// To the next stage: the results of these streams are late, so their gateways need a `TraceReport`.
+    Trace(Vec<StreamId>),
+    /// From any stage to the gateway.
+    TraceReport(Vec<TracedStream>),
 }
 
 /// Chunks of one version that take the same hop. An empty batch only asks for a receipt.
@@ -129,6 +136,13 @@ pub struct Chunk {
     /// In a verified stream, the concatenated attestations of the members that have computed this chunk.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub attestations: Bytes,
+    /// In chunk 0 of a stream with a third lane, a secret that keeps later stages from guessing the tokens by the signed
+    /// results of stage 0, which removes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input_salt: Option<[u8; 32]>,
+    /// The signed results of the members that have computed this chunk, in a stream with a third lane.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signed_results: Vec<SignedResult>,
     /// Little-endian f32 activations; inside a gateway, before stage 0, u32 tokens.
     pub payload: Bytes,
 }
@@ -166,4 +180,6 @@ pub struct ChunkResult {
     pub tokens: Vec<SampledToken>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub attestations: Bytes,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signed_results: Vec<SignedResult>,
 }

@@ -1,7 +1,8 @@
 //! A replica's authenticated statement to a gateway that one input gave one output.
 //!
 //! Attestations travel with their chunk through the later stages, so each has a MAC under a key that only its replica
-//! and the gateway share. Signatures would cost the gateway 3 ms a traversal of 32 stages.
+//! and the gateway share. Signatures would cost the gateway 3 ms a traversal of 32 stages, so only disputes have them.
+//! A MAC also covers the route and the attestations before it, which shows the gateway where they were altered.
 //!
 //! A [`Transcript`] covers all chunks of a stream so far, and thereby also the key-value cache that they have built.
 
@@ -36,6 +37,10 @@ impl Transcript {
         Self(truncate_digest(attestation))
     }
 
+    pub fn to_bytes(self) -> [u8; DIGEST_BYTES] {
+        self.0
+    }
+
     /// Appends every field of `chunk` on which a stage's output depends.
     pub fn append_chunk(&mut self, position: Position, chunk: &Chunk) {
         let header = (
@@ -55,6 +60,26 @@ impl Transcript {
     }
 }
 
+/// A running digest of what one chunk says about the stages that have computed it.
+#[derive(Default)]
+pub(super) struct Provenance(blake3::Hasher);
+
+impl Provenance {
+    pub fn from_chunk(chunk: &Chunk) -> Self {
+        let mut provenance = Self::default();
+        for (stage_index, attestation) in chunk.attestations.as_chunks().0.iter().enumerate() {
+            provenance.append_stage(chunk.index, chunk.route.get(stage_index).copied(), attestation);
+        }
+        provenance
+    }
+
+    /// Only the first chunk of a stream has a route.
+    pub fn append_stage(&mut self, chunk_index: u32, member_id: Option<MemberId>, attestation: &Attestation) {
+        let member_id = member_id.filter(|_| chunk_index == 0).map_or(u64::MAX, |id| id.0.into());
+        self.0.update(&member_id.to_le_bytes()).update(attestation);
+    }
+}
+
 /// The MAC keys that this node shares with members.
 #[derive(Default)]
 pub(super) struct AttestationKeys(BTreeMap<PublicKey, Option<[u8; 32]>>);
@@ -66,6 +91,7 @@ impl AttestationKeys {
         &mut self,
         context: &Context,
         peer: MemberId,
+        provenance: &Provenance,
         input: Transcript,
         output: Transcript,
     ) -> Option<Attestation> {
@@ -73,7 +99,8 @@ impl AttestationKeys {
         let key = (*self.0.entry(public_key).or_insert_with(|| {
             context.environment.signer.derive_shared_key(&public_key, KEY_DOMAIN, &context.ledger.get_run_id())
         }))?;
-        let mac = truncate_digest(blake3::keyed_hash(&key, [input.0, output.0].as_flattened()).as_bytes());
+        let content = [truncate_digest(provenance.0.finalize().as_bytes()), input.0, output.0];
+        let mac = truncate_digest(blake3::keyed_hash(&key, content.as_flattened()).as_bytes());
         [output.0, mac].as_flattened().try_into().ok()
     }
 }

@@ -42,9 +42,9 @@ pub(super) fn submit_batch(context: &mut Context, position: Position, weights: W
         draft_parents: item.chunk.draft_parents.clone(),
         payload: item.chunk.payload.clone(),
         output: item.chunk.output,
-        targets: std::mem::take(&mut item.targets),
-        earlier_samples: std::mem::take(&mut item.earlier_samples),
-        masks: std::mem::take(&mut item.masks),
+        targets: item.targets.clone(),
+        earlier_samples: item.earlier_samples.clone(),
+        masks: item.masks.clone(),
     });
     let job = InferenceJob { state: weights.state, source: weights.source, items: job_items.collect() };
     context.submit_job(JobLane::Inference, JobPriority::CriticalPath, job, move |result| {

@@ -6,6 +6,8 @@ mod caching;
 mod final_charges;
 mod results;
 mod scheduling;
+mod stalls;
+mod starvation;
 
 pub(crate) use self::final_charges::handle_final_charges;
 use std::collections::BTreeMap;
@@ -14,6 +16,7 @@ use std::time::{Duration, Instant};
 pub(super) use self::admission::Slot;
 use self::admission::{QUEUE_TIMEOUT_FACTOR, find_client_id, select_payer_identities};
 use self::backlog::Backlogs;
+pub(super) use self::starvation::AnswerRank;
 use super::charge_replication::ChargeSender;
 use super::chunk_window::ChunkWindow;
 use super::lanes::{check_stages, split_stream_number};
@@ -22,7 +25,6 @@ use super::pacing::Pacing;
 use super::prefix_caches::PrefixCaches;
 use super::request::{Billing, Phase, Request, list_charged_requests};
 use super::router::Router;
-use super::stream::Stream;
 use super::suspects::Suspects;
 use super::task::Task;
 use super::verification::Verifier;
@@ -194,7 +196,12 @@ impl Gateway {
     ) -> Result<(Task, Option<ReservationRequest>), ServingError> {
         let (prompt_length, payer) = (request.prompt.len() as u64, request.payer);
         let task = Task::from_generation(request, context.ledger)?;
-        let limit = TokenCounts { prompt: prompt_length, completion: task.funded_token_count as u64 };
+        // A body's prompt is paid once, even if another chat template has made it longer since.
+        let paid_length = payer.and_then(|it| context.ledger.metering.find_paid_prompt(&it.key_hash, it.idempotency?));
+        let limit = TokenCounts {
+            prompt: prompt_length.min(paid_length.unwrap_or(u64::MAX)),
+            completion: task.funded_token_count as u64,
+        };
         let reservation = payer.map(|payer| ReservationRequest {
             key_hash: payer.key_hash,
             limit,
@@ -247,6 +254,7 @@ impl Gateway {
             slot,
             group_id,
             admission_time: context.now,
+            start_index: context.ledger.index,
             progress_time: context.now,
             response_time: context.now,
             origin: None,
@@ -362,14 +370,12 @@ impl Gateway {
         for (request_id, response) in self.lease.resolve_update(context, &mut self.requests, &mut self.prefix_caches) {
             self.end_request(context, request_id, response);
         }
-        // The requests that hold the funds may be at other gateways, where each ends, times out or expires.
-        self.requests.values_mut().filter(|it| it.task.awaits_funds()).for_each(|it| it.progress_time = context.now);
         self.prefix_caches.handle_ledger_change(context);
         self.resume_prefix_hits();
     }
 
     /// Fails overdue streams and ends the requests that make no progress.
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub fn handle_tick(&mut self, context: &mut Context, worker: &mut Worker) {
         self.lease.expire_leases(context);
         self.lease.stored_charges.propose_replaced_charges(context);
         self.suspects.handle_tick(context);
@@ -383,21 +389,7 @@ impl Gateway {
         self.lease.unpaid_work.follow_ledger(context);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));
         self.pacing.record_tick(context.now);
-        let result_timeout = self.pacing.get_result_timeout(context.ledger.get_stage_count());
-        let is_overdue = |(request_id, stream_index): &(u64, usize)| {
-            let stream = &self.requests[request_id].task.streams[*stream_index];
-            let attempt = stream.attempt.as_ref()?;
-            let wait_start = attempt.activity_time.max(Some(attempt.sent_chunks.front()?.send_time))?;
-            Some(context.now - wait_start > result_timeout * (1 << stream.failure_count.min(3)))
-        };
-        let streams = self.open_streams.iter().filter(|(_, location)| is_overdue(location) == Some(true));
-        for (stream_number, (request_id, stream_index)) in Vec::from_iter(streams.map(|(key, value)| (*key, *value))) {
-            let stream = self.requests.get_mut(&request_id).map(|request| &mut request.task.streams[stream_index]);
-            if let Some(member_id) = stream.and_then(Stream::block_silent_replicas) {
-                self.suspects.record_missing_result(member_id, context.now);
-            }
-            self.handle_failure(context, stream_number, Failure::Timeout);
-        }
+        self.check_late_streams(context, worker);
         self.extend_timeouts(context);
         let timeout = context.ledger.get_config().serving.progress_timeout;
         self.backlogs.update_counts(context.now, timeout, self.progress_times[0], self.requests.values());
@@ -441,7 +433,18 @@ impl Gateway {
         self.progress_times[1] = latest_time;
         let queue_duration =
             context.ledger.get_config().serving.progress_timeout.saturating_mul(QUEUE_TIMEOUT_FACTOR - 1);
+        let starved_rank = AnswerRank::find_starved(context, &self.requests);
         for (&request_id, request) in &mut self.requests {
+            if request.awaits_lost_version(context.ledger) && request.task.streams[0].capacity == 0 {
+                continue;
+            }
+            let yields_memory = starved_rank.is_some_and(|rank| AnswerRank::new(context, request_id, request) > rank)
+                && request.task.count_generated_tokens() > 0
+                && request.task.streams[0].capacity == 0;
+            // The requests that it waits for may be at other gateways, where each ends, times out or expires.
+            if (yields_memory || request.task.awaits_funds()) && self.lease.has_recent_commit(context.now) {
+                request.progress_time = context.now;
+            }
             let may_queue = request.phase == Phase::Queued && context.now - request.admission_time < queue_duration;
             if let Some(latest_time) = latest_time.filter(|time| request.progress_time < *time)
                 && (may_queue || request.awaits_other_requests(context.now))

@@ -14,7 +14,7 @@ use crate::version::Position;
 /// The operators that must agree on each stage's output.
 pub(super) const REQUIRED_OPERATOR_COUNT: usize = 2;
 /// The lanes of one attempt have consecutive stream numbers that start at a multiple of this.
-pub(super) const LANE_NUMBER_STRIDE: u64 = 4;
+const LANE_NUMBER_STRIDE: u64 = 4;
 
 pub(super) fn verifies_answers(ledger: &Ledger) -> bool {
     ledger.get_config().serving.verify_answers

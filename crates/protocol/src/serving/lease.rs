@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::funding::{add_resizings, resolve_extensions};
+use super::gateway::AnswerRank;
 use super::prefix_caches::{PrefixCache, PrefixCaches};
 use super::request::{Phase, Request};
 use super::send_response;
@@ -125,6 +126,11 @@ pub(super) fn fits_one_update(settlements: &[Settlement]) -> bool {
 }
 
 impl LeaseHolder {
+    /// Whether the ledger commits at least the renewals of this gateway's lease.
+    pub fn has_recent_commit(&self, now: Instant) -> bool {
+        self.last_commit.is_some_and(|(_, time)| now - time < 2 * RENEWAL_INTERVAL)
+    }
+
     /// Drops an update whose predecessors the ledger has lost, and which it would therefore refuse forever.
     pub fn discard_history(&mut self, context: &Context) {
         let next_number = context.ledger.serving.leases.get(&context.member_id).map_or(0, |lease| lease.next_number);
@@ -260,7 +266,11 @@ impl LeaseHolder {
         requests: &BTreeMap<u64, Request>,
         caches: &PrefixCaches,
     ) -> Option<PendingUpdate> {
-        let idle_update = LeaseUpdate { incarnation: context.incarnation, ..LeaseUpdate::default() };
+        let idle_update = LeaseUpdate {
+            incarnation: context.incarnation,
+            starved_index: lease.starved_index,
+            ..LeaseUpdate::default()
+        };
         let number = lease.next_number;
         let mut settlements = Vec::from_iter(self.stored_charges.list_previous_charges(lease).cloned());
         settlements.truncate(count_fitting_settlements(&settlements));
@@ -270,7 +280,8 @@ impl LeaseHolder {
         }
         let (validation, lost_versions) = (self.validation.clone(), self.lost_versions.clone());
         let unpaid_work = self.unpaid_work.create_report(context);
-        let mut update = LeaseUpdate { validation, lost_versions, unpaid_work, ..idle_update.clone() };
+        let starved_index = AnswerRank::find_own_starved(context, requests).map(|rank| rank.0);
+        let mut update = LeaseUpdate { validation, lost_versions, unpaid_work, starved_index, ..idle_update.clone() };
         let (mut waiting_groups, mut used_pins) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
         // A new charge would overwrite the stored ones.
         let has_replaced_charges = context.ledger.admission.is_active(context.member_id)

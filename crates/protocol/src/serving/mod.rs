@@ -27,6 +27,7 @@ mod stored_charges;
 mod stream;
 mod suspects;
 mod task;
+mod trace;
 mod unpaid_work;
 mod verification;
 mod version_check;
@@ -143,10 +144,14 @@ impl Serving {
             {
                 self.peer_charges.add_charges(context, *charges)
             }
-            ServingMessage::Rerouted { stream_number } => self.gateway.handle_reroute(context, stream_number),
-            ServingMessage::Failed { stream_number, failure } => {
+            ServingMessage::Trace(streams) if is_from_previous_stage || is_within_first_stage => {
+                self.worker.trace_streams(context, sender, streams)
+            }
+            ServingMessage::TraceReport(streams) => self.gateway.handle_trace_report(context, sender, streams),
+            ServingMessage::Rerouted { stream_number } => self.gateway.handle_reroute(context, sender, stream_number),
+            ServingMessage::Failed { stream_number, failure, next_replica } => {
                 self.checker.record_failure(failure, context.now);
-                self.gateway.handle_reported_failure(context, sender, stream_number, failure);
+                self.gateway.handle_reported_failure(context, (sender, next_replica), stream_number, failure);
                 self.advance_gateway(context);
             }
             _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this serving message")),
@@ -197,7 +202,7 @@ impl Serving {
         self.probes.send_requests(context);
         self.peer_charges.handle_tick(context);
         if context.stage_index == 0 {
-            self.gateway.handle_tick(context);
+            self.gateway.handle_tick(context, &mut self.worker);
             self.checker.start_check(context, self.gateway.has_request(CHECK_REQUEST_ID));
             self.checker.report_lost_version(context, self.gateway.failed_position);
         }

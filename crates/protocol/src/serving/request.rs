@@ -7,8 +7,8 @@ use super::gateway::Slot;
 use super::prefix_caches::PrefixHit;
 use super::task::Task;
 use crate::inference::Failure;
-use crate::ledger::MemberId;
 use crate::ledger::serving::{Purpose, Settlement};
+use crate::ledger::{Ledger, MemberId};
 use crate::metering::ReservationRequest;
 use crate::version::Position;
 
@@ -21,6 +21,8 @@ pub(super) struct Request {
     /// The number of the first of the requests that were admitted together, and are reserved together.
     pub group_id: u64,
     pub admission_time: Instant,
+    /// The ledger index at its admission, which orders the answers of different gateways.
+    pub start_index: u64,
     /// When the request was admitted or last advanced, plus the time that it has since waited for the chunk window.
     pub progress_time: Instant,
     /// When the request was admitted or its caller last got a response.
@@ -82,6 +84,16 @@ impl Request {
                 && streams.iter().any(|stream| stream.count_unsent_tokens(now) > 0)
         };
         matches!(self.phase, Phase::Running(_)) && (awaits_memory || awaits_turn())
+    }
+
+    /// Whether it is a started answer between two attempts at a lost version, which only the return of a holder can save.
+    pub fn awaits_lost_version(&self, ledger: &Ledger) -> bool {
+        let stream = &self.task.streams[0];
+        stream.failure_count > 0
+            && stream.attempt.is_none()
+            && self.task.count_generated_tokens() > 0
+            && self.last_failure.is_some_and(Failure::indicates_lost_version)
+            && self.get_pin().is_some_and(|pin| ledger.serving.lost_versions.contains(&(&pin).into()))
     }
 
     /// Returns the settlement of a delivered answer.

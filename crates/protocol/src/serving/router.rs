@@ -93,6 +93,10 @@ impl Router {
         self.hops.contains_key(&stream)
     }
 
+    pub fn find_hop(&self, stream: StreamId) -> Option<MemberId> {
+        self.hops.get(&stream).map(|hop| hop.peer)
+    }
+
     fn get_target_stage(&self, context: &Context) -> usize {
         if self.carries_tokens { 0 } else { context.stage_index + 1 }
     }
@@ -103,7 +107,7 @@ impl Router {
         let mut batches: BTreeMap<MemberId, Vec<Chunk>> = BTreeMap::new();
         for mut chunk in chunks {
             if chunk.index == 0 && !self.hops.contains_key(&chunk.stream) {
-                self.choose_hop(context, &chunk, HopHistory::default(), failure);
+                self.choose_hop(context, &chunk, HopHistory::default(), (failure, None));
             }
             if let Some(hop) = self.hops.get(&chunk.stream) {
                 chunk.max_cache_percentage = hop.max_cache_percentage.filter(|_| chunk.index == 0);
@@ -149,28 +153,34 @@ impl Router {
         }
     }
 
+    /// Sends each replica one message with those of `items` whose streams go to it.
+    fn send_along_hops<T>(
+        &self,
+        context: &mut Context,
+        items: impl Iterator<Item = (StreamId, T)>,
+        create_message: fn(Vec<T>) -> ServingMessage,
+    ) {
+        let mut items_by_peer: BTreeMap<MemberId, Vec<T>> = BTreeMap::new();
+        for (peer, item) in items.filter_map(|(stream, item)| Some((self.find_hop(stream)?, item))) {
+            items_by_peer.entry(peer).or_default().push(item);
+        }
+        items_by_peer.into_iter().for_each(|(peer, items)| send_message(context, peer, create_message(items)));
+    }
+
     /// Frees the streams' caches in the following stages.
     pub fn close_streams(&mut self, context: &mut Context, streams: &[StreamId]) {
-        let mut streams_by_peer: BTreeMap<MemberId, Vec<StreamId>> = BTreeMap::new();
-        for stream in streams {
-            if let Some(hop) = self.hops.remove(stream) {
-                streams_by_peer.entry(hop.peer).or_default().push(*stream);
-            }
-        }
-        for (peer, streams) in streams_by_peer {
-            send_message(context, peer, ServingMessage::Close(streams));
-        }
+        self.send_along_hops(context, streams.iter().map(|stream| (*stream, *stream)), ServingMessage::Close);
+        streams.iter().for_each(|stream| _ = self.hops.remove(stream));
     }
 
     /// Tells the following stages that `streams` are prefix caches after their given number of chunks.
     pub fn suspend_streams(&self, context: &mut Context, streams: &[(StreamId, u32)]) {
-        let mut streams_by_peer: BTreeMap<MemberId, Vec<_>> = BTreeMap::new();
-        for (hop, stream) in streams.iter().filter_map(|stream| Some((self.hops.get(&stream.0)?, stream))) {
-            streams_by_peer.entry(hop.peer).or_default().push(*stream);
-        }
-        for (peer, streams) in streams_by_peer {
-            send_message(context, peer, ServingMessage::Suspend(streams));
-        }
+        self.send_along_hops(context, streams.iter().map(|stream| (stream.0, *stream)), ServingMessage::Suspend);
+    }
+
+    /// Asks the following stages to report `streams` to their gateways.
+    pub fn trace_streams(&self, context: &mut Context, streams: &[StreamId]) {
+        self.send_along_hops(context, streams.iter().map(|stream| (*stream, *stream)), ServingMessage::Trace);
     }
 
     pub fn handle_receipt(
@@ -261,17 +271,23 @@ impl Router {
             }
             if let Some(first_chunk) = chunks.first().filter(|chunk| chunk.index == 0) {
                 send_message(context, stream.gateway, ServingMessage::Rerouted { stream_number: stream.number });
-                self.choose_hop(context, first_chunk, history, failure);
+                self.choose_hop(context, first_chunk, history, (failure, Some(peer)));
                 resent_chunks.extend(chunks.into_iter().filter(|_| self.hops.contains_key(&stream)));
             } else {
-                report_failure(context, stream, failure);
+                report_hop_failure(context, stream, failure, Some(peer));
             }
         }
         self.send_chunks(context, position, resent_chunks);
     }
 
-    /// Assigns the replica with the least expected delay, or reports `failure` if every replica has failed.
-    fn choose_hop(&mut self, context: &mut Context, first_chunk: &Chunk, history: HopHistory, failure: Failure) {
+    /// Assigns the replica with the least expected delay, or reports the `failure` of `last_peer` if every replica has failed.
+    fn choose_hop(
+        &mut self,
+        context: &mut Context,
+        first_chunk: &Chunk,
+        history: HopHistory,
+        (failure, last_peer): (Failure, Option<MemberId>),
+    ) {
         let (stream, stage_index) = (first_chunk.stream, self.get_target_stage(context));
         let (unknown_state, candidates) = (PeerState::default(), list_candidates(context, stage_index));
         let lane_replicas = list_lane_replicas(context.ledger, stage_index, first_chunk);
@@ -297,11 +313,8 @@ impl Router {
             context.ledger.replicas[stage_index].difference(&history.failed_peers).copied().filter(may_serve);
         let Some(preferred_peer) = replicas.clone().min_by_key(get_cost) else {
             let is_waiting = history.has_full_cache && !matches!(failure, Failure::Unreachable { .. });
-            return report_failure(
-                context,
-                stream,
-                if is_waiting { Failure::FullCache { stage_index } } else { failure },
-            );
+            let failure = if is_waiting { Failure::FullCache { stage_index } } else { failure };
+            return report_hop_failure(context, stream, failure, last_peer);
         };
         // A replica refuses a second lane of a stream, but cannot know of one on another machine of its operator.
         let is_alternative = |peer: &MemberId| {
@@ -340,5 +353,13 @@ fn list_candidates(context: &Context, stage_index: usize) -> Vec<MemberId> {
 }
 
 pub(super) fn report_failure(context: &mut Context, stream: StreamId, failure: Failure) {
-    send_message(context, stream.gateway, ServingMessage::Failed { stream_number: stream.number, failure });
+    report_hop_failure(context, stream, failure, None);
+}
+
+fn report_hop_failure(context: &mut Context, stream: StreamId, failure: Failure, next_replica: Option<MemberId>) {
+    send_message(
+        context,
+        stream.gateway,
+        ServingMessage::Failed { stream_number: stream.number, failure, next_replica },
+    );
 }

@@ -1,6 +1,6 @@
 //! A gateway's view of one sequence on its way through the pipeline.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,8 @@ use shapeshift_model::ModelConfig;
 
 use super::attestation::Transcript;
 use super::drafter::DraftTree;
-use super::lanes::{REQUIRED_OPERATOR_COUNT, list_lane_replicas, verifies_answers};
+use super::lanes::{REQUIRED_OPERATOR_COUNT, list_lane_replicas, split_stream_number, verifies_answers};
+use super::trace::Trace;
 use crate::context::Context;
 use crate::ledger::serving::{ModelVersion, get_row_bytes};
 use crate::ledger::{Ledger, MemberId};
@@ -20,6 +21,8 @@ const RETRY_BACKOFF: Duration = Duration::from_millis(200);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// The approximate size of a chunk without its payload.
 const CHUNK_OVERHEAD_BYTES: usize = 128;
+const INPUT_SALT_DOMAIN: &str = "shapeshift inference input salt v1";
+const STREAM_NUMBER_DOMAIN: &str = "shapeshift stream number v1";
 
 pub(super) struct Stream {
     /// The sequence so far. A new attempt sends all of it again, which rebuilds the caches.
@@ -40,8 +43,8 @@ pub(super) struct Stream {
     pub max_answered_token_count: usize,
     /// Two replicas whose disagreement the next attempt settles with a third lane.
     pub disputants: Option<[MemberId; 2]>,
-    /// Each replica that could not reach its next hop or the gateway in an earlier attempt, once for each penalty.
-    pub blocked_replicas: Vec<MemberId>,
+    /// The replicas at which earlier attempts may have failed, each with its number of penalties.
+    pub blocked_replicas: BTreeMap<MemberId, u32>,
     retry_time: Option<Instant>,
 }
 
@@ -56,8 +59,10 @@ pub(super) struct Attempt {
     pub sent_chunks: VecDeque<SentChunk>,
     /// When the last result or notice of a reroute arrived.
     pub activity_time: Option<Instant>,
-    /// Whether a stage has moved a lane to another replica, so that its results may come over two routes.
-    pub is_rerouted: bool,
+    /// When each replica has first moved a lane to another one.
+    reroute_times: BTreeMap<MemberId, Instant>,
+    /// When the lanes that lacked the oldest chunk's result were last traced.
+    trace_time: Option<Instant>,
     sent_token_count: usize,
     next_index: u32,
     accepted_nodes: Vec<u16>,
@@ -75,6 +80,7 @@ struct Lane {
     last_replicas: Vec<MemberId>,
     /// The results that wait for those of the other lanes.
     results: VecDeque<ChunkResult>,
+    trace: Option<Trace>,
 }
 
 /// A chunk that awaits its result.
@@ -85,6 +91,14 @@ pub(super) struct SentChunk {
     pub send_time: Instant,
     /// The attempt's chunks up to this one.
     pub transcript: Transcript,
+}
+
+/// Names the attempt that follows `stream_count` others of this process. Only the replicas on its routes learn the number,
+/// so no other can report a failure or a result for it.
+pub(super) fn derive_stream_id(context: &Context, stream_count: u64) -> StreamId {
+    let secret = context.environment.signer.derive_secret(STREAM_NUMBER_DOMAIN, &(context.incarnation, stream_count));
+    let number = u64::from_le_bytes(std::array::from_fn(|index| secret[index]));
+    StreamId { gateway: context.member_id, number: split_stream_number(number).0 }
 }
 
 /// Returns the size of a chunk of `row_count` rows on its way between two stages.
@@ -102,6 +116,49 @@ impl Attempt {
     pub fn list_lane_streams(&self) -> impl Iterator<Item = StreamId> + use<> {
         let id = self.id;
         (0..self.lanes.len() as u64).map(move |lane_index| StreamId { number: id.number + lane_index, ..id })
+    }
+
+    /// Returns since when the oldest chunk's result timeout has run, unless no chunk is in flight.
+    pub fn get_wait_start(&self) -> Option<Instant> {
+        self.activity_time.max(Some(self.sent_chunks.front()?.send_time))
+    }
+
+    /// Whether a stage has moved a lane to another replica, so that its results may come over two routes.
+    pub fn is_rerouted(&self) -> bool {
+        !self.reroute_times.is_empty()
+    }
+
+    /// Restarts the result timeout. One `reporter` can do so only for `max_duration`.
+    pub fn record_reroute(&mut self, reporter: MemberId, now: Instant, max_duration: Duration) {
+        if now - *self.reroute_times.entry(reporter).or_insert(now) <= max_duration {
+            self.activity_time = Some(now);
+        }
+    }
+
+    /// Starts a trace of each lane without a result, unless there is one since `wait_start`, and returns their streams.
+    /// `find_hop` returns the replica of stage 0 to which the gateway sends a stream.
+    pub fn start_traces(
+        &mut self,
+        wait_start: Instant,
+        now: Instant,
+        find_hop: impl Fn(StreamId) -> Option<MemberId>,
+    ) -> Vec<StreamId> {
+        if self.trace_time > Some(wait_start) {
+            return Vec::new();
+        }
+        self.trace_time = Some(now);
+        let lanes = self.list_lane_streams().zip(&mut self.lanes).filter(|(_, lane)| lane.results.is_empty());
+        let start_trace = |(stream, lane): (StreamId, &mut Lane)| {
+            lane.trace = Some(Trace::new(find_hop(stream), now));
+            stream
+        };
+        lanes.map(start_trace).collect()
+    }
+
+    /// Returns the trace of a lane, if its first `chunk_count` chunks include the late one.
+    pub fn find_trace(&mut self, lane_index: usize, chunk_count: u32) -> Option<&mut Trace> {
+        self.sent_chunks.front().filter(|chunk| chunk.index < chunk_count)?;
+        self.lanes.get_mut(lane_index)?.trace.as_mut()
     }
 
     /// Whether every lane has returned a result, and all replicas on those routes may still serve.
@@ -153,6 +210,7 @@ impl Attempt {
     ) -> Option<(SentChunk, Vec<ChunkResult>)> {
         let lane = self.lanes.get_mut(lane_index)?;
         self.sent_chunks.get(lane.results.len()).filter(|chunk| chunk.index == result.index)?;
+        lane.trace = None;
         if result.index == 0 {
             lane.route = result.route.iter().copied().take(stage_count - 1).collect();
             lane.last_replicas = vec![sender];
@@ -179,7 +237,7 @@ impl Stream {
             max_sent_token_count: 0,
             max_answered_token_count: 0,
             disputants: None,
-            blocked_replicas: Vec::new(),
+            blocked_replicas: BTreeMap::new(),
             retry_time: None,
         }
     }
@@ -226,7 +284,8 @@ impl Stream {
             transcript: Transcript::default(),
             sent_chunks: VecDeque::new(),
             activity_time: None,
-            is_rerouted: false,
+            reroute_times: BTreeMap::new(),
+            trace_time: None,
             sent_token_count: 0,
             next_index: 0,
             accepted_nodes: Vec::new(),
@@ -253,6 +312,9 @@ impl Stream {
             disputants: self.disputants.filter(|_| attempt.next_index == 0),
             max_cache_percentage: None,
             attestations: Bytes::new(),
+            input_salt: (attempt.next_index == 0 && attempt.lanes.len() > REQUIRED_OPERATOR_COUNT)
+                .then(|| context.environment.signer.derive_secret(INPUT_SALT_DOMAIN, &attempt.id.number)),
+            signed_results: Vec::new(),
             payload: tokens.flat_map(|token| token.to_le_bytes()).collect(),
         };
         attempt.sent_token_count = token_range.end;
@@ -272,19 +334,37 @@ impl Stream {
         }
     }
 
-    /// Makes the attempts after a timeout avoid the last replicas of the lanes that returned nothing, because the last
-    /// hop has no receipt that would reveal a broken link. Returns the replica if it is the only possible one.
-    pub fn block_silent_replicas(&mut self) -> Option<MemberId> {
+    /// Makes the later attempts avoid `replicas`, by `count` penalties.
+    pub fn block_replicas(&mut self, replicas: impl IntoIterator<Item = MemberId>, count: u32) {
+        for member_id in replicas {
+            let total = self.blocked_replicas.entry(member_id).or_default();
+            *total = total.saturating_add(count);
+        }
+    }
+
+    /// Makes the attempts after a timeout avoid the hops at which the silent lanes have stalled. They also avoid those
+    /// lanes' last replicas, because a broken link to the gateway loses reports too. Returns such a replica if it is the
+    /// only possible one.
+    pub fn block_silent_replicas(&mut self, now: Instant) -> Option<MemberId> {
         let attempt = self.attempt.as_ref()?;
         let silent_lanes = Vec::from_iter(attempt.lanes.iter().filter(|lane| lane.results.is_empty()));
-        for Lane { last_replicas, .. } in &silent_lanes {
-            // Equal penalties for all candidates would change no route. Later timeouts outweigh earlier ones.
-            let replicas = &last_replicas[..last_replicas.len().div_ceil(2)];
-            self.blocked_replicas.extend(replicas.repeat(1 + self.failure_count as usize));
+        let mut suspects = Vec::new();
+        for Lane { last_replicas, trace, .. } in &silent_lanes {
+            // Equal penalties for all candidates would change no route.
+            suspects.extend(&last_replicas[..last_replicas.len().div_ceil(2)]);
+            suspects.extend(trace.iter().flat_map(|trace| trace.list_suspects(now)).flat_map(|id| [id; 2]));
         }
-        let [lane] = silent_lanes[..] else { return None };
-        let [replica] = lane.last_replicas[..] else { return None };
-        (attempt.lanes.len() > 1 && lane.route.is_empty()).then_some(replica)
+        let sole_replica = match silent_lanes[..] {
+            [Lane { route, last_replicas, .. }]
+                if attempt.lanes.len() > 1 && route.is_empty() && last_replicas.len() == 1 =>
+            {
+                Some(last_replicas[0])
+            }
+            _ => None,
+        };
+        // Later timeouts outweigh earlier ones.
+        self.block_replicas(suspects, 1 + self.failure_count);
+        sole_replica
     }
 
     /// Counts a failure. The first retry is immediate.

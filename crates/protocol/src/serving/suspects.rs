@@ -11,8 +11,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::lease::PROPOSAL_RETRY_INTERVAL;
+use super::verification::WrongReplica;
 use crate::context::Context;
 use crate::identity::PublicKey;
+use crate::ledger::evidence::{Evidence, Submission};
 use crate::ledger::{Command, Contradiction, Ledger, MemberId};
 
 /// Bounds the list in a chunk.
@@ -30,6 +32,8 @@ pub(super) struct Suspects {
     penalties: BTreeMap<MemberId, (u32, Instant)>,
     /// The contradicted process of each wrong replica.
     wrong_incarnations: BTreeMap<MemberId, u64>,
+    /// The report of each wrong replica whose contradiction has a proof.
+    reports: BTreeMap<MemberId, Submission>,
     report_time: Option<Instant>,
 }
 
@@ -41,7 +45,7 @@ impl Suspects {
         is_new
     }
 
-    /// Records that `replicas` did not verify each other, which does not show that either is faulty.
+    /// Records that `replicas` did not verify each other, which does not show which is faulty.
     pub fn record_unverified_result(&mut self, replicas: [MemberId; 2], now: Instant) {
         self.add_penalties(replicas, [PENALTIES[1]; 2], now);
     }
@@ -59,8 +63,11 @@ impl Suspects {
     }
 
     /// Records that two operators have contradicted `member_id`, and returns whether that is new for its process.
-    pub fn record_wrong_result(&mut self, member_id: MemberId, ledger: &Ledger) -> bool {
+    pub fn record_wrong_result(&mut self, (member_id, proof): WrongReplica, ledger: &Ledger) -> bool {
         let incarnation = ledger.members[&member_id].incarnation;
+        let command = Command::Contradiction(Contradiction { member_id, incarnation });
+        let evidence = proof.map(Evidence::Results).filter(|it| ledger.check_evidence(&command, it).is_ok());
+        self.reports.extend(evidence.map(|evidence| (member_id, Submission { command, evidence })));
         self.wrong_incarnations.insert(member_id, incarnation) != Some(incarnation)
     }
 
@@ -74,27 +81,29 @@ impl Suspects {
         let (ledger, now) = (context.ledger, context.now);
         self.wrong_incarnations
             .retain(|id, incarnation| ledger.members.get(id).is_some_and(|member| member.incarnation == *incarnation));
+        self.reports.retain(|member_id, _| self.wrong_incarnations.contains_key(member_id));
         if self.report_time.is_none_or(|time| now - time >= PROPOSAL_RETRY_INTERVAL) {
-            let reports = self
-                .wrong_incarnations
-                .iter()
-                .map(|(&member_id, &incarnation)| Contradiction { member_id, incarnation });
-            for report in reports.filter(|report| ledger.accepts_contradiction(*report)) {
-                self.report_time = Some(now);
-                context.propose(Command::Contradiction(report));
+            for (&member_id, submission) in &self.reports {
+                if ledger.accepts_contradiction(Contradiction {
+                    member_id,
+                    incarnation: self.wrong_incarnations[&member_id],
+                }) {
+                    self.report_time = Some(now);
+                    context.environment.proposals.push(submission.clone());
+                }
             }
         }
         self.penalties.retain(|_, (_, time)| now - *time < SUSPICION_DURATION);
     }
 
-    /// Returns the highest penalties for a stream, which add the lowest one for each entry of its `blocked_replicas`.
-    pub fn list_penalties(&self, blocked_replicas: &[MemberId]) -> Vec<(MemberId, u32)> {
+    /// Returns the highest penalties for a stream, which add the lowest one for each count of its `blocked_replicas`.
+    pub fn list_penalties(&self, blocked_replicas: &BTreeMap<MemberId, u32>) -> Vec<(MemberId, u32)> {
         let totals = self.penalties.iter().map(|(member_id, (total, _))| (*member_id, *total));
         let wrong_replicas = self.wrong_incarnations.keys().map(|member_id| (*member_id, WRONG_RESULT_PENALTY));
         let mut penalties = BTreeMap::from_iter(totals.chain(wrong_replicas));
-        for member_id in blocked_replicas {
+        for (member_id, count) in blocked_replicas {
             let total = penalties.entry(*member_id).or_default();
-            *total = total.saturating_add(PENALTIES[1]);
+            *total = total.saturating_add(PENALTIES[1].saturating_mul(*count));
         }
         let mut penalties = Vec::from_iter(penalties);
         penalties.sort_by_key(|(_, total)| Reverse(*total));

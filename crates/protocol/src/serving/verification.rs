@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
+use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Provenance, Transcript};
 use super::lanes::{REQUIRED_OPERATOR_COUNT, get_vouching_operator};
 use crate::context::Context;
 use crate::inference::{Failure, SampledToken};
+use crate::ledger::evidence::SignedResult;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
 
@@ -19,6 +20,9 @@ pub(super) struct AcceptedResult {
     /// The members that earn credit: one or two routes, concatenated.
     pub routes: Vec<MemberId>,
 }
+
+/// A replica that two operators have contradicted, with the three signed results if they have all arrived.
+pub(super) type WrongReplica = (MemberId, Option<Box<[SignedResult; 3]>>);
 
 /// One replica's part in a lane.
 #[derive(Clone, Copy)]
@@ -52,10 +56,11 @@ impl Verifier {
         context: &Context,
         input: Transcript,
         results: Vec<ChunkResult>,
-        wrong_replicas: &mut Vec<MemberId>,
+        wrong_replicas: &mut Vec<WrongReplica>,
     ) -> Result<AcceptedResult, Failure> {
-        let authenticate = |result: ChunkResult| Ok((self.authenticate_lane(context, input, &result)?, result.tokens));
-        let mut lanes = results.into_iter().map(authenticate).collect::<Result<Vec<_>, Failure>>()?;
+        let authenticate = |result| Ok((self.authenticate_lane(context, input, result)?, result));
+        let mut lanes = results.iter().map(authenticate).collect::<Result<Vec<_>, Failure>>()?;
+        check_route_members(context.ledger, &results)?;
         let mut routes = vec![Vec::new(); REQUIRED_OPERATOR_COUNT];
         for stage_index in 0..context.ledger.get_stage_count() {
             let hops: Vec<AttestedHop> = lanes.iter().map(|(hops, _)| hops[stage_index]).collect();
@@ -73,11 +78,19 @@ impl Verifier {
                     None => Failure::SingleOperator { stage_index, replicas },
                 });
             };
-            routes.iter_mut().zip(voters.into_values()).for_each(|(route, member_id)| route.push(member_id));
-            wrong_replicas.extend(hops.iter().filter(|hop| hop.output != output).map(|hop| hop.member_id));
+            let voters = Vec::from_iter(voters.into_values());
+            routes.iter_mut().zip(&voters).for_each(|(route, member_id)| route.push(*member_id));
+            let find_signed_result = |member_id| {
+                let (_, result) = lanes.iter().find(|(hops, _)| hops[stage_index].member_id == member_id)?;
+                result.signed_results.get(stage_index).cloned()
+            };
+            wrong_replicas.extend(hops.iter().filter(|hop| hop.output != output).map(|hop| {
+                let proof = [hop.member_id, voters[0], voters[1]].into_iter().filter_map(find_signed_result);
+                (hop.member_id, Vec::from_iter(proof).try_into().ok())
+            }));
             lanes.retain(|(hops, _)| hops[stage_index].output == output);
         }
-        Ok(AcceptedResult { tokens: lanes.swap_remove(0).1, routes: routes.concat() })
+        Ok(AcceptedResult { tokens: lanes[0].1.tokens.clone(), routes: routes.concat() })
     }
 
     /// Checks that the attestations of `result` lead from `input` to its tokens, through one replica of each stage.
@@ -93,19 +106,26 @@ impl Verifier {
         if route.len() != stage_count || result.attestations.len() != stage_count * ATTESTATION_BYTES {
             return Err(sender_failure);
         }
-        let mut hops = Vec::with_capacity(stage_count);
+        let (mut hops, mut provenance, mut last_invalid_index) =
+            (Vec::with_capacity(stage_count), Provenance::default(), None);
         for (stage_index, (&member_id, attestation)) in route.iter().zip(result.attestations.as_chunks().0).enumerate()
         {
             let output = Transcript::from_attestation(attestation);
-            if !ledger.replicas[stage_index].contains(&member_id)
-                || self.keys.create_attestation(context, member_id, input, output) != Some(*attestation)
-            {
-                // The likely cause is a predecessor that has sent other activations than it has attested.
-                let suspects = [route[stage_index.saturating_sub(1)], member_id];
-                return Err(Failure::InvalidResult { stage_index, suspects });
+            if self.keys.create_attestation(context, member_id, &provenance, input, output) != Some(*attestation) {
+                last_invalid_index = Some(stage_index);
             }
+            provenance.append_stage(result.index, Some(member_id), attestation);
             hops.push(AttestedHop { member_id, output });
             input = output;
+        }
+        if let Some(stage_index) = last_invalid_index {
+            // A correct replica has compared its input with its predecessor's attestation. The successor may have altered
+            // the provenance, but no later replica can have, because that would invalidate the successor's MAC too.
+            let indices = [stage_index, (stage_index + 1).min(stage_count - 1)];
+            return Err(Failure::InvalidAttestation { stage_index, suspects: indices.map(|index| route[index]) });
+        }
+        if let Some(stage_index) = (0..stage_count).find(|index| !ledger.replicas[*index].contains(&route[*index])) {
+            return Err(Failure::InvalidResult { stage_index, suspects: [route[stage_index]; 2] });
         }
         if input == Transcript::from_tokens(&result.tokens) { Ok(hops) } else { Err(sender_failure) }
     }

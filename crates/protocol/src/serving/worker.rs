@@ -6,18 +6,20 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use shapeshift_model::compute::{CacheId, InferenceOutput};
 
-use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
+use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Provenance, Transcript};
 use super::compute::{BatchItem, BatchOutput, submit_batch};
 use super::draft_jobs::MAX_MASKED_DRAFT_COUNT;
 use super::known_tokens::KnownTokens;
-use super::lanes::get_excluded_stream;
+use super::lanes::{REQUIRED_OPERATOR_COUNT, get_excluded_stream};
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
 use super::suspects::MAX_SUSPECT_COUNT;
 use super::versions::{HeldVersions, HeldWeights, Weights, get_cache_limit};
 use crate::context::Context;
-use crate::inference::Failure;
+use crate::identity::compute_digest;
+use crate::inference::{Failure, TracedStream};
 use crate::ledger::MemberId;
+use crate::ledger::evidence::SignedResult;
 use crate::ledger::serving::{
     MAX_PREFIX_CACHE_DURATION, ModelVersion, get_cache_bytes, get_message_row_count, get_row_bytes,
 };
@@ -35,6 +37,7 @@ const MAX_RECEIPT_BATCH_COUNT: usize = 256;
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(90);
 /// Bookkeeping that is charged to each stream besides its cache, so that a stage without blocks is bounded too.
 const STREAM_OVERHEAD_BYTES: usize = 1 << 10;
+const SIGNED_INPUT_DOMAIN: &str = "shapeshift inference input v1";
 
 #[derive(Default)]
 pub(super) struct Worker {
@@ -76,6 +79,7 @@ struct StreamState {
     /// The chunks that were computed, and their activations.
     input_transcript: Transcript,
     output_transcript: Transcript,
+    input_salt: Option<[u8; 32]>,
     activity_time: Instant,
 }
 
@@ -171,6 +175,24 @@ impl Worker {
         });
         self.suspended_streams.extend(streams.iter().copied());
         self.router.suspend_streams(context, &streams);
+    }
+
+    /// Reports those of `streams` that `sender` feeds to their gateways, and has the following stages do the same.
+    pub fn trace_streams(&self, context: &mut Context, sender: MemberId, mut streams: Vec<StreamId>) {
+        streams.retain(|id| self.streams.get(id).is_some_and(|stream| stream.sender == sender));
+        self.router.trace_streams(context, &streams);
+        let mut reports_by_gateway: BTreeMap<MemberId, Vec<TracedStream>> = BTreeMap::new();
+        for id in streams {
+            let (chunk_count, next_replica) = (self.streams[&id].next_index, self.router.find_hop(id));
+            reports_by_gateway.entry(id.gateway).or_default().push(TracedStream {
+                stream_number: id.number,
+                chunk_count,
+                next_replica,
+            });
+        }
+        for (gateway, reports) in reports_by_gateway {
+            send_message(context, gateway, ServingMessage::TraceReport(reports));
+        }
     }
 
     /// Closes `streams` unasked. A gateway is told of a prefix cache, for which it awaits no result.
@@ -313,6 +335,7 @@ impl Worker {
             || chunk.payload.len() != chunk.get_row_count() * row_bytes
             || chunk.route.len() > stage_index
             || chunk.attestations.len() > stage_index * ATTESTATION_BYTES
+            || chunk.signed_results.len() > stage_index
             || chunk.suspects.len() > MAX_SUSPECT_COUNT
             || context.ledger.get_member_stage(chunk.stream.gateway) != Some(0)
             || !chunk.output.is_valid(config.model.vocabulary_size)
@@ -402,6 +425,7 @@ impl Worker {
             masks: BTreeMap::new(),
             input_transcript: Transcript::default(),
             output_transcript: Transcript::default(),
+            input_salt: chunk.input_salt,
             activity_time: context.now,
         };
         self.streams.insert(chunk.stream, stream);
@@ -462,7 +486,8 @@ impl Worker {
         let position = output.position;
         let mut chunks = Vec::new();
         let mut results_by_gateway: BTreeMap<MemberId, Vec<ChunkResult>> = BTreeMap::new();
-        for (BatchItem { chunk, cache, arrival_time, .. }, item_output) in output.items {
+        for (BatchItem { chunk, cache, arrival_time, targets, earlier_samples, masks, .. }, item_output) in output.items
+        {
             // A stream that was closed and reopened during the job has another cache.
             let Some(stream) = self.streams.get_mut(&chunk.stream).filter(|stream| stream.cache == cache) else {
                 continue;
@@ -470,20 +495,36 @@ impl Worker {
             self.service_duration = (self.service_duration * 7 + (context.now - arrival_time)) / 8;
             stream.input_transcript.append_chunk(position, &chunk);
             let input = stream.input_transcript;
-            match item_output {
+            // The last stage gets these from the gateway, so no transcript covers them.
+            let input_digest = (usize::from(chunk.lane_count) > REQUIRED_OPERATOR_COUNT).then(|| {
+                compute_digest(
+                    SIGNED_INPUT_DOMAIN,
+                    &(stream.input_salt, input.to_bytes(), targets, earlier_samples, masks),
+                )
+            });
+            let attested_count = if chunk.lane_count > 0 { context.stage_index } else { 0 };
+            let attested_input = chunk.attestations.as_chunks().0.last().map(Transcript::from_attestation);
+            let is_input_altered = chunk.attestations.len() != attested_count * ATTESTATION_BYTES
+                || attested_input.is_some_and(|attested| attested != input);
+            match if is_input_altered { InferenceOutput::Invalid } else { item_output } {
                 InferenceOutput::Activations(payload) => {
-                    let chunk = Chunk { payload, ..chunk };
+                    let chunk = Chunk { payload, input_salt: None, ..chunk };
                     stream.output_transcript.append_chunk(position, &chunk);
                     let output = stream.output_transcript;
-                    chunks
-                        .push(Chunk { attestations: self.append_attestation(context, &chunk, input, output), ..chunk });
+                    chunks.push(self.attest_chunk(context, chunk, (input, input_digest), output));
                 }
                 InferenceOutput::Tokens(tokens) => {
                     stream.known_tokens.record_result(&chunk, &tokens);
-                    let attestations =
-                        self.append_attestation(context, &chunk, input, Transcript::from_tokens(&tokens));
-                    let Chunk { stream, index, route, .. } = chunk;
-                    let result = ChunkResult { stream_number: stream.number, index, route, tokens, attestations };
+                    let Chunk { stream, index, route, attestations, signed_results, .. } =
+                        self.attest_chunk(context, chunk, (input, input_digest), Transcript::from_tokens(&tokens));
+                    let result = ChunkResult {
+                        stream_number: stream.number,
+                        index,
+                        route,
+                        tokens,
+                        attestations,
+                        signed_results,
+                    };
                     results_by_gateway.entry(stream.gateway).or_default().push(result);
                 }
                 InferenceOutput::MissingCache => {
@@ -493,7 +534,7 @@ impl Worker {
                 InferenceOutput::Invalid => {
                     let sender = self.streams.get(&chunk.stream).map_or(context.member_id, |stream| stream.sender);
                     let (stage_index, mut suspects) = (context.stage_index, [context.member_id, sender]);
-                    if stage_index > 0 && !chunk.has_finite_activations() {
+                    if stage_index > 0 && (is_input_altered || !chunk.has_finite_activations()) {
                         suspects.reverse();
                     }
                     report_failure(context, chunk.stream, Failure::InvalidResult { stage_index, suspects });
@@ -508,13 +549,26 @@ impl Worker {
         self.start_job(context);
     }
 
-    /// Returns the attestations of `chunk`, followed by this node's if the stream is verified.
-    fn append_attestation(&mut self, context: &Context, chunk: &Chunk, input: Transcript, output: Transcript) -> Bytes {
+    /// Appends this node's attestation if the stream is verified, and with an `input_digest` also its signed result.
+    fn attest_chunk(
+        &mut self,
+        context: &Context,
+        mut chunk: Chunk,
+        (input, input_digest): (Transcript, Option<[u8; 32]>),
+        output: Transcript,
+    ) -> Chunk {
         if chunk.lane_count == 0 {
-            return Bytes::new();
+            return chunk;
         }
-        let attestation = self.attestation_keys.create_attestation(context, chunk.stream.gateway, input, output);
-        [&chunk.attestations[..], &attestation.unwrap_or_default()].concat().into()
+        let provenance = Provenance::from_chunk(&chunk);
+        let attestation =
+            self.attestation_keys.create_attestation(context, chunk.stream.gateway, &provenance, input, output);
+        chunk.attestations = [&chunk.attestations[..], &attestation.unwrap_or_default()].concat().into();
+        chunk.signed_results.extend(input_digest.map(|input_digest| {
+            let (process, signer) = ((context.member_id, context.incarnation), &context.environment.signer);
+            SignedResult::new(context.ledger, process, (input_digest, output.to_bytes()), signer)
+        }));
+        chunk
     }
 
     /// Returns the number of open streams and the memory that is set aside for their caches.

@@ -45,13 +45,9 @@ impl TestRun {
         let served_position = self.ledger.select_position(purpose).unwrap();
         let pins = BTreeSet::from_iter(self.ledger.serving.list_pins().filter(|pin| pin.0 == purpose).copied());
         let held = Vec::from_iter(pins.iter().filter(|pin| !lost_versions.contains(&(*pin).into())).map(|pin| pin.1));
-        let is_cached =
-            |pin: &&(Purpose, Position)| pin.0 == Purpose::PrefixCache(None) && !pins.contains(&(purpose, pin.1));
-        let cached_pins = self.ledger.serving.list_pins().filter(is_cached).filter(|_| purpose == Purpose::Generation);
-        let cached_count = BTreeSet::from_iter(cached_pins.map(|pin| pin.1.step)).len();
         self.update_lease(MemberId(gateway), LeaseUpdate { acquired_purposes: [purpose].into(), ..Default::default() });
         let position = self.ledger.serving.leases[&MemberId(gateway)].granted_pins.get(&purpose).copied();
-        if held.len() < 2 && pins.len() + cached_count * (1 + held.len()) < 6 {
+        if held.len() < 2 && pins.len() < 6 {
             assert_eq!(position, Some(served_position), "purpose={purpose:?}");
         } else if let Some(position) = position {
             assert!(position == served_position || held.contains(&position), "purpose={purpose:?}");
@@ -125,8 +121,8 @@ fn required_memory_covers_cache_hits_and_lost_answers_together() {
             gateway,
             LeaseUpdate { acquired_purposes: [Purpose::Generation].into(), ..Default::default() },
         );
-        // The two cached steps are followed by three lost versions.
-        assert!(round > 5 || granted_position.is_some(), "round={round}");
+        // The two cached steps are followed by five lost versions.
+        assert!(round > 7 || granted_position.is_some(), "round={round}");
         let pins = Vec::from_iter(granted_position.map(|position| (Purpose::Generation, position)));
         let update = match round {
             0..2 => LeaseUpdate { cache_pins: pins.clone(), released_pins: pins, ..Default::default() },

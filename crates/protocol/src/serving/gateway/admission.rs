@@ -47,7 +47,7 @@ pub(super) fn find_client_id(context: &Context, key_hash: &KeyHash) -> Result<u6
     Ok(member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte)))
 }
 
-/// Identifies the choices of one request as release 0.3.0 does, if the ledger knows them so.
+/// Identifies the choices of one request as an earlier release does, if the ledger knows them so.
 pub(super) fn select_payer_identities(ledger: &Ledger, requests: &mut [GenerationRequest]) {
     let has_attempt = |Payer { key_hash, idempotency, later_choice, .. }: Payer| {
         let mut candidates = idempotency.into_iter().chain(later_choice.map(|choice| choice.first_choice));

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::Gateway;
 use super::admission::MEMBER_SHARE_FACTOR;
+use super::{AnswerRank, Gateway};
 use crate::context::Context;
 use crate::ledger::serving::{ModelVersion, Purpose, get_cache_bytes};
 use crate::serving::lanes::{REQUIRED_OPERATOR_COUNT, verifies_answers};
@@ -105,6 +105,18 @@ impl Gateway {
         }
     }
 
+    /// Frees the caches of a running answer, which rebuilds them later. Returns their capacity.
+    fn release_caches(&mut self, request_id: u64) -> usize {
+        self.close_stream(request_id, 0);
+        let Some(Request { task, slot, .. }) = self.requests.get_mut(&request_id) else { return 0 };
+        // An answer without a token can return to `Phase::AwaitingPin`, where this means that it lacks funds.
+        slot.is_vacant = task.count_generated_tokens() > 0;
+        if !slot.is_vacant {
+            task.cached_token_count = 0;
+        }
+        std::mem::take(&mut task.streams[0].capacity)
+    }
+
     /// Frees the caches of the answers that have long waited for funds, whose holders may in turn wait for that memory.
     pub(super) fn free_unfunded_caches(&mut self, context: &Context) {
         let timeout = context.ledger.get_config().serving.progress_timeout / 3;
@@ -112,12 +124,8 @@ impl Gateway {
             let activity_time = request.task.streams[0].attempt.as_ref().and_then(|attempt| attempt.activity_time);
             request.task.awaits_funds() && activity_time.is_none_or(|time| context.now - time > timeout)
         };
-        let idle_requests = self.requests.iter_mut().filter(|(_, it)| it.task.streams[0].capacity > 0 && is_idle(it));
-        let free_capacity = |(request_id, request): (&u64, &mut Request)| {
-            (request.task.streams[0].capacity, request.slot.is_vacant) = (0, true);
-            *request_id
-        };
-        Vec::from_iter(idle_requests.map(free_capacity)).into_iter().for_each(|id| self.close_stream(id, 0));
+        let idle_requests = self.requests.iter().filter(|(_, it)| it.task.streams[0].capacity > 0 && is_idle(it));
+        Vec::from_iter(idle_requests.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.release_caches(id));
     }
 
     /// Gives running answers the cache memory that their next chunks need, oldest first, and an account no more than at
@@ -126,13 +134,27 @@ impl Gateway {
     pub(super) fn grow_caches(&mut self, context: &Context) {
         let config = context.ledger.get_config();
         let row_bytes = get_cache_bytes(&config.model, 1);
-        let is_running = |Request { phase, task, .. }: &Request| {
-            matches!(phase, Phase::Running(_))
-                && task.is_answer()
-                && !(task.awaits_funds() && task.streams[0].capacity == 0)
-        };
-        let answers = self.requests.iter().filter(|(_, request)| is_running(request));
+        let is_running = |request: &Request| matches!(request.phase, Phase::Running(_)) && request.task.is_answer();
         let is_growing = |request: &Request| request.task.streams[0].capacity < request.task.get_required_capacity();
+        let starved_rank = AnswerRank::find_starved(context, &self.requests);
+        // An answer of a lost version gets memory only for the moment of each attempt.
+        let yields_memory = |id: u64, request: &Request| {
+            starved_rank.is_some_and(|rank| AnswerRank::new(context, id, request) > rank)
+                || (request.awaits_lost_version(context.ledger)
+                    && request.task.streams[0].count_unsent_tokens(context.now) == 0)
+        };
+        // An answer that yields may only use up the caches with which it is generating.
+        let takes_memory = |request: &Request| {
+            let stream = &request.task.streams[0];
+            let is_unstarted = request.task.count_generated_tokens() == 0 && stream.count_pending_tokens() == 0;
+            stream.capacity > 0 && (is_growing(request) || stream.attempt.is_none() || is_unstarted)
+        };
+        let yielding =
+            self.requests.iter().filter(|(id, it)| yields_memory(**id, it) && is_running(it) && takes_memory(it));
+        Vec::from_iter(yielding.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.release_caches(id));
+        let answers = self.requests.iter().filter(|(id, it)| {
+            is_running(it) && (it.task.streams[0].capacity > 0 || !(it.task.awaits_funds() || yields_memory(**id, it)))
+        });
         let mut growing_ids = VecDeque::from_iter(answers.clone().filter(|(_, it)| is_growing(it)).map(|(id, _)| *id));
         if growing_ids.is_empty() {
             return;
@@ -166,14 +188,11 @@ impl Gateway {
             let holder_count = if exceeds_share { own.holder_count } else { total.holder_count };
             let youngest_index = growing_ids.iter().rposition(is_competitor).filter(|it| holder_count == 0 && *it > 0);
             if let Some(request_id) = youngest_index.and_then(|index| growing_ids.remove(index)) {
-                self.requests.entry(request_id).and_modify(|request| {
-                    let freed_count = std::mem::take(&mut request.task.streams[0].capacity);
-                    total.token_count -= freed_count;
-                    clients.entry(request.slot.client_id).and_modify(|usage| usage.token_count -= freed_count);
-                    // An answer without a token can return to `Phase::AwaitingPin`, where this means that it lacks funds.
-                    request.slot.is_vacant = request.task.count_generated_tokens() > 0;
-                });
-                self.close_stream(request_id, 0);
+                let freed_count = self.release_caches(request_id);
+                total.token_count -= freed_count;
+                clients
+                    .entry(self.requests[&request_id].slot.client_id)
+                    .and_modify(|usage| usage.token_count -= freed_count);
             } else {
                 growing_ids.retain(|request_id| !is_competitor(request_id));
             }

@@ -9,6 +9,7 @@ use crate::inference::{ChargeTemplate, Failure, ServingError, ServingResponse};
 use crate::ledger::MemberId;
 use crate::ledger::serving::{ModelVersion, Purpose};
 use crate::message::ChunkResult;
+use crate::serving::attestation::ATTESTATION_BYTES;
 use crate::serving::draft_jobs::DraftOutput;
 use crate::serving::lanes::split_stream_number;
 use crate::serving::request::{Phase, Request};
@@ -58,23 +59,29 @@ impl Gateway {
         let Some((chunk, mut results)) = attempt.add_result(lane_index, sender, stage_count, result) else { return };
         attempt.activity_time = Some(context.now);
         self.pacing.record_traversal(context.now - chunk.send_time, context.now);
-        let (byte_count, is_rerouted) = (chunk.get_byte_count(&context.ledger.get_config().model), attempt.is_rerouted);
+        let (byte_count, is_rerouted) =
+            (chunk.get_byte_count(&context.ledger.get_config().model), attempt.is_rerouted());
         self.chunk_window.record_traversal(stage_count, byte_count, context.now - chunk.send_time);
-        if let Err(failure) = check_route_members(context.ledger, &results) {
-            return self.handle_failure(context, stream_number, failure);
+        // A replica can make the later ones omit their attestations, which leaves only the route to identify it.
+        for result in
+            results.iter().filter(|it| results.len() > 1 && it.attestations.len() != stage_count * ATTESTATION_BYTES)
+        {
+            stream.block_replicas(result.route.iter().copied(), 1);
         }
         let mut wrong_replicas = Vec::new();
         let verdict = if results.len() > 1 {
             self.verifier.verify_results(context, chunk.transcript, results, &mut wrong_replicas)
         } else {
-            let ChunkResult { tokens, route, .. } = results.swap_remove(0);
-            Ok(AcceptedResult { tokens, routes: route })
+            check_route_members(context.ledger, &results).map(|()| {
+                let ChunkResult { tokens, route, .. } = results.swap_remove(0);
+                AcceptedResult { tokens, routes: route }
+            })
         };
         if verdict.is_ok() || !wrong_replicas.is_empty() {
             stream.disputants = None;
         }
-        for member_id in wrong_replicas {
-            if self.suspects.record_wrong_result(member_id, context.ledger) {
+        for (member_id, proof) in wrong_replicas {
+            if self.suspects.record_wrong_result((member_id, proof), context.ledger) {
                 (stream.failure_count, self.detection_time) = (0, Some(context.now));
                 context.emit_event(Event::WrongResult { member: context.ledger.members[&member_id].public_key });
             }
@@ -82,7 +89,8 @@ impl Gateway {
         let result = match verdict {
             Ok(result) => result,
             // A replica that was presumed lost may have forwarded some chunks, which other replicas have then attested.
-            Err(Failure::InvalidResult { stage_index, .. }) if is_rerouted => {
+            Err(Failure::InvalidAttestation { stage_index, suspects }) if is_rerouted => {
+                stream.block_replicas(suspects, 1);
                 return self.handle_failure(context, stream_number, Failure::MissingCache { stage_index });
             }
             Err(failure) => return self.handle_failure(context, stream_number, failure),
@@ -175,32 +183,6 @@ impl Gateway {
         self.abort_request(context, request_id, ServingResponse::Failed(error));
     }
 
-    /// Restarts the result timeout of a stream that a stage has moved to another replica.
-    pub fn handle_reroute(&mut self, context: &Context, stream_number: u64) {
-        let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };
-        let request = self.requests.get_mut(&request_id);
-        if let Some(attempt) = request.and_then(|request| request.task.streams[stream_index].attempt.as_mut()) {
-            (attempt.activity_time, attempt.is_rerouted) = (Some(context.now), true);
-        }
-    }
-
-    /// A `reporter` that is cut off from the next stage still answers its predecessors, so the retry must avoid it.
-    pub fn handle_reported_failure(
-        &mut self,
-        context: &mut Context,
-        reporter: MemberId,
-        stream_number: u64,
-        failure: Failure,
-    ) {
-        if matches!(failure, Failure::Unreachable { .. })
-            && let Some((request_id, stream_index)) = self.find_stream(stream_number)
-            && let Some(request) = self.requests.get_mut(&request_id)
-        {
-            request.task.streams[stream_index].blocked_replicas.push(reporter);
-        }
-        self.handle_failure(context, stream_number, failure);
-    }
-
     /// Abandons a stream. Its sequence starts again on a new route.
     pub fn handle_failure(&mut self, context: &mut Context, stream_number: u64, failure: Failure) {
         let Some((request_id, stream_index)) = self.find_stream(stream_number) else {
@@ -219,7 +201,8 @@ impl Gateway {
         }
         request.last_failure = Some(failure);
         self.failover_count += 1;
-        // This gateway cannot see the progress of the others' answers, each of which ends or times out.
+        // This gateway cannot see the progress of the others' answers. The older ones end or time out, and the younger
+        // ones yield once this one has starved.
         let mut other_leases = context.ledger.serving.leases.iter().filter(|(id, _)| **id != context.member_id);
         if matches!(failure, Failure::FullCache { .. })
             && request.task.count_generated_tokens() > 0
@@ -245,6 +228,9 @@ impl Gateway {
                     self.suspects.record_unverified_result(replicas, context.now);
                 }
             }
+            Failure::InvalidAttestation { suspects, .. } => {
+                self.suspects.record_unverified_result(suspects, context.now)
+            }
             Failure::SingleOperator { replicas, .. } if replicas.iter().all(|id| context.ledger.is_replica(*id)) => {
                 self.suspects.record_unverified_result(replicas, context.now);
             }
@@ -261,10 +247,7 @@ impl Gateway {
             request.task.count_generated_tokens() > 0,
         );
         // An overload causes timeouts too, so only a request that gives up its version counts those.
-        let indicates_loss = match failure {
-            Failure::MissingVersion { .. } | Failure::SingleOperator { .. } | Failure::Unreachable { .. } => true,
-            failure => failure == Failure::Timeout && !has_tokens,
-        };
+        let indicates_loss = failure.indicates_lost_version() || (failure == Failure::Timeout && !has_tokens);
         let is_superseded = |(purpose, position): &_| context.ledger.select_position(*purpose) != Some(*position);
         let lost_pin = request.get_pin().filter(|pin| is_version_failing && indicates_loss && is_superseded(pin));
         let lost_version = lost_pin.as_ref().map(ModelVersion::from);

@@ -7,13 +7,13 @@ use std::time::Instant;
 use super::Gateway;
 use crate::context::Context;
 use crate::ledger::serving::{get_cache_bytes, get_row_bytes};
-use crate::message::{Chunk, ServingMessage, StreamId};
+use crate::message::{Chunk, ServingMessage};
 use crate::serving::draft_model::MAX_MODEL_ANSWER_COUNT;
-use crate::serving::lanes::{LANE_NUMBER_STRIDE, list_lane_replicas};
+use crate::serving::lanes::list_lane_replicas;
 use crate::serving::request::{Phase, Request};
 use crate::serving::router::Router;
 use crate::serving::send_message;
-use crate::serving::stream::{Attempt, get_chunk_bytes};
+use crate::serving::stream::{Attempt, derive_stream_id, get_chunk_bytes};
 use crate::serving::worker::Worker;
 
 /// Half the bandwidth-delay product of 32 hops at 100 Mbit/s and 80 ms.
@@ -134,9 +134,8 @@ impl Gateway {
         let Some(Request { phase: Phase::Running(position), task, .. }) = self.requests.get_mut(&request_id) else {
             return (0, false);
         };
-        // The incarnation is random, so a restarted gateway does not meet its predecessor's caches.
-        let number = context.incarnation.wrapping_add(self.stream_count).wrapping_mul(LANE_NUMBER_STRIDE);
-        let new_id = StreamId { gateway: context.member_id, number };
+        let attempt_id = task.streams[stream_index].attempt.as_ref().map(|attempt| attempt.id);
+        let new_id = attempt_id.unwrap_or_else(|| derive_stream_id(context, self.stream_count));
         let mut chunk = task.create_chunk(stream_index, new_id, *position, context, draft_limit);
         if chunk.index == 0 {
             chunk.suspects = self.suspects.list_penalties(&task.streams[stream_index].blocked_replicas);

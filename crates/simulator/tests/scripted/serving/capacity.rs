@@ -96,3 +96,18 @@ fn score_at_a_full_gateway() {
     let response = cluster.wait_for_last_response(request_id);
     assert!(matches!(response, ServingResponse::Scores(_)), "{response:?}");
 }
+
+#[test]
+fn unpaid_work_at_one_gateway_counts_at_the_others() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    cluster.run_long_prompts(36, false, 0);
+    let is_refused = |cluster: &mut Cluster, gateway_index| {
+        let request_id = cluster.submit_request(gateway_index, create_paid_generation("alice", 1, None));
+        matches!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(ServingError::UnpaidWork { .. }))
+    };
+    assert!(is_refused(&mut cluster, 0));
+    // The update that releases the reservations also reports their work.
+    cluster.run_until(|cluster| cluster.ledger.metering.create_report().members[0].reserved_tokens == 0);
+    assert!(is_refused(&mut cluster, 1));
+}

@@ -41,6 +41,10 @@ pub struct Cluster {
     pub broken_links: BTreeSet<(usize, usize)>,
     /// Nodes that send NaN in place of their activations and log-probabilities.
     pub faulty_nodes: BTreeSet<usize>,
+    /// What each of these nodes does to the inference messages that it sends.
+    pub modified_nodes: BTreeMap<usize, fn(&mut ServingMessage)>,
+    /// Each node with the number of each stream of which it has received a chunk from the previous stage.
+    pub received_streams: BTreeSet<(usize, u64)>,
     /// Limits each node's inference messages, except receipts. Later ones wait in order.
     pub uplink_bytes_per_second: Option<usize>,
     /// When each node's uplink will have sent its delivered messages.
@@ -123,6 +127,8 @@ impl Cluster {
             stopped_nodes,
             broken_links: BTreeSet::new(),
             faulty_nodes,
+            modified_nodes: BTreeMap::new(),
+            received_streams: BTreeSet::new(),
             uplink_bytes_per_second: None,
             uplink_idle_times: BTreeMap::new(),
             alter_message: Box::new(|_| {}),
@@ -309,7 +315,11 @@ impl Cluster {
             if self.faulty_nodes.contains(&sender) {
                 corrupt_values(&mut message);
             }
+            self.modified_nodes.get(&sender).into_iter().for_each(|modify_message| modify_message(&mut message));
             (self.alter_message)(&mut message);
+            if let ServingMessage::Batch(batch) = &message {
+                self.received_streams.extend(batch.chunks.iter().map(|chunk| (recipient, chunk.stream.number)));
+            }
             self.delivered_messages.push((recipient / REPLICA_COUNT, message.clone()));
             let peer = self.nodes[self.machine_indices[sender]].identity;
             let input = Input::Message { peer, message: Message::Serving(message) };

@@ -94,11 +94,7 @@ fn answer_waits_for_the_funds_of_a_lost_gateway() {
     cluster.run_until(|cluster| cluster.get_account_tokens("alice").0 > 0);
     cluster.stopped_nodes.insert(1);
     let request_id = cluster.submit_request(0, create_long_answer("alice", 600, None));
-    let has_ended = |response: &ServingResponse| {
-        matches!(response, ServingResponse::Tokens { is_final: true, .. } | ServingResponse::Failed(_))
-    };
-    cluster.run_until(|cluster| cluster.responses[&request_id].iter().any(has_ended));
-    cluster.responses.get_mut(&request_id).unwrap().retain(|response| *response != ServingResponse::Progress);
+    cluster.wait_for_final_response(request_id);
     assert_eq!(cluster.complete_long_answer(request_id), 600);
 }
 
@@ -167,6 +163,40 @@ fn oldest_answers_of_several_gateways_finish_although_they_outgrow_the_memory() 
         response => matches!(response, Some(ServingResponse::Tokens { is_final: true, .. })),
     };
     cluster.run_until(|cluster| request_ids.map(|id| is_complete(cluster.responses[&id].last())) == [true; 3]);
+}
+
+#[test]
+fn long_answer_precedes_the_younger_answers_of_another_gateway() {
+    let config = ServingConfig { cache_bytes: 1 << 20, max_draft_tokens: 0, ..Default::default() };
+    let mut cluster = Cluster::with_model(config, |model| (model.sequence_length, model.width) = (1024, 128));
+    ["alice", "bob"].into_iter().for_each(|member| cluster.add_account(member, None));
+    // After 28 tokens, its cache grows from 768 tokens to nearly all of the 1,024 that a replica holds.
+    let request = GenerationRequest { prompt: vec![1; 740], ..create_paid_choice("alice", 260, None) };
+    let long_id = cluster.submit_request(0, ServingRequest::Generate(request));
+    let has_tokens = |response: &ServingResponse| matches!(response, ServingResponse::Tokens { .. });
+    cluster.run_until(|cluster| cluster.responses[&long_id].iter().any(has_tokens));
+    let create_short_request = |max_token_count| {
+        ServingRequest::Generate(GenerationRequest {
+            prompt: vec![1; 60],
+            ..create_paid_choice("bob", max_token_count, None)
+        })
+    };
+    let mut short_ids = [20, 27, 34, 41].map(|count| (cluster.submit_request(1, create_short_request(count)), count));
+    let deadline = cluster.elapsed + Duration::from_secs(30);
+    while cluster.responses[&long_id].iter().filter(|it| has_tokens(it)).count() < 40 {
+        assert!(cluster.elapsed < deadline, "the long answer has starved");
+        cluster.run_for(Duration::from_millis(100));
+        for (request_id, count) in &mut short_ids {
+            if matches!(cluster.responses[request_id].last(), Some(ServingResponse::Tokens { is_final: true, .. })) {
+                cluster.send_request(1, *request_id, ServingRequest::Finish { delivered_tokens: *count });
+                *request_id = cluster.submit_request(1, create_short_request(*count));
+            }
+        }
+    }
+    cluster.finish_request(0, long_id, 40);
+    for (request_id, _) in short_ids {
+        assert!(matches!(cluster.wait_for_final_response(request_id), ServingResponse::Tokens { .. }));
+    }
 }
 
 #[test]

@@ -78,3 +78,28 @@ fn answers_keep_their_versions_with_the_required_memory() {
     cluster.verify_answer(short_id);
     assert_eq!(cluster.wait_for_answer(long_id).1.len(), 250);
 }
+
+#[test]
+fn answers_of_a_lost_version_leave_their_cache_memory_to_new_requests() {
+    let config = ServingConfig { cache_bytes: 1 << 20, max_draft_tokens: 0, ..ServingConfig::default() };
+    let mut cluster = Cluster::with_model(config, |model| model.width = 128);
+    let submit_answer = |cluster: &mut Cluster, member: &str| {
+        cluster.add_account(member, None);
+        cluster.submit_request(0, create_paid_generation(member, 250, None))
+    };
+    let has_tokens = |cluster: &Cluster, request_id: &u64| {
+        cluster.responses[request_id].iter().any(|response| matches!(response, ServingResponse::Tokens { .. }))
+    };
+    // Four answers fill the memory.
+    let lost_ids = ["a", "b", "c", "d"].map(|member| submit_answer(&mut cluster, member));
+    cluster.run_until(|cluster| lost_ids.iter().all(|request_id| has_tokens(cluster, request_id)));
+    cluster.save_version();
+    let new_ids = ["e", "f"].map(|member| submit_answer(&mut cluster, member));
+    (REPLICA_COUNT..REPLICA_COUNT + 2).for_each(|node_index| cluster.restart_node(node_index));
+    let has_failed = |cluster: &Cluster, request_id: &u64| {
+        matches!(cluster.responses[request_id].last(), Some(ServingResponse::Failed(_)))
+    };
+    cluster.run_until(|cluster| new_ids.iter().all(|id| has_tokens(cluster, id) || has_failed(cluster, id)));
+    assert!(!new_ids.iter().chain(&lost_ids).any(|request_id| has_failed(&cluster, request_id)));
+    cluster.run_until(|cluster| lost_ids.iter().all(|request_id| has_failed(cluster, request_id)));
+}

@@ -2,6 +2,7 @@
 
 mod capacity;
 mod charges;
+mod dishonest_replicas;
 mod faulty_replicas;
 mod fixture;
 mod grammars;
@@ -83,6 +84,16 @@ impl Cluster {
         let is_last = |response: &ServingResponse| !matches!(response, ServingResponse::Tokens { is_final: false, .. });
         self.run_until(|cluster| cluster.responses[&request_id].last().is_some_and(is_last));
         self.responses[&request_id].last().unwrap().clone()
+    }
+
+    /// Like `wait_for_last_response`, but removes the reports of progress.
+    fn wait_for_final_response(&mut self, request_id: u64) -> ServingResponse {
+        let is_final = |it: &ServingResponse| {
+            matches!(it, ServingResponse::Tokens { is_final: true, .. } | ServingResponse::Failed(_))
+        };
+        self.run_until(|cluster| cluster.responses[&request_id].iter().any(is_final));
+        self.responses.get_mut(&request_id).unwrap().retain(|response| *response != ServingResponse::Progress);
+        self.wait_for_last_response(request_id)
     }
 
     fn wait_for_answer(&mut self, request_id: u64) -> (Position, Vec<SampledToken>) {

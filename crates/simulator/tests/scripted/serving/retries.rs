@@ -125,6 +125,47 @@ fn retry_at_another_gateway_does_not_wait_for_a_delayed_charge() {
 }
 
 #[test]
+fn retry_that_the_hold_does_not_cover_waits_for_the_charge() {
+    for is_delivered in [true, false] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let first_attempt = create_paid_generation("alice", 10, Some(Idempotency::new(&[7; 32], b"body")));
+        let first_id = cluster.submit_request(0, first_attempt);
+        cluster.wait_for_answer(first_id);
+        cluster.run_until(|cluster| cluster.ledger.serving.get_pinned_versions(0).count() == 0);
+        cluster.save_version();
+        let retry_id = cluster.submit_request(1, create_retry());
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(cluster.responses[&retry_id], []);
+        if !is_delivered {
+            let refusal = ServingResponse::Failed(MeteringError::AttemptInProgress { step: 0 }.into());
+            assert_eq!(cluster.wait_for_last_response(retry_id), refusal);
+            continue;
+        }
+        cluster.finish_request(0, first_id, 10);
+        assert_eq!(cluster.verify_answer(retry_id).step, 1);
+        cluster.finish_request(1, retry_id, 60);
+        let usage = &cluster.ledger.metering.create_report().members[0];
+        assert_eq!((usage.prompt_tokens, usage.completion_tokens, usage.reserved_tokens), (4, 60, 0));
+    }
+}
+
+#[test]
+fn retry_pays_nothing_for_a_prompt_that_another_template_has_lengthened() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(14));
+    for (gateway_index, prompt_length) in [(0, 4), (1, 30), (2, 2)] {
+        let choice = create_paid_choice("alice", 10, Some(Idempotency::new(&[7; 32], b"body")));
+        let request = ServingRequest::Generate(GenerationRequest { prompt: vec![1; prompt_length], ..choice });
+        let request_id = cluster.submit_request(gateway_index, request);
+        cluster.wait_for_answer(request_id);
+        cluster.finish_request(gateway_index, request_id, 10);
+        let usage = &cluster.ledger.metering.create_report().members[0];
+        assert_eq!((usage.prompt_tokens, usage.completion_tokens), (4, 10));
+    }
+}
+
+#[test]
 fn answer_is_free_if_its_gateway_is_lost_before_the_delivery() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", None);

@@ -8,6 +8,7 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::serving::Settlement;
 use shapeshift_protocol::message::{AdmissionMessage, Message, ServingMessage};
 use shapeshift_protocol::metering::AccountUpdate;
+use shapeshift_simulator::scripted::TestCluster;
 
 use super::*;
 use crate::recovery::{create_paused_cluster, recover_accepting_loss};
@@ -372,39 +373,60 @@ fn late_charge_gets_the_funds_that_another_request_releases() {
     assert_eq!(cluster.get_token_counts(), (61, 0));
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum ChargeState {
+    Undelivered,
+    Uncommitted,
+    /// It has committed in the entries that the recovery gives up.
+    Committed,
+}
+
+/// Returns the charged tokens of an answer whose gateway follows a recovery that has its reservation, but not its ledger.
+fn count_charged_tokens_after_recovery(state: ChargeState) -> u64 {
+    let mut cluster = create_paused_cluster(2, 3);
+    let new_key = Some(KeyHash::from_api_key("alice"));
+    let update = AccountUpdate { member: "alice".into(), new_key, deposit: 1000, ..Default::default() };
+    cluster.forge_ledger(|ledger| ledger.metering.update_account(&update).unwrap());
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Serving(ServingMessage::Charges(_))));
+    let choice = GenerationRequest { prompt: vec![1], ..create_paid_choice("alice", 1, None) };
+    cluster.handle_input(1, Input::Serving { request_id: 1, request: ServingRequest::Generate(choice) });
+    cluster.wait_until(|cluster| cluster.responses.contains_key(&1));
+    assert!(matches!(cluster.responses[&1][..], [ServingResponse::Tokens { is_final: true, .. }]));
+    cluster.run_for(Duration::from_secs(1));
+    let finish_if = |cluster: &mut TestCluster, expected_state| {
+        if state == expected_state {
+            cluster.handle_input(
+                1,
+                Input::Serving { request_id: 1, request: ServingRequest::Finish { delivered_tokens: 1 } },
+            );
+        }
+    };
+    cluster.partition = [0, cluster.list_replicas(1)[0]].into();
+    finish_if(&mut cluster, ChargeState::Committed);
+    cluster.handle_input(1, Input::Serving { request_id: 2, request: ServingRequest::Synchronize });
+    cluster.wait_until(|cluster| cluster.responses.contains_key(&2));
+    cluster.stop_node(2);
+    finish_if(&mut cluster, ChargeState::Uncommitted);
+    let history_id = cluster.get_status(1).history_id;
+    recover_accepting_loss(&mut cluster, 0);
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.get_status(1).history_id != history_id);
+    finish_if(&mut cluster, ChargeState::Undelivered);
+    cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.get_status(1).serving.request_count == 0);
+    cluster.wait_until(|cluster| cluster.ledger.metering.create_report().members[0].reserved_tokens == 0);
+    cluster.ledger.metering.create_report().members[0].completion_tokens
+}
+
 #[test]
 fn delivered_answer_is_charged_after_a_recovery_has_replaced_its_gateways_ledger() {
-    for is_delivered_before_recovery in [true, false] {
-        let mut cluster = create_paused_cluster(2, 3);
-        let new_key = Some(KeyHash::from_api_key("alice"));
-        let update = AccountUpdate { member: "alice".into(), new_key, deposit: 1000, ..Default::default() };
-        cluster.forge_ledger(|ledger| ledger.metering.update_account(&update).unwrap());
-        cluster.interceptor =
-            Box::new(|_, _, message| !matches!(message, Message::Serving(ServingMessage::Charges(_))));
-        let choice = GenerationRequest { prompt: vec![1], ..create_paid_choice("alice", 1, None) };
-        cluster.handle_input(1, Input::Serving { request_id: 1, request: ServingRequest::Generate(choice) });
-        cluster.wait_until(|cluster| cluster.responses.contains_key(&1));
-        assert!(matches!(cluster.responses[&1][..], [ServingResponse::Tokens { is_final: true, .. }]));
-        cluster.run_for(Duration::from_secs(1));
-        cluster.partition = [0, cluster.list_replicas(1)[0]].into();
-        cluster.handle_input(1, Input::Serving { request_id: 2, request: ServingRequest::Synchronize });
-        cluster.wait_until(|cluster| cluster.responses.contains_key(&2));
-        cluster.stop_node(2);
-        let finish = || Input::Serving { request_id: 1, request: ServingRequest::Finish { delivered_tokens: 1 } };
-        if is_delivered_before_recovery {
-            cluster.handle_input(1, finish());
-        }
-        let history_id = cluster.get_status(1).history_id;
-        recover_accepting_loss(&mut cluster, 0);
-        cluster.partition.clear();
-        cluster.wait_until(|cluster| cluster.get_status(1).history_id != history_id);
-        if !is_delivered_before_recovery {
-            cluster.handle_input(1, finish());
-        }
-        cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.get_status(1).serving.request_count == 0);
-        let usage = &cluster.ledger.metering.create_report().members[0];
-        assert_eq!((usage.completion_tokens, usage.reserved_tokens), (1, 0), "{:?}", cluster.responses);
-    }
+    assert_eq!([ChargeState::Uncommitted, ChargeState::Undelivered].map(count_charged_tokens_after_recovery), [1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a returning node repeats no lost charge")]
+fn known_issue_charge_that_a_recovery_has_given_up_is_repeated() {
+    let token_count = count_charged_tokens_after_recovery(ChargeState::Committed);
+    assert_eq!(token_count, 1, "known issue: a returning node repeats no lost charge");
 }
 
 #[test]
@@ -593,7 +615,7 @@ fn restarted_gateway_settles_stored_charges_after_its_copies_have_crashed() {
 
 #[test]
 fn evicted_gateway_settles_its_charges_after_its_return() {
-    for is_restarted in [true, false] {
+    for (is_restarted, is_long_absence) in [(true, false), (false, false), (true, true), (false, true)] {
         let mut cluster = Cluster::new(ServingConfig::default());
         cluster.add_account("alice", None);
         let request_id = cluster.generate_unsettled_answer(None);
@@ -609,6 +631,11 @@ fn evicted_gateway_settles_its_charges_after_its_return() {
         let barrier_id = cluster.submit_request(0, ServingRequest::Synchronize);
         cluster.wait_for_last_response(barrier_id);
         assert!(cluster.ledger.serving.leases[&member_id].find_reservation(request_id).is_none());
+        if is_long_absence {
+            cluster.forge_ledger(|ledger| ledger.index += 100_000);
+            let barrier_id = cluster.submit_request(0, ServingRequest::Synchronize);
+            cluster.wait_for_last_response(barrier_id);
+        }
         if is_restarted {
             cluster.restart_node(1);
         }
@@ -616,6 +643,10 @@ fn evicted_gateway_settles_its_charges_after_its_return() {
         cluster.stopped_nodes.clear();
         cluster.run_until(|cluster| cluster.ledger.is_available(member_id) && cluster.is_serving(gateway));
         cluster.run_for(Duration::from_secs(5));
-        assert_eq!(cluster.get_token_counts(), (60, 0), "is_restarted={is_restarted}");
+        assert_eq!(
+            cluster.get_token_counts(),
+            (60, 0),
+            "is_restarted={is_restarted}, is_long_absence={is_long_absence}"
+        );
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use shapeshift_model::compute::ResultKind;
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::ledger::{Command, Contradiction, QuarantineCause};
+use shapeshift_protocol::ledger::{Command, Contradiction, Offense, QuarantineCause};
 
 use super::*;
 
@@ -120,6 +121,56 @@ fn contradicted_replica_serves_no_gateway_until_it_restarts() {
     cluster.run_until(|cluster| {
         (0..REPLICA_COUNT).all(|index| cluster.get_status(index).serving.wrong_replicas.is_empty())
     });
+}
+
+#[test]
+fn restart_does_not_clear_a_third_contradiction() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let machine_index = cluster.list_replicas(1)[1];
+    let member_id = cluster.get_member_id(machine_index).unwrap();
+    for (gateway_index, stays_excluded) in [(0, false), (1, false), (2, true)] {
+        cluster.scale_outputs(REPLICA_COUNT + 1, 0.5);
+        let request_ids =
+            [(); 3].map(|()| cluster.submit_request(gateway_index, ServingRequest::Generate(create_generation(60))));
+        request_ids.into_iter().for_each(|request_id| _ = cluster.verify_answer(request_id));
+        cluster.run_until(|cluster| cluster.ledger.is_contradicted(member_id));
+        let incarnation = cluster.ledger.members[&member_id].incarnation;
+        cluster.restart_node(REPLICA_COUNT + 1);
+        cluster.run_until(|cluster| {
+            cluster.ledger.members[&member_id].incarnation != incarnation && cluster.ledger.is_available(member_id)
+        });
+        assert_eq!(cluster.ledger.is_contradicted(member_id), stays_excluded);
+    }
+}
+
+#[test]
+fn replica_with_a_verdict_earns_nothing_for_an_answer_that_settles_later() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
+    cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+    let machine_index = cluster.list_replicas(1)[cluster.find_busy_nodes(1)[0] % REPLICA_COUNT];
+    let member_id = cluster.get_member_id(machine_index).unwrap();
+    cluster.wait_for_answer(request_id);
+    let offense = Offense { step: 1, result: ResultKind::Activation, is_false_accusation: false };
+    cluster.forge_ledger(|ledger| _ = ledger.verdicts.insert(member_id, offense));
+    cluster.finish_request(0, request_id, 60);
+    let identity = cluster.ledger.members[&member_id].public_key.to_string();
+    let volunteers = cluster.ledger.metering.create_report().volunteers;
+    assert_eq!(volunteers.iter().filter(|row| row.served_tokens > 0).count(), 2 * STAGE_COUNT - 1);
+    assert!(volunteers.iter().all(|row| row.identity != identity || (row.served_tokens, row.revenue) == (0, 0)));
+}
+
+#[test]
+fn gateway_cannot_exclude_a_replica_on_its_own_word() {
+    let cluster = Cluster::new(ServingConfig::default());
+    let (gateway, accused) = (cluster.list_replicas(0)[0], cluster.list_replicas(1)[0]);
+    let member_id = cluster.get_member_id(accused).unwrap();
+    let report = Contradiction { member_id, incarnation: cluster.ledger.members[&member_id].incarnation };
+    let signer = &cluster.nodes[gateway].key;
+    let submission =
+        cluster.ledger.sign_command(Command::Contradiction(report), cluster.get_member_id(gateway).unwrap(), signer);
+    assert!(cluster.ledger.check_evidence(&submission.command, &submission.evidence).is_err());
 }
 
 #[test]
