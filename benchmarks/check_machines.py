@@ -22,6 +22,9 @@ ROLLBACK_STEP_OFFSET = 10**7
 # A record precedes one from another machine only if it ends this much earlier.
 MAX_CLOCK_DIFFERENCE_SECONDS = 0.05
 ROLLBACK_PROMISE = "a rollback restores its checkpoint's probe"
+# The gradient fit takes the weights after a step for the stale ones. Without any fault, its error is 0.03 at this Muon
+# rate and exceeds MULTIPLICITY_TOLERANCE at twice this rate (journal/power-losses.md).
+MAX_FIT_LEARNING_RATE = 4e-4
 
 
 def convert_record(record: Record, source: str) -> Record:
@@ -77,6 +80,20 @@ def merge_records(output_directory: Path, model: Record) -> None:
     (output_directory / "record.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
 
 
+def select_fit_steps(steps: list[int], config: Record) -> list[int]:
+    """Return the `steps` at which the genesis `config` has a Muon rate of at most MAX_FIT_LEARNING_RATE in its warm-up."""
+    optimizer = config["optimizer"]
+    warmup_step_count = optimizer["warmup_fraction"] * config["training"]["steps"]
+    last_step = round(warmup_step_count * MAX_FIT_LEARNING_RATE / optimizer["muon_learning_rate"])
+    if skipped_count := sum(step > last_step for step in steps):
+        print(
+            f"NOT CHECKED: the microbatches of {skipped_count} of {len(steps)} exported steps. After step {last_step}, "
+            f"the learning rate exceeds {MAX_FIT_LEARNING_RATE=}, and the gradient fit is invalid. "
+            "A run with more training.steps has a longer warm-up."
+        )
+    return [step for step in steps if step <= last_step]
+
+
 class MachineVerdicts(Verdicts):
     """The checks that need no cluster-wide status, and whose clients may lose power too."""
 
@@ -125,12 +142,13 @@ class MachineVerdicts(Verdicts):
             if end_time - start_time > 5:
                 print(f"no rotation from {start_time:.1f} for {end_time - start_time:.1f} s")
 
-    def check_machines(self, run_directory: Path) -> bool:
+    def check_machines(self, run_directory: Path, config: Record) -> bool:
         self.check_durability()
         self.check_probes()
         self.check_confinement()
         self.check_answers(self.check_exports())
-        self.export_paths = {step % ROLLBACK_STEP_OFFSET: paths for step, paths in self.export_paths.items()}
+        export_paths = {step % ROLLBACK_STEP_OFFSET: paths for step, paths in self.export_paths.items()}
+        self.export_paths = {step: export_paths[step] for step in select_fit_steps(list(export_paths), config)}
         self.check_gradients(TrainingRun(run_directory, self.model, self.export_paths))
         self.check_accounts()
         self.check_balances()
@@ -149,9 +167,10 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--run-directory", type=Path, required=True, help="from found-run.sh")
     arguments = parser.parse_args()
-    model = json.loads((arguments.run_directory / "genesis.json").read_text())["config"]["model"]
-    merge_records(arguments.output_directory, model)
-    raise SystemExit(0 if MachineVerdicts(arguments.output_directory).check_machines(arguments.run_directory) else 1)
+    config = json.loads((arguments.run_directory / "genesis.json").read_text())["config"]
+    merge_records(arguments.output_directory, config["model"])
+    verdicts = MachineVerdicts(arguments.output_directory)
+    raise SystemExit(0 if verdicts.check_machines(arguments.run_directory, config) else 1)
 
 
 if __name__ == "__main__":
