@@ -149,26 +149,40 @@ No other model has checked these.
 Counting the open members of a run of 0.1.0 as one operator was tried and undone: its stored runs have a stage of only open members, and
 could then neither be probed nor answer. `FoldKind::Full` remains in the model, whose tests create the states of old releases with it.
 
-An independent review found the adapted `promises/05` less strict: it allows 1.56 times the healthy loss, instead of 1.25. It does not count as a pass.
-
 ## The reproductions of earlier bugs under Tendermint
 
-Of 130 scripts, 117 passed unchanged, in one run at fdf997dd on four overloaded cores. Nobody else has checked the adapted copies.
+Of 130 scripts, 117 passed unchanged at fdf997dd, and the fixes of chat templates have since changed the setup of two more. Earlier copies of four were less strict than
+their originals, and are withdrawn. The present copies have had no independent check yet. Each passes, and so does its control without the trigger.
 
-| Script | Why it failed | Result |
+| Reproduction | Why it did not pass | Now |
 | --- | --- | --- |
-| Throttled UDP | An open bug | An expected failure |
-| A recovery from minorities | The recovery is refused | A copy that accepts the refusal keeps the deposit |
-| A revoked key on a superseded side | The recovery is refused | With `--accept-loss`, it is a known issue |
-| Second machines in a recovery; reused positions | The recovery is refused | They pass with `--accept-loss` |
-| A false fork after a recovery | The recovery is refused, and the script reads `raft.log` | Not adapted |
-| A forgotten previous replica set | Three of ten validators cannot evict | Not adapted |
-| Answers after an eviction | Five of ten validators are no quorum | Passes with three stages |
-| A renewed allowance | Two voters cannot commit | Passes if only the submitter's incoming links are cut |
-| The backup of a departed member | The lost stage is a third of the validators, so no newcomer is admitted | Passes after one `propose recover` |
-| An overlapping retry | A prefix cache keeps the pin for which the script waits | Passes without prefix caches |
-| Undone steps in TensorBoard | The validation's tag names 16,384 tokens | Passes with that tag |
-| Concatenated Parquet files | `pyarrow` was not installed | Passes unchanged |
+| A recovery from minorities | The recovery is refused | It accepts only the refusal that names `--accept-loss`, and all voters must keep the deposit. Fails on 0.4.0 |
+| A revoked key on a superseded side | The same | That refusal must leave the revocation unreported. In a second run with seven replicas of stage 1, the recovery must commit, and the cut-off side, which still has two replicas of each stage, must not answer. Both fail on 0.4.0 |
+| Second machines in a recovery | The same | It signs `--accept-loss`, and also requires that they keep the saved step |
+| Reused positions | The same | It signs `--accept-loss` after pausing the majority, which would otherwise halt. Both histories must have probes of five common steps |
+| A false fork after a recovery | The same, and the script read Raft's log to see whether it had hit the race | It signs `--accept-loss`. Each of the 40 starts with an empty disk is followed by a restart and a check of all nodes |
+| Answers after an eviction | Five of ten validators are no quorum | After the same kills, the run must answer, or else stop, name the recovery and answer after it. That fails on 0.4.0. If the same five die in two waves, it must answer without the founders |
+| A forgotten previous replica set | Three of ten validators neither evict nor commit | The same faults must lose no reported deposit. In a second run the committee shrinks to a bare quorum, whose deposit must survive a start of the other six with one old disk |
+| A renewed allowance | Two voters cannot commit | Only the submitter's incoming links are cut. The first attempt must still commit with an unknown outcome |
+| An overlapping retry | A prefix cache keeps the pin whose end is the trigger | Prefix caches are off |
+| Undone steps in TensorBoard | The validation's tag names its size, whose default has grown | The former size is configured |
+| Sorted arguments of a tool call | A taught call has the API's text | That text must keep the order. So must a call that is only context, which is compared with `transformers` as before |
+| Template expressions | A template that omits the messages is refused | It prints them after the expression |
+| A slow divergence | In 2 of 11 runs, the script's [reference of a healthy loss](checked-versions.md) selected another checkpoint than the ledger's | Every run must keep the ledger's choices, and recommend a loss within 1.25 times the healthy one. Runs repeat until both references agree, and the original condition then decides. 8 of 8 pass, and 3 of 3 fail on 0.4.0 |
+
+The bugs of the rows that do not name 0.4.0 were in 0.3.0, on which the copies were not run. The copy for reused positions once got no probe on one side of the
+recovery, under heavy load and for an unknown reason. It has since allowed 90 s for the first probe after the partition, which took at most 3.3 s in 16 runs.
+
+These scripts are unchanged:
+
+| Reproduction | Result |
+| --- | --- |
+| The backup of a departed member | Passes, now that a rollback adds the recovery that newcomers need |
+| Concatenated Parquet files | Passes with `pyarrow` installed |
+| Free answers after a gateway's crash | Allows none. One answer was free in 150 kills, and 11 in 15 kills of 0.4.0. So it can still fail, through the [window after the last write](bugs/charge-lost-with-gateway.md) |
+| Throttled UDP | Still failed in 4 of 5 runs after [the first move to the relay](bugs/throttled-udp.md) |
+
+`check_machines.py` no longer fits the gradients of steps at which [that fit fails without any fault](power-losses.md#the-fit-was-wrong). Its tolerance is the same. This has had no independent check.
 
 `names_stay_unique_between_the_treasurer_and_every_founder` required that a founders' creation changes the treasurer's account. It now requires a refusal,
 and makes the change with an update.
