@@ -27,7 +27,7 @@ A plan takes effect two steps after the lag, so the next report is of the old sh
 that the report names, not accumulated. That also lets a new coordinator recover it.
 
 Interleaved routes ignore regions. With the round trips of `commons` that adds an estimated 3 s to the pipeline's round trip; it was not measured.
-A slow downlink, or a slow update, is still not detected.
+A slow downlink is still not detected, but [a slow update](bugs/slow-update-sets-the-pace.md) is.
 
 ## How many rounds
 

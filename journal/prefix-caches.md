@@ -17,7 +17,7 @@ A replica evicts only streams that the gateway has declared idle. That message c
 the index of the chunk that would resume the stream.
 
 Key and token shifts keep only the previous row, so a cache could not be rewound. Keeping every row would add half to a cache.
-Every 16th is kept, which adds about 3% for `key_shift`, and is not counted in `serving.cache_bytes`.
+Every 16th is kept, which adds about 3% for `key_shift`, and is counted in the memory budget, but not in `serving.cache_bytes`.
 
 Cache pins have their own limits. Under the two pins of answers, two idle caches would have kept every new answer on an old
 version for ten minutes. Hits do not renew the pin of a superseded version.

@@ -19,3 +19,5 @@ the manifest's size, so a node learns only after its admission that its budget i
 
 **Tests.** `scheduled_changes::founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter`, `large_datasets::status_says_when_the_manifest_exceeds_the_memory_budget`,
 and on the estimate, in `memory::model::tests`, `selected_limits_fit_the_budget_after_the_batch_has_grown` and `selected_limits_leave_room_for_a_larger_share`.
+
+The estimate also omitted the rows that key shift and token shift keep beside a cache, about 3% of it (`peak_covers_the_rows_of_key_shift`).

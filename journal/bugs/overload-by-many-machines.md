@@ -35,4 +35,14 @@ Two attempts let a learner fetch its probable partners' certificates before its 
 
 With five steps a second, a learner's fetches cost more messages than a replica's work, so any delay of the promotion saturates the joiners.
 
+A later trace at 300 messages a second showed only two shard owners. The joiners' queue was 1.3 s long before their first plan, and then filled with the certificates of
+the one new owner, repeated requests and checkpoint downloads. Three more attempts were dropped. The figures are the longest stall at 300 to 380 messages a second:
+
+| Attempt | Result |
+| --- | --- |
+| None | 5.9, 5.5, 2.0, 1.5 and 2.1 s |
+| A plan adds at most two shard owners | The same |
+| Certificate requests back off | 6.1, 4.1, 2.0, 1.5 and 2.1 s |
+| A replica gets no first work while the newest ping that it has answered is older than 0.5 s | 0.4, 0.5, 1.3, 0.5 and 2.0 s. But in the three best cases, at most 7 of 19 replicas were available after a minute. With 0.75 s, only the first two cases changed |
+
 **Test.** `operators::bound_the_further_machines_of_a_stage`.

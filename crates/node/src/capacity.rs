@@ -156,6 +156,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the disk check omits pinned checkpoints")]
+    fn known_issue_disk_check_covers_four_pinned_checkpoints() {
+        let config = RunConfig::default();
+        let archive_bytes = estimate_disk_bytes(&config, 0) - estimate_working_bytes(&config, 0);
+        let required_bytes = (config.checkpoints.periodic_count as u64 + 4) * config.estimate_snapshot_bytes(0);
+        assert!(archive_bytes >= required_bytes, "known issue: the disk check omits pinned checkpoints");
+    }
+
+    #[test]
     fn error_names_the_limit_that_is_too_low() {
         let check_limits = |limits| {
             check_capacity(

@@ -62,6 +62,21 @@ fn needed_gateway_keeps_answering_during_its_pause_and_after_a_crash() {
 }
 
 #[test]
+fn needed_node_applies_new_limits_and_keeps_working_during_its_pause() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --replicas 2"));
+    local.wait_for_step(1);
+    let node = workspace.read_stage_nodes(1).remove(0);
+    let _process = respawn_node(&workspace, &node, "");
+    let _command = workspace.spawn_process(&format!("pause --data-dir {}", node.data_dir));
+    assert_eq!(wait_for_pause_decision(&workspace, &node)["is_standby"], false);
+    workspace.run_successfully(&format!("limit --data-dir {} --max-memory 3GB", node.data_dir));
+    workspace.wait_for_status(&node.data_dir, |status| status["memory_budget_bytes"] == 3_000_000_000_u64);
+    assert_eq!(wait_for_pause_decision(&workspace, &node)["is_standby"], false);
+    workspace.wait_for_progress(&node.data_dir);
+}
+
+#[test]
 fn gateway_exits_while_the_write_of_its_curves_hangs() {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local(ENDLESS_RUN);

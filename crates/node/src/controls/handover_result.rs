@@ -10,6 +10,9 @@ use crate::stopped::StoppedNode;
 
 const UNCONFIRMED_REASON: &str = "it has stopped without confirming that other members hold its copies";
 
+/// The result of a process that has interrupted the handover of its pause. The next one continues it.
+pub(super) const NEW_LIMITS_REASON: &str = "it has restarted with new limits before its handover";
+
 /// Stores why the run may still need this node, or with `None` that it does not.
 pub(super) fn write_handover_result(directory: &NodeDirectory, failure: Option<&str>) -> Result<(), NodeError> {
     write_private_file(&directory.get_handover_failure_path(), failure.unwrap_or_default().as_bytes())

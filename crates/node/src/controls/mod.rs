@@ -27,7 +27,7 @@ pub use self::change::ControlChange;
 use self::change::{requires_restart, store_changes};
 pub(crate) use self::handover::drive_pause;
 pub(crate) use self::handover_result::delete_handover_result;
-use self::handover_result::write_handover_result;
+use self::handover_result::{NEW_LIMITS_REASON, write_handover_result};
 pub use self::pause::ManualPause;
 use self::pause::{CAP_RESERVE_DIVISOR, find_pause_reason};
 pub use self::schedule::DailySchedule;
@@ -151,19 +151,25 @@ impl ControlMonitor {
 
     /// Returns once the process must leave its run and restart, and says why.
     pub async fn wait_for_restart(&self) -> String {
-        let has_new_limits = |state: &ControlState| requires_restart(&self.initial_limits, &state.limits);
-        let state = self.apply_controls_until(|state| state.pause_reason.is_some() || has_new_limits(state)).await;
+        let state = self.apply_controls_until(|state| state.pause_reason.is_some() || self.has_new_limits(state)).await;
         state.pause_reason.unwrap_or_else(|| "restarting with new limits".to_owned())
     }
 
     /// Returns once a restart no longer waits for the handover, and says why. A pause waits for `min_duration`, and
-    /// then until it ends or the whole cap of the month is spent.
+    /// then until it ends, the whole cap of the month is spent, or new limits need a restart.
     pub async fn wait_for_forced_restart(&self, min_duration: Duration) -> String {
         let start_time = Instant::now();
         let is_forced = |state: &ControlState| {
-            start_time.elapsed() >= min_duration && (state.pause_reason.is_none() || state.is_cap_spent())
+            start_time.elapsed() >= min_duration
+                && (state.pause_reason.is_none() || state.is_cap_spent() || self.has_new_limits(state))
         };
-        self.apply_controls_until(is_forced).await.pause_reason.unwrap_or_else(|| "restarting".to_owned())
+        let state = self.apply_controls_until(is_forced).await;
+        let is_pausing = state.is_cap_spent() || !self.has_new_limits(&state);
+        state.pause_reason.filter(|_| is_pausing).unwrap_or_else(|| "restarting".to_owned())
+    }
+
+    fn has_new_limits(&self, state: &ControlState) -> bool {
+        requires_restart(&self.initial_limits, &state.limits)
     }
 
     /// Counts traffic and follows the upload limit until `condition` holds.
@@ -191,6 +197,9 @@ impl ControlMonitor {
 
     /// Tells the next process why the run may still need this node, or with `None` that it does not.
     pub async fn store_handover_result(&self, failure: Option<String>) {
+        let state = self.controls.get_state();
+        let interrupts_pause = state.pause_reason.is_some() && self.has_new_limits(&state);
+        let failure = failure.map(|reason| if interrupts_pause { NEW_LIMITS_REASON.to_owned() } else { reason });
         let directory = self.controls.directory.clone();
         if let Err(error) = run_blocking(move || write_handover_result(&directory, failure.as_deref())).await {
             tracing::warn!(%error, "cannot store the result of the handover");

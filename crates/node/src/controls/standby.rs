@@ -8,7 +8,7 @@ use shapeshift_protocol::status::Status;
 use shapeshift_protocol::version::Position;
 
 use super::Controls;
-use super::handover_result::read_handover_failure;
+use super::handover_result::{NEW_LIMITS_REASON, read_handover_failure};
 use crate::control::{Connection, ControlRequest, Listener, write_export, write_reply};
 use crate::dataset::run_blocking;
 use crate::error::NodeError;
@@ -30,12 +30,13 @@ pub struct Standby {
 }
 
 impl Standby {
-    /// `is_restart` says that the previous process has started this one, which it does only once it may pause.
+    /// `is_restart` says that the previous process has started this one, which it does once it may pause or has new limits.
     pub fn new(controls: Arc<Controls>, is_restart: bool) -> Arc<Self> {
         let (mut status, identity) = (Status::default(), controls.identity);
         let mut metrics = NodeMetrics { pid: shapeshift_platform::process::get_process_id(), ..NodeMetrics::default() };
         let node = StoppedNode::read(&controls.directory).ok().flatten();
         let handover_failure = read_handover_failure(&controls.directory, node.as_ref(), &identity);
+        let is_restart = is_restart && handover_failure.as_deref() != Some(NEW_LIMITS_REASON);
         let needs_handover = handover_failure.is_some() && (!is_restart || controls.get_state().is_cap_spent());
         if let Some(node) = node {
             status = Status { stage_index: node.get_stage_index(&identity), ..Status::from_ledger(&node.ledger) };

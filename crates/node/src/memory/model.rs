@@ -330,7 +330,7 @@ impl<'a> MemoryModel<'a> {
                 * MAX_CLOSED_STEP_BYTES.clamp(closed_step_bytes, MAX_CLOSED_STEP_COUNT * closed_step_bytes),
             // The first one takes the memory of a transfer, which waits meanwhile.
             self.workload.unwritten_checkpoint_count.saturating_sub(1) * self.version_bytes,
-            limits.cache_byte_count,
+            limits.cache_byte_count + self.count_shift_bytes(limits.cache_byte_count),
             self.workload.shard_count * MANIFEST_BYTES_PER_SHARD,
             // The file and the state of a checkpoint that is being transferred or, without a GPU, the gradient sums of a
             // proof and a check, and the check's perturbed weights.
@@ -377,6 +377,16 @@ impl<'a> MemoryModel<'a> {
         let inference_bytes =
             (limits.pinned_version_count + limits.published_model_count) * (4 * sizes.operand_count + embedding_bytes);
         step_count * step_bytes + self.get_weight_tape_bytes() + inference_bytes
+    }
+
+    /// The rows that key shift and token shift keep beside caches of `cache_bytes`, so that those can be rewound.
+    fn count_shift_bytes(&self, cache_bytes: usize) -> usize {
+        let model = &self.config.model;
+        let key_bytes = usize::from(model.key_shift) * model.get_cache_bytes_per_position(self.stage_index) / 2;
+        let position_count = cache_bytes / get_cache_bytes(model, 1);
+        // `get_rewind_length` rounds down to a multiple of the interval between two kept rows.
+        let row_count = position_count / (1 << model.get_rewind_length(usize::MAX).trailing_zeros());
+        row_count * (key_bytes + 4 * model.get_token_shift_count(self.stage_index) * model.width)
     }
 
     /// An update or a fold, besides the version that an update gives.
@@ -458,6 +468,21 @@ mod tests {
         let model = MemoryModel::new(&config, 1, processor);
         let peak_bytes = model.estimate_peak_bytes(&model.select_limits(budget_bytes));
         assert!(peak_bytes <= budget_bytes, "{peak_bytes} of {budget_bytes}");
+    }
+
+    #[test]
+    fn peak_covers_the_rows_of_key_shift() {
+        let [plain_bytes, shifted_bytes] = [false, true].map(|key_shift| {
+            let mut config = RunConfig::default();
+            config.model.key_shift = key_shift;
+            let model = MemoryModel::new(&config, 1, Processor { thread_count: 4, has_gpu: false, has_bf16: true });
+            let [low, high] = [0, 1 << 30].map(|cache_byte_count| {
+                model.estimate_peak_bytes(&MemoryLimits { cache_byte_count, ..model.interpolate_limits(0) })
+            });
+            high - low
+        });
+        // A cache has a key and a value for each position, and every 16th key is kept again.
+        assert_eq!((plain_bytes, shifted_bytes), (1 << 30, (1 << 30) + (1 << 25)));
     }
 
     #[test]

@@ -251,6 +251,9 @@ pub struct Performance {
     /// The mean time from the submission of a recent pass to its result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pass_delay_milliseconds: Option<u32>,
+    /// The typical time from the last sum of a step to the end of its update, if that is long.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub update_milliseconds: Option<u32>,
     /// The largest share that the member's memory allows, if that is less than a batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_microbatch_count: Option<u32>,

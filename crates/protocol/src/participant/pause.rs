@@ -15,6 +15,13 @@ use crate::ledger::{Ledger, MemberId, get_quorum_size};
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The delay is random, so that replicas which pause together do not cancel each other's handovers again.
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(15);
+/// Replicas that can pause at the same moment start this far apart, so that each sees the handovers before its own.
+const START_INTERVAL: Duration = Duration::from_millis(2500);
+const MAX_START_RANK: usize = 8;
+/// In a stage with more live replicas, the first handover of a pause starts at once, because it rarely needs the same spare one.
+const MAX_STAGGERED_REPLICA_COUNT: usize = 4;
+/// The ledger's shortages are evaluated at this interval.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A handover lasts this long before it can be `PausePhase::Unconfirmed`, which outlasts an election and early evictions.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -45,12 +52,29 @@ fn describe_worker_shortage(ledger: &Ledger, member_id: MemberId, stage_index: u
     })
 }
 
+/// Says what else the run would lack without `member_id`. A handover would close a gateway's API in vain.
+fn describe_copy_or_vote_shortage(ledger: &Ledger, member_id: MemberId) -> Option<String> {
+    ledger.saved.as_ref().filter(|_| ledger.is_live(member_id))?;
+    let shortage = describe_recorded_shortage(ledger, &[member_id].into(), &|id| !ledger.is_live(id))?;
+    Some(format!("without this node, {shortage}"))
+}
+
+/// Returns the number of live replicas in the stage of `context`, and the delay that follows from this node's rank among them.
+fn find_start_delay(context: &Context) -> (usize, Duration) {
+    let replicas = context.ledger.replicas[context.stage_index].iter().filter(|id| context.ledger.is_live(**id));
+    let rank = replicas.clone().position(|id| *id == context.member_id).unwrap_or(0) % MAX_START_RANK;
+    (replicas.count(), (START_INTERVAL + context.environment.timeout_margin / 2) * rank as u32)
+}
+
 impl Participant {
     /// Handles `Input::Pause` and `Input::GatewayPause`.
     pub(super) fn request_pause(&mut self, environment: &mut Environment, serves_http: bool) {
         if self.leave_deadline.is_none() && self.pause.is_none() {
-            let (phase, now, wait_reason) = (PausePhase::Deferred, environment.now, String::new());
-            self.pause = Some(PendingPause { phase, serves_http, contact_time: now, retry_time: now, wait_reason });
+            let (phase, now, wait_reason) =
+                (PausePhase::Deferred, environment.now, "its handover has yet to start".to_owned());
+            let (replica_count, delay) = find_start_delay(&self.process.get_context(environment));
+            let retry_time = if replica_count <= MAX_STAGGERED_REPLICA_COUNT { now + delay } else { now };
+            self.pause = Some(PendingPause { phase, serves_http, contact_time: now, retry_time, wait_reason });
             self.advance_pause(environment);
         }
     }
@@ -77,8 +101,16 @@ impl Participant {
         }
         let shortage = describe_worker_shortage(process.feed.get_ledger(), process.member_id, process.stage_index);
         let Some(deadline) = self.leave_deadline else {
-            match shortage {
-                Some(reason) => pause.wait_reason = reason,
+            let is_due = pause.phase == PausePhase::Deferred && now >= pause.retry_time;
+            let find_other_shortage = || {
+                is_due.then(|| describe_copy_or_vote_shortage(process.feed.get_ledger(), process.member_id)).flatten()
+            };
+            match shortage.or_else(find_other_shortage) {
+                Some(reason) => {
+                    let delay = find_start_delay(&process.get_context(environment)).1;
+                    (pause.wait_reason, pause.retry_time) =
+                        (reason, pause.retry_time.max(now + CHECK_INTERVAL + delay));
+                }
                 None if now < pause.retry_time => {}
                 None if pause.serves_http => {
                     pause.phase = PausePhase::Draining;

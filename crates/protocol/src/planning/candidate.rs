@@ -73,6 +73,17 @@ impl Candidate {
         replicas.filter(|(replica, count)| !replica.is_measured && *count == 0).count()
     }
 
+    /// The replicas that should get no work, but have a microbatch or a shard in this plan.
+    pub fn count_excluded_participants(&self, model: &CostModel) -> usize {
+        let stages = model.stages.iter().zip(self.assignment.iter().zip(&self.shard_weights));
+        let replicas = stages.flat_map(|(stage, (owners, weights))| {
+            stage.iter().zip(count_microbatches(stage.len(), owners)).zip(weights)
+        });
+        replicas
+            .filter(|((replica, count), weight)| model.get_max_count(replica) == 0 && (*count > 0 || **weight > 0))
+            .count()
+    }
+
     /// Encodes the assignment as runs. A replica without work gets an empty share, so that it can take over a failed
     /// one's.
     pub fn build_plan(self, model: &CostModel, first_step: u64) -> Plan {

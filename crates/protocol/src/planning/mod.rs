@@ -21,6 +21,7 @@ mod routes;
 mod shards;
 mod share_limits;
 mod simulation;
+mod slow_updates;
 mod speed_estimate;
 mod steady_state;
 
@@ -40,6 +41,7 @@ use self::measurements::{MeasurementHistory, Performances};
 pub use self::projection::{MachineSpeed, project_step_seconds};
 use self::share_limits::limit_shares;
 pub(crate) use self::share_limits::{can_hold_batch, has_excessive_share, requires_new_attempt};
+pub(crate) use self::slow_updates::UpdateTimer;
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use self::steady_state::PeriodBounds;
 use crate::config::Routing;
@@ -176,6 +178,7 @@ impl Planner {
         } else {
             pass_delays::apply_pass_delays(&mut model, performances);
         }
+        slow_updates::exclude_slow_replicas(&mut model, performances);
         model
     }
 
@@ -264,6 +267,10 @@ fn should_replace_plan(
 ) -> bool {
     if current == candidate {
         return false;
+    }
+    // The predictions omit the delay for which a replica was excluded.
+    if !is_young && candidate.count_excluded_participants(model) < current.count_excluded_participants(model) {
+        return true;
     }
     if has_long_steps(model) {
         return !is_young && long_steps::has_different_shares(model, current, candidate);

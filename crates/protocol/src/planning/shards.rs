@@ -3,7 +3,7 @@
 use super::cost_model::{CostModel, ReplicaCost, count_microbatches};
 
 /// A replica whose uplink is slower than the stage's best by this factor owns no shard.
-const MAX_OWNER_SLOWDOWN: f64 = 4.0;
+pub(super) const MAX_OWNER_SLOWDOWN: f64 = 4.0;
 /// The part of a stage's slack that fewer owners may use up.
 const SLACK_FRACTION: f64 = 0.25;
 const MIN_OWNER_COUNT: usize = 2;

@@ -2,6 +2,7 @@
 
 use super::cost_model::{Assignment, CostModel, count_microbatches};
 use super::measurements::Performances;
+use super::shards::MAX_OWNER_SLOWDOWN;
 use crate::ledger::{Ledger, MemberId, Plan};
 use crate::message::Performance;
 
@@ -25,6 +26,19 @@ pub(crate) fn has_excessive_share(ledger: &Ledger, member_id: MemberId, performa
         stage => stage.get_microbatch_owners().iter().filter(|owner| **owner == member_id).count() as u32,
     };
     ledger.plans.iter().any(|plan| count_owned(plan) > max_count)
+}
+
+/// Makes the plans give the replicas at `indices` neither microbatches nor shards, unless the others cannot hold the batch.
+pub(super) fn exclude_replicas(model: &mut CostModel, stage_index: usize, indices: &[usize]) {
+    let stage = &model.stages[stage_index];
+    let others = (0..stage.len()).filter(|index| !indices.contains(index));
+    let max_count = others.map(|index| model.get_max_count(&stage[index])).fold(0, usize::saturating_add);
+    let slowest_seconds = stage.iter().map(|replica| replica.reduction_seconds).fold(0.0, f64::max);
+    for index in indices.iter().filter(|_| max_count >= model.microbatch_count) {
+        let replica = &mut model.stages[stage_index][*index];
+        (replica.is_measured, replica.reduction_seconds) = (true, 2.0 * MAX_OWNER_SLOWDOWN * slowest_seconds);
+        model.max_counts.insert(replica.member_id, 0);
+    }
 }
 
 /// Gives the microbatches beyond a replica's limit to those that would be the least busy with them, as far as they fit.

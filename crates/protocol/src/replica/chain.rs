@@ -100,6 +100,7 @@ pub(crate) struct Derived {
 pub(super) struct Chain {
     versions: VecDeque<HeldVersion>,
     pub ancestors: Ancestors,
+    pub update_timer: crate::planning::UpdateTimer,
     is_deriving: bool,
 }
 
@@ -228,6 +229,9 @@ impl Chain {
 
     /// Starts to compute the successor of the tip, or the initial weights if the chain is empty.
     pub fn derive_version(&mut self, context: &mut Context, derivation: Derivation, job: DeriveJob) {
+        if matches!(job, DeriveJob::Update { .. }) {
+            self.update_timer.start_update(context.now);
+        }
         self.replay_operation(context, derivation, job, context.ledger.get_update_changes());
     }
 
@@ -326,6 +330,7 @@ impl Chain {
     /// Appends the version unless its parent was dropped meanwhile. Returns false if the job failed.
     pub fn finish_derivation(&mut self, context: &mut Context, derived: Derived) -> bool {
         self.is_deriving = false;
+        self.update_timer.finish_update(context.now);
         match derived.result {
             Ok(held) if derived.parent == self.get_tip_version() => {
                 if let Some(record) = held.record.clone() {

@@ -388,6 +388,7 @@ impl Replica {
                 pass_delay_milliseconds: context.environment.pass_delays.compute_mean_milliseconds(context.now),
                 max_microbatch_count: Some(context.environment.memory_limits.max_microbatch_count)
                     .filter(|count| *count < context.ledger.get_config().get_microbatch_count()),
+                update_milliseconds: self.chain.update_timer.get_median_milliseconds(),
                 is_advancing: self.trainer.is_advancing(context.now),
                 awaited_result: self.trainer.find_awaited_result(context),
                 withholding_members: self.trainer.verifier.list_withholding_members(),

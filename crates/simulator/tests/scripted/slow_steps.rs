@@ -110,3 +110,17 @@ fn status_names_slow_inference() {
         assert!(reasons.contains(expected), "{reasons}");
     }
 }
+
+#[test]
+fn replica_with_long_updates_gets_neither_work_nor_a_shard() {
+    let mut cluster = form_slow_cluster(24, 1);
+    let index = cluster.list_replicas(0)[2];
+    let member_id = cluster.get_member_id(index).unwrap();
+    cluster.set_job_duration(index, Duration::from_secs(6));
+    run_until(&mut cluster, 30, |cluster| {
+        let shares = cluster.ledger.plans.iter().flat_map(|plan| plan.stages[0].get_active_shares());
+        shares.filter(|it| it.member_id == member_id).any(|it| (it.microbatch_count, it.shard_weight) == (0, 0))
+    });
+    let saved_step = cluster.ledger.get_saved_step();
+    run_until(&mut cluster, 10, |cluster| cluster.ledger.get_saved_step() > saved_step + 3);
+}
