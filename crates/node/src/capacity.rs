@@ -8,7 +8,7 @@ use shapeshift_protocol::ledger::size_limits::MAX_LEDGER_BYTES;
 
 use crate::directory::NodeDirectory;
 use crate::error::NodeError;
-use crate::memory::{MemoryModel, Processor, estimate_ledger_memory_bytes};
+use crate::memory::{MemoryModel, Processor, estimate_ledger_memory_bytes, estimate_min_api_bytes};
 use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get_cgroup_memory_limit};
 use crate::settings::{Limits, NodeSettings};
 use crate::stopped::StoppedNode;
@@ -83,7 +83,9 @@ pub(crate) fn check_changed_limits(
         let gpu = settings.device.find_gpu(config.count_stage_parameters(stage_index) as usize);
         let processor =
             Processor::describe_local(config, limits, gpu.is_some() || settings.get_emulated_gpu().is_some());
-        let required_bytes = MemoryModel::new(config, stage_index, processor).estimate_required_bytes();
+        let required_bytes = MemoryModel::new(config, stage_index, processor).estimate_required_bytes()
+            + estimate_ledger_memory_bytes(node.ledger.count_bytes() as u64)
+            + u64::from(settings.http.is_some()) * estimate_min_api_bytes(config, stage_index);
         check_resource("memory", required_bytes, "--max-memory", memory_bytes)?;
         check_resource("disk space", estimate_working_bytes(config, stage_index), "--max-disk", disk_bytes)?;
     }

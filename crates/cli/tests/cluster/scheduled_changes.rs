@@ -7,7 +7,9 @@ use rustix::process::Signal;
 use shapeshift_data::DatasetManifest;
 
 use crate::checkpoints::propose_action;
-use crate::harness::{NodeEntry, Process, Workspace, copy_directory, send_signal, wait_for, wait_until};
+use crate::harness::{
+    NodeEntry, Process, Workspace, allocate_address, copy_directory, send_signal, wait_for, wait_until,
+};
 use crate::restarts::{get_saved_step, kill_nodes};
 
 fn wait_for_text(workspace: &Workspace, directory: &str, field: &str, text: &str) {
@@ -57,6 +59,23 @@ fn settings_that_exceed_the_memory_of_a_stage_are_refused() {
     propose_action(&workspace, "configure training.batch_tokens=2048");
     propose_action(&workspace, "extend --steps 10");
     workspace.wait_for_status(&nodes[0].data_dir, |status| get_saved_step(status) == 10);
+}
+
+#[test]
+fn gateways_without_memory_for_their_api_train_a_raised_batch() {
+    let workspace = Workspace::new();
+    let mut local =
+        workspace.spawn_local(&format!("--stages 2 --steps 5 --keep-running --http {}", allocate_address()));
+    local.wait_for_output("Rotating and serving");
+    propose_action(&workspace, "configure training.batch_tokens=512");
+    let (nodes, _processes) = limit_memory(&workspace, 150);
+    let gateway = nodes.iter().find(|node| node.data_dir.ends_with("node-000")).unwrap();
+    workspace
+        .assert_failure(&format!("limit --data-dir {} --max-memory 151MB", gateway.data_dir), "--max-memory is 151 MB");
+    propose_action(&workspace, "extend --steps 30");
+    let status = workspace.wait_for_status(&gateway.data_dir, |status| get_saved_step(status) == 30);
+    assert!(status["warnings"].to_string().contains("with --http"), "{status}");
+    assert_eq!(status["stages"][0]["available_replica_count"], 3, "{status}");
 }
 
 /// The nodes lower their limits after the proposal, which would otherwise be refused.

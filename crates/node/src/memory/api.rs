@@ -49,6 +49,11 @@ impl RequestMemory {
     }
 }
 
+/// Returns the memory that `--http` requires beyond the stage. Only stage 0 answers requests.
+pub(crate) fn estimate_min_api_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+    MIN_API_BYTES + u64::from(stage_index == 0) * RequestMemory::new(config, 0).count_bytes()
+}
+
 /// Returns the API's part of `budget_bytes`: half of what the stage does not require, or all that it does not prefer.
 pub(super) fn select_api_bytes(budget_bytes: u64, required_bytes: u64, preferred_bytes: u64) -> u64 {
     let surplus_bytes =

@@ -8,7 +8,7 @@ use shapeshift_data::GrammarLimits;
 use shapeshift_protocol::ledger::{MemberId, MemoryReport};
 use shapeshift_protocol::{Genesis, Ledger, MemoryLimits};
 
-use super::api::{MAX_API_BYTES, MIN_API_BYTES, RequestMemory, select_api_bytes};
+use super::api::{MAX_API_BYTES, MIN_API_BYTES, RequestMemory, estimate_min_api_bytes, select_api_bytes};
 use super::model::ReplicaWorkload;
 use super::shares::find_max_share;
 use super::{MemoryModel, Processor};
@@ -144,16 +144,19 @@ impl MemoryBudget {
         let select_request_memory = |surplus_bytes| {
             if is_gateway { RequestMemory::new(&genesis.config, surplus_bytes) } else { RequestMemory::default() }
         };
-        let min_api_bytes = u64::from(self.has_api) * MIN_API_BYTES + select_request_memory(0).count_bytes();
+        let min_api_bytes = u64::from(self.has_api) * estimate_min_api_bytes(&genesis.config, *stage_index);
         let max_stage_bytes = self.max_bytes.saturating_sub(fixed_bytes + min_api_bytes);
         let original = MemoryModel::new(genesis.get_original_config(), *stage_index, processor);
         model.set_workload(self.workload);
-        let max_share = find_max_share(&model, &original, max_stage_bytes);
+        let max_share = find_max_share(&model, &original, self.max_bytes, max_stage_bytes);
         let max_count = *max_share.as_ref().unwrap_or(&u32::MAX);
         self.wait_reason = max_share.err();
         model.limit_share(max_count);
         self.report = Some(MemoryReport {
-            megabytes: u32::try_from(max_stage_bytes / 1_000_000).unwrap_or(u32::MAX),
+            megabytes: u32::try_from(
+                max_stage_bytes.saturating_sub(self.workload.count_manifest_bytes() as u64) / 1_000_000,
+            )
+            .unwrap_or(u32::MAX),
             thread_count: u16::try_from(processor.thread_count).unwrap_or(u16::MAX),
             has_gpu,
         });

@@ -5,7 +5,7 @@ mod budget;
 mod model;
 mod shares;
 
-pub(crate) use api::estimate_answer_bytes;
+pub(crate) use api::{estimate_answer_bytes, estimate_min_api_bytes};
 pub use budget::get_memory_budget_bytes;
 pub(crate) use budget::{MemoryBudget, estimate_ledger_memory_bytes};
 pub use model::{MemoryModel, Processor};

@@ -64,6 +64,10 @@ fn count_equal_share_tokens(config: &RunConfig, stage_index: usize) -> usize {
 }
 
 impl ReplicaWorkload {
+    pub fn count_manifest_bytes(&self) -> usize {
+        self.shard_count * MANIFEST_BYTES_PER_SHARD
+    }
+
     pub fn new(config: &RunConfig, stage_index: usize, microbatch_count: usize, shard_count: usize) -> Self {
         let (equal_count, microbatch_tokens) =
             (count_equal_share_tokens(config, stage_index), config.get_microbatch_tokens());
@@ -182,21 +186,40 @@ impl<'a> MemoryModel<'a> {
         batch_count.div_ceil(worker_count).max(min_count).min(batch_count) as u32
     }
 
-    /// Returns the memory for a share of `microbatch_count` under the required limits.
-    fn estimate_share_bytes(&self, microbatch_count: u32) -> u64 {
+    fn with_share(&self, microbatch_count: u32) -> Self {
         let mut model =
             Self { workload: ReplicaWorkload { extra_token_count: usize::MAX, ..self.workload }, ..self.clone() };
         model.limit_share(microbatch_count);
-        model.estimate_lowest_bytes()
+        model
+    }
+
+    /// Returns the memory for a share of `microbatch_count` under the required limits.
+    fn estimate_share_bytes(&self, microbatch_count: u32) -> u64 {
+        self.with_share(microbatch_count).estimate_lowest_bytes()
     }
 
     /// Returns the largest share that fits in `budget_bytes`, or 0 if an equal one does not.
     pub(crate) fn count_max_microbatches(&self, budget_bytes: u64) -> u32 {
+        self.find_largest_share(|count| self.estimate_share_bytes(count) <= budget_bytes)
+    }
+
+    /// Like [`Self::count_max_microbatches`], for a replica that does nothing but train.
+    pub(super) fn count_trainable_microbatches(&self, budget_bytes: u64) -> u32 {
+        let model = Self { workload: ReplicaWorkload::default(), ..self.clone() };
+        let limits = MemoryLimits {
+            unsaved_update_count: 1,
+            pinned_version_count: 0,
+            cache_byte_count: 0,
+            ..self.interpolate_limits(0)
+        };
+        self.find_largest_share(|count| model.with_share(count).estimate_peak_bytes(&limits) <= budget_bytes)
+    }
+
+    fn find_largest_share(&self, is_permitted: impl Fn(u32) -> bool) -> u32 {
         let (mut lower, mut upper) = (0, self.config.get_microbatch_count());
         while lower < upper {
             let count = upper - (upper - lower) / 2;
-            (lower, upper) =
-                if self.estimate_share_bytes(count) <= budget_bytes { (count, upper) } else { (lower, count - 1) };
+            (lower, upper) = if is_permitted(count) { (count, upper) } else { (lower, count - 1) };
         }
         lower
     }
@@ -331,7 +354,7 @@ impl<'a> MemoryModel<'a> {
             // The first one takes the memory of a transfer, which waits meanwhile.
             self.workload.unwritten_checkpoint_count.saturating_sub(1) * self.version_bytes,
             limits.cache_byte_count + self.count_shift_bytes(limits.cache_byte_count),
-            self.workload.shard_count * MANIFEST_BYTES_PER_SHARD,
+            self.workload.count_manifest_bytes(),
             // The file and the state of a checkpoint that is being transferred or, without a GPU, the gradient sums of a
             // proof and a check, and the check's perturbed weights.
             (2 * self.config.estimate_snapshot_bytes(self.stage_index) as usize)

@@ -92,6 +92,18 @@ fn stage_without_the_memory_for_a_batch_rotates_and_trains_once_a_replica_return
 }
 
 #[test]
+#[should_panic(expected = "known issue: a pause ignores the memory of the remaining replicas")]
+fn known_issue_pause_waits_while_the_others_cannot_hold_the_batch() {
+    let mut cluster = form_cluster(3, false);
+    let replicas = cluster.list_replicas(1);
+    replicas.iter().for_each(|index| limit_share(&mut cluster, *index, 5));
+    cluster.wait_for_steps(10);
+    cluster.handle_input(replicas[0], Input::Pause);
+    cluster.run_for(Duration::from_secs(30));
+    assert!(cluster.is_serving(replicas[0]), "known issue: a pause ignores the memory of the remaining replicas");
+}
+
+#[test]
 fn open_member_that_lowers_its_limit_aborts_no_step() {
     let mut cluster = form_cluster(3, false);
     let index = cluster.invite_node(false);
