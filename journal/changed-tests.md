@@ -285,3 +285,6 @@ Three tests of `containment.rs` changed with the rules for [false reports](bugs/
 
 After an independent review, `test_full_gateway_stays_within_max_memory` requires 64 answers again, from three accounts and two addresses, which fill the gateway.
 The replay of version 38 has a test of its remaining guard (`replay_of_version_38_fails_if_it_drops_a_leading_save`), and requires that a charge without a reservation has no effect.
+
+`honest_coordinator_is_not_replaced_for_a_replica_that_only_other_validators_reach` required that a replica without any link to stage 0 stays, which
+[was a bug](bugs/refuting-majority-stops-stage.md). Its answers now reach one voter, and the assertions are unchanged. It has had no independent check.

@@ -45,6 +45,9 @@ eviction that is refuted, or has been announced for less than a quarter of the s
 announces half a shrink timeout before the eviction is due, so the check delays none. Probes continue every 10 s, or else a coordinator
 could collect announcements during outages and use them later. A leaving replica signs a request instead, which costs one commit.
 
+A member without contact to a coordinator sends its answer to the validators of stage 0 instead, so one that reaches none of them
+[is evicted](bugs/refuting-majority-stops-stage.md).
+
 In the simulator, 15 of 35 replicas failed at once. The validating stages shrank 15.75 to 16.25 s later, and the later stage without a
 majority after 16.25 s. The evictions at the full timeout came after 61 s in a validating stage, and after 61.25 s in the later ones.
 
@@ -56,5 +59,6 @@ Neither check was run with thousands of nodes.
 
 - The coordinator alone still decides on registrations, promotions and work ([open](bugs/coordinator-omits-promotions.md)).
 - A replica that is unreachable for the whole refutation period, as during a restart, can be evicted early. It returns by itself.
-- A replica that answers probes is never evicted, even if it reaches neither its stage nor stage 0. The same holds for a validator that votes.
+- A replica that reaches a validator of stage 0 is never evicted, even if its reports do not arrive. The same holds for any validator that votes.
+- A coordinator can evict a replica that reaches no correct validator of stage 0.
 - A coordinator can delay a removal by omitting the reports of checkpoint files that the departure rule waits for.

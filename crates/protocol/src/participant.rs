@@ -393,7 +393,7 @@ impl Participant {
         let late_term = self.group.announcements.get_overdue_term(context, self.contact_time);
         notify_validators(context, report.health, self.group.get_process_age(context.now), late_term);
         let coordinator_id = self.group.announcements.get_consensus_leader();
-        check_evictions(context, report.health, coordinator_id);
+        check_evictions(context, report.health, has_contact, coordinator_id);
         self.omission_monitor.check_omissions(context, coordinator_id);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);

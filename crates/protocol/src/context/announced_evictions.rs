@@ -30,7 +30,9 @@ pub(crate) struct AnnouncedEviction {
     pub probe_deadline: Instant,
     /// The member's signature of `nonce`.
     pub refutation: Option<Signature>,
-    /// The refutation came from the member itself, and this validator has not passed it on yet.
+    /// The member itself has sent the refutation. Another sender may have withheld it from most validators.
+    pub has_direct_answer: bool,
+    /// This validator has not passed that answer on yet.
     pub is_broadcast_due: bool,
 }
 
@@ -41,6 +43,8 @@ pub(crate) struct AnnouncedEvictions {
     pub report_time: Option<Instant>,
     /// The nonce of each peer's probe that this node has yet to answer.
     pub received_probes: BTreeMap<MemberId, u64>,
+    /// When this node last sent its answers to stage 0.
+    pub answer_time: Option<Instant>,
     /// When this node last requested its own eviction.
     pub request_time: Option<Instant>,
     ledger_index: u64,
@@ -58,6 +62,7 @@ impl AnnouncedEvictions {
                 start_time: now,
                 probe_deadline: now,
                 refutation: None,
+                has_direct_answer: false,
                 is_broadcast_due: false,
             };
             self.members.insert(member_id, previous.remove(&member_id).filter(|it| it.nonce == nonce).unwrap_or(new));

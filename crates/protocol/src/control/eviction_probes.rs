@@ -3,6 +3,7 @@
 //! A few validators probe each announced member, and pass its signed answer to the others. So an absent member costs a
 //! constant number of messages, and a member that is not announced costs none.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::context::{Context, NOTICE_INTERVAL, get_protection_duration, get_refutation_period};
@@ -13,10 +14,17 @@ const REFUTATION_DOMAIN: &str = "shapeshift eviction refutation v1";
 /// Probes continue while the announcement lasts, so that it cannot be used after the member has returned.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// Combines the probes that a member answers to stage 0.
+const MIN_ANSWER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Performs this node's part as a replica, and as a validator whose consensus names `coordinator_id`.
-pub(crate) fn check_evictions(context: &mut Context, health: Health, coordinator_id: Option<MemberId>) {
-    answer_probes(context, health);
+pub(crate) fn check_evictions(
+    context: &mut Context,
+    health: Health,
+    has_contact: bool,
+    coordinator_id: Option<MemberId>,
+) {
+    answer_probes(context, health, has_contact);
     if health.is_leaving {
         request_eviction(context);
     }
@@ -29,15 +37,32 @@ pub(crate) fn check_evictions(context: &mut Context, health: Health, coordinator
 }
 
 /// A replica does not answer in the cases in which a validator consents to its eviction.
-fn answer_probes(context: &mut Context, health: Health) {
-    let Context { ledger, member_id, stage_index, .. } = *context;
-    for (prober_id, nonce) in std::mem::take(&mut context.environment.announced_evictions.received_probes) {
-        let blocks_stage = health.is_restoring && !ledger.has_available_quorum(stage_index);
-        if context.is_registered() && !(health.is_leaving || health.has_storage_failed || blocks_stage) {
-            let signature = context.environment.signer.sign(REFUTATION_DOMAIN, &(ledger.get_run_id(), nonce));
-            let refutations = vec![Refutation { member_id, signature }];
-            context.send(prober_id, Message::Control(ControlMessage::Refutations(refutations)));
-        }
+///
+/// Without `has_contact` to a coordinator, it answers the validators of stage 0 instead of the prober. If it reaches none of
+/// them, it cannot work and is evicted. If the coordinator only ignores it, a correct one passes the answer on.
+fn answer_probes(context: &mut Context, health: Health, has_contact: bool) {
+    let Context { ledger, now, member_id, stage_index, .. } = *context;
+    let evictions = &mut context.environment.announced_evictions;
+    let is_deferred = !has_contact && evictions.answer_time.is_some_and(|time| now - time < MIN_ANSWER_INTERVAL);
+    if evictions.received_probes.is_empty() || is_deferred {
+        return;
+    }
+    let probes = std::mem::take(&mut evictions.received_probes);
+    let answers: BTreeSet<_> = if has_contact {
+        probes.into_iter().collect()
+    } else {
+        evictions.answer_time = Some(now);
+        let voter_ids = ledger.list_validators().filter(|id| ledger.is_voter(*id) && *id != member_id);
+        voter_ids.flat_map(|voter_id| probes.values().map(move |nonce| (voter_id, *nonce))).collect()
+    };
+    let blocks_stage = health.is_restoring && !ledger.has_available_quorum(stage_index);
+    if !context.is_registered() || health.is_leaving || health.has_storage_failed || blocks_stage {
+        return;
+    }
+    for (recipient_id, nonce) in answers {
+        let signature = context.environment.signer.sign(REFUTATION_DOMAIN, &(ledger.get_run_id(), nonce));
+        let refutations = vec![Refutation { member_id, signature }];
+        context.send(recipient_id, Message::Control(ControlMessage::Refutations(refutations)));
     }
 }
 
@@ -72,7 +97,7 @@ fn send_probes(context: &mut Context) {
     let (now, min_interval) = (context.now, get_refutation_period(context.ledger) / 3);
     let mut probes = Vec::new();
     for (member_id, eviction) in &mut context.environment.announced_evictions.members {
-        if eviction.refutation.is_none() && now >= eviction.probe_deadline {
+        if !eviction.has_direct_answer && now >= eviction.probe_deadline {
             eviction.probe_deadline = now + (now - eviction.start_time).clamp(min_interval, MAX_PROBE_INTERVAL);
             probes.push((*member_id, eviction.nonce));
         }
@@ -90,11 +115,14 @@ pub(crate) fn record_refutations(context: &mut Context, sender: MemberId, mut re
     let (ledger, evictions) = (context.ledger, &mut context.environment.announced_evictions.members);
     refutations.truncate(if ledger.is_validator(sender) { evictions.len() } else { 1 });
     for Refutation { member_id, signature } in refutations {
-        if let Some(eviction) = evictions.get_mut(&member_id).filter(|it| it.refutation.is_none())
+        let is_direct = sender == member_id;
+        if let Some(eviction) = evictions.get_mut(&member_id)
+            && (eviction.refutation.is_none() || (is_direct && !eviction.has_direct_answer))
             && let Some(member) = ledger.members.get(&member_id)
             && member.public_key.verify(REFUTATION_DOMAIN, &(ledger.get_run_id(), eviction.nonce), &signature)
         {
-            (eviction.refutation, eviction.is_broadcast_due) = (Some(signature), sender == member_id);
+            eviction.refutation = Some(signature);
+            (eviction.has_direct_answer, eviction.is_broadcast_due) = (is_direct, is_direct);
         }
     }
 }

@@ -249,8 +249,10 @@ impl Membership {
             }
         }
         if !stage_indices.is_empty() {
-            let members = self.reports.values().flat_map(|received| &received.report.members);
-            self.withholding.check_probations(context, timing, members);
+            // A stage that has stopped reporting blocks the step itself, and its last report may name any sender.
+            let has_all_reports = self.get_reports(now).count() == ledger.get_stage_count();
+            let reports = self.reports.values().filter(|_| has_all_reports);
+            self.withholding.check_probations(context, timing, reports.flat_map(|received| &received.report.members));
             let links = self.withholding.list_links(ledger, now);
             self.quarantines.record_broken_links(ledger, now, &links, Some(QuarantineCause::Withholding));
         }

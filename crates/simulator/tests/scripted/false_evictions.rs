@@ -50,6 +50,16 @@ fn assert_eviction_is_refused(cluster: &mut TestCluster, stage_index: usize, is_
     assert_eq!(cluster.list_replicas(stage_index).len(), 5);
 }
 
+#[track_caller]
+fn assert_eviction_is_refuted(cluster: &mut TestCluster, victim_id: MemberId) {
+    let reasons = propose_forgery(cluster, move |ledger, _| {
+        let (position, holders) = (ledger.get_saved_position(), ledger.saved.as_ref()?.stages[4].holders.clone());
+        let (replicas, ledger_index) = (&ledger.replicas[4] - &[victim_id].into(), ledger.index);
+        Some(Command::SetReplicas { stage_index: 4, replicas, position, holders, ledger_index }.into())
+    });
+    assert!(reasons.iter().any(|reason| reason.contains("has answered a probe")), "{reasons:?}");
+}
+
 #[test]
 fn coordinator_cannot_evict_reachable_replicas_without_an_announcement() {
     for (stage_index, is_shrink) in [(3, false), (4, false), (4, true)] {
@@ -104,12 +114,7 @@ fn announcement_from_an_outage_permits_no_eviction_after_it() {
     cluster.run_for(Duration::from_secs(20));
     cluster.partition.clear();
     cluster.run_for(Duration::from_secs(12));
-    let reasons = propose_forgery(&mut cluster, move |ledger, _| {
-        let (position, holders) = (ledger.get_saved_position(), ledger.saved.as_ref()?.stages[4].holders.clone());
-        let (replicas, ledger_index) = (&ledger.replicas[4] - &[victim_id].into(), ledger.index);
-        Some(Command::SetReplicas { stage_index: 4, replicas, position, holders, ledger_index }.into())
-    });
-    assert!(reasons.iter().any(|reason| reason.contains("has answered a probe")), "{reasons:?}");
+    assert_eviction_is_refuted(&mut cluster, victim_id);
 }
 
 /// Stage 4 loses its majority, and the other stages lose two of five replicas.
@@ -153,7 +158,7 @@ fn leaving_replica_is_evicted_without_an_announcement() {
     assert_eq!(cluster.term_count, term_count);
 }
 
-/// The replica answers probes, but reaches neither its lead nor the coordinator.
+/// The replica's answers to probes reach a voter, but its heartbeats and reports reach nobody.
 #[test]
 fn honest_coordinator_is_not_replaced_for_a_replica_that_only_other_validators_reach() {
     let mut cluster = form_cluster(&[3, 3, 3, 3, 5], Duration::from_secs(15));
@@ -162,11 +167,11 @@ fn honest_coordinator_is_not_replaced_for_a_replica_that_only_other_validators_r
         ([cluster.list_replicas(0), cluster.list_replicas(4)].concat(), Rc::new(Cell::new(false)));
     let is_cut = move |first, second| first == victim && second != victim && peers.contains(&second);
     let recorded_answer = has_answered.clone();
+    let witness = cluster.list_replicas(0).into_iter().find(|index| cluster.leader != Some(*index)).unwrap();
     cluster.interceptor = Box::new(move |from, to, message| {
-        if matches!(message, Message::Control(ControlMessage::Refutations(_))) {
-            recorded_answer.set(true);
-        }
-        !is_cut(from, to) && !is_cut(to, from)
+        let is_answer = matches!(message, Message::Control(ControlMessage::Refutations(_)));
+        recorded_answer.set(recorded_answer.get() || is_answer);
+        (is_answer && to == witness) || (!is_cut(from, to) && !is_cut(to, from))
     });
     cluster.run_for(Duration::from_secs(45));
     assert!(has_answered.get() && cluster.list_replicas(4).contains(&victim));
@@ -174,4 +179,73 @@ fn honest_coordinator_is_not_replaced_for_a_replica_that_only_other_validators_r
     cluster.stop_node(victim);
     cluster.wait_until(|cluster| !cluster.list_replicas(4).contains(&victim));
     assert_eq!(cluster.term_count, term_count);
+}
+
+/// Drops the messages between `first_nodes` and `second_nodes`.
+fn cut_links(cluster: &mut TestCluster, first_nodes: Vec<usize>, second_nodes: Vec<usize>) {
+    let is_cut = move |first, second| first_nodes.contains(&first) && second_nodes.contains(&second);
+    cluster.interceptor = Box::new(move |from, to, _| !is_cut(from, to) && !is_cut(to, from));
+}
+
+/// Cuts all but two replicas of `stage_index` from those two and from stage 0, and requires that the stage continues.
+fn assert_shrink_after_partial_partition(replica_counts: [usize; 5], stage_index: usize) {
+    let mut cluster = form_cluster(&replica_counts, EVICTION_TIMEOUT);
+    let (mut survivors, term_count) = (cluster.list_replicas(stage_index), cluster.term_count);
+    let (victims, peers) = (survivors.split_off(2), [cluster.list_replicas(0), survivors.clone()].concat());
+    cut_links(&mut cluster, victims, peers);
+    cluster.run_for(EVICTION_TIMEOUT / 4 + Duration::from_secs(3));
+    assert_eq!(cluster.list_replicas(stage_index), survivors, "the stage has not shrunk");
+    cluster.wait_for_steps(3);
+    assert_eq!(cluster.term_count, term_count);
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_until(|cluster| cluster.list_replicas(stage_index).len() == replica_counts[stage_index]);
+}
+
+#[test]
+fn stage_drops_a_majority_that_reaches_its_probers_but_not_stage_0() {
+    for replica_count in [4, 5] {
+        assert_shrink_after_partial_partition([3, 3, 3, 3, replica_count], 4);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the stage has not shrunk")]
+fn known_issue_validating_stage_drops_a_majority_that_does_not_reach_stage_0() {
+    assert_shrink_after_partial_partition([3, 3, 3, 4, 3], 3);
+}
+
+/// The victim reaches one correct voter, whose replies the coordinator withholds. A faulty voter forwards the refutation first.
+#[test]
+fn coordinator_cannot_evict_a_replica_by_ignoring_it() {
+    let mut cluster = form_wide_stage(4);
+    let (victim, voters, peers) = (cluster.list_replicas(4)[4], cluster.list_replicas(0), cluster.list_replicas(4));
+    let victim_id = cluster.get_member_id(victim).unwrap();
+    let witness = *voters.iter().find(|index| cluster.leader != Some(**index)).unwrap();
+    let accomplice = *voters.iter().find(|index| **index != witness && cluster.leader != Some(**index)).unwrap();
+    let (queue_sender, queue) = std::sync::mpsc::channel();
+    cluster.interceptor = Box::new(move |from, to, message| {
+        let is_cut = |first, second| {
+            first == victim && second != witness && (voters.contains(&second) || peers.contains(&second))
+        };
+        match message {
+            Message::Control(ControlMessage::RelayedReport { lead_id, .. }) if *lead_id == victim_id => false,
+            Message::Control(ControlMessage::Refutations(_)) if (from, to) == (victim, witness) => {
+                queue_sender.send(message.clone()).is_err()
+            }
+            _ => !is_cut(from, to) && !is_cut(to, from),
+        }
+    });
+    cluster.run_for(Duration::from_secs(10));
+    announce_evictions(&mut cluster, [victim_id].into());
+    for _ in 0..50 {
+        cluster.run_for(Duration::from_millis(100));
+        for message in queue.try_iter() {
+            for sender in [accomplice, victim] {
+                let (peer, message) = (cluster.nodes[sender].identity, message.clone());
+                cluster.handle_input(witness, Input::Message { peer, message });
+            }
+        }
+    }
+    assert_eviction_is_refuted(&mut cluster, victim_id);
+    assert!(cluster.list_replicas(4).contains(&victim));
 }

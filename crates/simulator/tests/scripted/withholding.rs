@@ -1,6 +1,8 @@
 //! Replicas that withhold results or proofs lose their work, and leads that misreport lose their role.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -117,6 +119,41 @@ fn replica_on_probation_keeps_its_work_while_a_peer_fails() {
             cluster.ledger.get_quarantine_cause(cluster.get_member_id(probationer).unwrap()),
             Some(QuarantineCause::Withholding)
         );
+    }
+}
+
+#[test]
+fn replica_on_probation_keeps_its_work_while_a_whole_stage_is_suspended() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let probationer = cluster.list_replicas(1)[1];
+    let probationer_id = cluster.get_member_id(probationer).unwrap();
+    quarantine_node(&mut cluster, probationer);
+    cluster.run_for(Duration::from_secs(120));
+    cluster.wait_until(|cluster| cluster.is_serving(probationer));
+    for stage_index in [2, 1] {
+        cluster.wait_for_steps(3);
+        // The stage's last report names a result that is merely in flight.
+        let (replicas, has_reported) = (cluster.list_replicas(2), Rc::new(Cell::new(false)));
+        let recorded_report = has_reported.clone();
+        cluster.interceptor = Box::new(move |sender, _, message| {
+            if let Message::Control(ControlMessage::Report(report)) = message
+                && replicas.contains(&sender)
+            {
+                let mut results = report.members.iter().filter_map(|it| it.performance.awaited_result);
+                recorded_report.set(recorded_report.get() || results.any(|it| it.sender == probationer_id));
+            }
+            sender != probationer || message.get_priority() != Priority::Tensor || recorded_report.get()
+        });
+        cluster.wait_until(|_| has_reported.get());
+        cluster.partition = BTreeSet::from_iter(cluster.list_replicas(stage_index));
+        cluster.run_for(Duration::from_secs(6));
+        cluster.partition.clear();
+        let end_time = cluster.elapsed + Duration::from_secs(1);
+        cluster.wait_until(|cluster| {
+            let cause = cluster.ledger.get_quarantine_cause(probationer_id);
+            assert_ne!(cause, Some(QuarantineCause::Withholding), "stage_index={stage_index}");
+            cluster.elapsed >= end_time
+        });
     }
 }
 
