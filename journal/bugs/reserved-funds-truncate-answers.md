@@ -6,6 +6,8 @@
 - **Fix:** While reservations hold over half of an account's funds, a stopped answer reduces its own to its length. An answer that lacks funds waits at its limit, and ends
   only once no other reservation can release any. The ledger marks the reservations of stopped and of waiting answers as used up, so that answers at different
   gateways never wait for each other. A waiting answer gives up its caches after a third of `serving.progress_timeout`, since the others may need that memory to finish.
+- **A gap in that fix:** A stopped choice that shared its hold with another attempt counted as used up, but released nothing, so a second tester's retry was still cut. After each lease
+  command, the ledger now reduces every hold whose attempts are all used up to the longest of them (`retry_gets_the_funds_that_its_stopped_choices_share_with_another_attempt`).
 - **Rejected:** Waiting alone, because a response without `stream` is charged only after its last choice. A fixed timeout, because another answer can take minutes.
 - **Cost:** An account near the end of its funds causes up to one more lease update for each answer. The wait counts as progress while the ledger commits. Drafted
   tokens beyond a stop string stay reserved until the charge.

@@ -288,6 +288,7 @@ proptest! {
                     _ => {}
                 }
             }
+            metering.trim_shared_holds(reservations.iter());
             if settled_index < reservations.len() {
                 metering.settle_reservation(reservations.swap_remove(settled_index), completion);
             }

@@ -195,6 +195,7 @@ impl ServingLedger {
             }
         }
         payments.update_reservations(self.leases.values_mut().flat_map(Lease::iterate_reservations));
+        metering.trim_shared_holds(self.list_reservations());
         metering.allocate_revenue();
         Ok(())
     }

@@ -202,6 +202,11 @@ impl ServingLedger {
         self.versions.iter().filter_map(get_version)
     }
 
+    /// Returns the reservations that hold funds.
+    pub(super) fn list_reservations(&self) -> impl Iterator<Item = &Reservation> {
+        self.leases.values().flat_map(|lease| lease.reservations.values())
+    }
+
     pub(crate) fn get_reservations_mut(&mut self) -> impl Iterator<Item = &mut Reservation> {
         self.leases.values_mut().flat_map(|lease| lease.reservations.values_mut())
     }
@@ -308,6 +313,7 @@ impl ServingLedger {
             }
         }
         self.leases.insert(*gateway, lease);
+        metering.trim_shared_holds(self.list_reservations());
         let departed_leases = self.leases.iter_mut().filter(|(gateway, _)| !run.admission.is_active(**gateway));
         for (_, lease) in departed_leases {
             let (incarnation, mut reservations) = (lease.incarnation, std::mem::take(&mut lease.expired_reservations));

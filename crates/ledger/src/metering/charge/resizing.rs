@@ -1,5 +1,7 @@
 //! Raises the reservation of an answer that grows, and lowers that of one that has stopped.
 
+use std::collections::BTreeMap;
+
 use super::{Metering, Reservation, TokenCounts};
 
 impl Reservation {
@@ -48,20 +50,44 @@ impl Metering {
         reservation.limit.completion = reservation.limit.completion.max(granted_limit);
     }
 
-    /// Records that the answer of a held `reservation` uses `completion_tokens`, and releases the funds of the rest unless
-    /// another attempt shares them.
+    /// Records that the answer of a held `reservation` uses `completion_tokens`, and releases the funds of the rest. Those
+    /// of a shared hold await `trim_shared_holds`.
     pub(crate) fn reduce_reservation(&mut self, reservation: &mut Reservation, completion_tokens: u64) {
-        reservation.is_used_up = true;
-        let Some(account) = self.accounts.get_mut(&reservation.member) else { return };
-        let hold = reservation.get_hold_key().and_then(|key| account.shared_holds.get_mut(&key));
-        if hold.as_ref().is_some_and(|hold| hold.attempt_count > hold.settled_count + 1) {
-            return;
-        }
         let unused_count = reservation.limit.completion.saturating_sub(completion_tokens);
-        let held_tokens = hold.map_or(&mut reservation.held_tokens, |hold| &mut hold.held_tokens);
-        let released_tokens = TokenCounts { prompt: 0, completion: unused_count.min(held_tokens.completion) };
-        *held_tokens = held_tokens.get_excess(released_tokens);
         reservation.limit.completion -= unused_count;
-        account.release_funds(released_tokens, reservation.prices);
+        reservation.is_used_up = true;
+        if let Some(account) =
+            self.accounts.get_mut(&reservation.member).filter(|_| reservation.get_hold_key().is_none())
+        {
+            let released_tokens =
+                TokenCounts { prompt: 0, completion: unused_count.min(reservation.held_tokens.completion) };
+            reservation.held_tokens = reservation.held_tokens.get_excess(released_tokens);
+            account.release_funds(released_tokens, reservation.prices);
+        }
+    }
+
+    /// Reduces each shared hold whose attempts are all used up to the largest limit, less what was paid before it. `reservations` are all
+    /// that hold funds.
+    pub(crate) fn trim_shared_holds<'a>(&mut self, reservations: impl Iterator<Item = &'a Reservation>) {
+        let mut needs_by_hold: BTreeMap<_, (u64, u64)> = BTreeMap::new();
+        for (reservation, key) in
+            reservations.filter(|it| it.is_used_up).filter_map(|it| Some((it, it.get_hold_key()?)))
+        {
+            let (attempt_count, needed_count) = needs_by_hold.entry((&reservation.member, key)).or_default();
+            *attempt_count += 1;
+            *needed_count = reservation.limit.get_excess(reservation.get_paid_tokens()).completion.max(*needed_count);
+        }
+        for ((member, key), (attempt_count, needed_count)) in needs_by_hold {
+            if let Some(account) = self.accounts.get_mut(member)
+                && let Some(hold) = account.shared_holds.get_mut(&key)
+                && hold.attempt_count == hold.settled_count + attempt_count
+            {
+                let released_tokens =
+                    TokenCounts { prompt: 0, completion: hold.held_tokens.completion.saturating_sub(needed_count) };
+                hold.held_tokens = hold.held_tokens.get_excess(released_tokens);
+                let prices = hold.prices;
+                account.release_funds(released_tokens, prices);
+            }
+        }
     }
 }

@@ -87,6 +87,31 @@ fn answer_gets_the_funds_that_stopped_answers_have_not_used() {
 }
 
 #[test]
+fn retry_gets_the_funds_that_its_stopped_choices_share_with_another_attempt() {
+    for is_first_gateway_lost in [true, false] {
+        let mut cluster = create_cluster(ServingConfig::default());
+        cluster.add_account("alice", Some(3 * 260));
+        let create_choice = |index: u8| {
+            let stop_tokens = Vec::from_iter((0..VOCABULARY_SIZE as u32).filter(|_| index > 0));
+            let choice = create_paid_choice("alice", 600, Some(Idempotency::new(&[index; 32], b"body")));
+            GenerationRequest { stop_tokens, sampling: Sampling::GREEDY, max_draft_tokens: Some(31), ..choice }
+        };
+        let [first_ids, retry_ids] =
+            [1, 0].map(|gateway_index| cluster.submit_choices(gateway_index, (0..3).map(create_choice).collect()));
+        cluster.run_until(|cluster| {
+            cluster.ledger.serving.leases.values().map(|lease| lease.reservations.len()).sum::<usize>() == 6
+        });
+        cluster.stopped_nodes.extend(is_first_gateway_lost.then_some(1));
+        cluster.wait_for_final_response(retry_ids[0]);
+        assert_eq!(cluster.complete_long_answer(retry_ids[0]), 600);
+        retry_ids[1..].iter().for_each(|request_id| _ = cluster.finish_request(0, *request_id, 1));
+        first_ids.iter().for_each(|id| cluster.send_request(1, *id, ServingRequest::Finish { delivered_tokens: 1 }));
+        cluster.run_until(|cluster| cluster.get_account_tokens("alice").0 == 0);
+        assert_eq!(cluster.get_account_tokens("alice"), (0, 604 + 2 * 5));
+    }
+}
+
+#[test]
 fn answer_waits_for_the_funds_of_a_lost_gateway() {
     let mut cluster = create_cluster(ServingConfig::default());
     cluster.add_account("alice", Some(604));
