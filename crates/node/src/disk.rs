@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc;
 
+use shapeshift_protocol::PREALLOCATED_LOGS;
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
 use shapeshift_protocol::io::{FIRST_VOTE_REQUEST_ID, Input, StorageRequest, StoredContents};
 use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
@@ -36,6 +37,7 @@ impl StorageThread {
         handle: NodeHandle,
     ) -> io::Result<Self> {
         [LEDGER_LOG_NAME, VOTE_LOG_NAME].iter().for_each(|name| store.reserve_log_space(name, LOG_RESERVE_BYTES));
+        PREALLOCATED_LOGS.iter().for_each(|(name, byte_count)| store.allocate_log_space(name, *byte_count));
         let vote_requests = start_vote_thread(store.split_log(VOTE_LOG_NAME), handle.clone())?;
         let (requests, receiver) = mpsc::channel();
         let mut store = LimitedStore::new(store, contents, byte_limit.unwrap_or(u64::MAX));

@@ -50,7 +50,7 @@ pub use identity::{PublicKey, SecretKey};
 pub use io::{Input, NodeOptions, Output, StoredContents};
 pub use memory_limits::MemoryLimits;
 pub use message::Message;
-pub use node::{Node, StartError};
+pub use node::{Node, PREALLOCATED_LOGS, StartError};
 pub use planning::{MachineSpeed, UploadSizes, project_step_seconds};
 pub use replica::{restore_saved_version, restore_stored_version};
 use shapeshift_formats::merkle;

@@ -24,12 +24,16 @@ use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
 use crate::ledger::serving::FinalCharges;
 use crate::message::{AdmissionMessage, CopyId, Message, SnapshotKind, SnapshotTransfer};
 use crate::participant::{Participant, REJOIN_WAIT_REASON, read_stored_fork};
-use crate::recovery::check_recovery_records;
+use crate::recovery::{PROMISE_LOG_NAME, check_recovery_records};
 use crate::replica::{check_download_records, check_update_records, has_stored_version};
 use crate::serving::{read_peer_charges, read_stored_charges};
 use crate::status::{LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
-use crate::validator::{Formation, set_lost_votes};
+use crate::validator::{Formation, MARKER_LOG_NAME, set_lost_votes};
+
+/// The logs, each with its space in bytes, that must be writable while the ledger and the votes are. A ledger without the marker
+/// of lost votes looks intact, and a member that cannot promise blocks a recovery that has already stopped the others.
+pub const PREALLOCATED_LOGS: [(&str, usize); 2] = [(MARKER_LOG_NAME, 1 << 10), (PROMISE_LOG_NAME, 64 << 10)];
 use crate::version::{Digest, Version};
 
 /// Why a node cannot start.

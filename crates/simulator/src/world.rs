@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::compute::{Backend, JobError};
 use shapeshift_protocol::MemoryLimits;
+use shapeshift_protocol::PREALLOCATED_LOGS;
 use shapeshift_protocol::feed::{LEDGER_LOG_NAME, VOTE_LOG_NAME};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::Signer;
@@ -245,6 +246,7 @@ impl World {
         let (mut store, contents) = Store::open(self.machines[index].disk.clone())?;
         if self.options.reserves_log_space {
             [LEDGER_LOG_NAME, VOTE_LOG_NAME].iter().for_each(|name| store.reserve_log_space(name, LOG_RESERVE_BYTES));
+            PREALLOCATED_LOGS.iter().for_each(|(name, byte_count)| store.allocate_log_space(name, *byte_count));
         }
         let contents = contents.into();
         self.record_stored_commits(index, &contents);

@@ -234,6 +234,13 @@ impl<F: FileSystem> Store<F> {
         self.reserves.entry(name.to_owned()).or_default().min_byte_count = min_byte_count;
     }
 
+    /// Like [`Self::reserve_log_space`], but allocates the space at once, because the log's first write may find the disk full.
+    pub fn allocate_log_space(&mut self, name: &str, min_byte_count: usize) {
+        let reserve = self.reserves.entry(name.to_owned()).or_default();
+        reserve.min_byte_count = min_byte_count;
+        reserve.extend_files(&*self.file_system, name, 0);
+    }
+
     /// Returns the reserved space of all logs, without the part that does not depend on their sizes.
     pub fn count_reserved_bytes(&self) -> u64 {
         self.reserves.values().map(|reserve| reserve.count_variable_bytes() as u64).sum()

@@ -20,7 +20,7 @@ use crate::corpus::read_chat_template;
 use crate::founder::{
     CHAT_TEMPLATE_SETTING, DEFAULT_VALIDITY, Execution, FounderOptions, Founders, RecoveryOptions, WeightedDataset,
     check_retry_age, create_revival_restart, create_upgrade_action, fetch_or_read_ledger, get_unix_time,
-    install_mixture, parse_invitation_id, print_ledgers, refuse_misspelled_name, submit_action,
+    install_mixture, parse_invitation_id, print_ledgers, refuse_misspelled_name, submit_action, submit_rollback,
 };
 use crate::import::check_unrecorded_context_limit;
 use crate::inference::ensure_api_key;
@@ -394,7 +394,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             founders.create_proposal(&genesis, action.clone(), id, arguments.expires_in).inspect_err(remove_new_key)?;
         match (proposal.verify_signatures(&genesis), &arguments.founder.data_dir) {
             (Ok(()), Some(directory)) => {
-                let execution = submit_action(directory, (&genesis, &founders), &action, id, arguments.expires_in)?;
+                let submit = if action.is_rollback() { submit_rollback } else { submit_action };
+                let execution = submit(directory, (&genesis, &founders), &action, id, arguments.expires_in)?;
                 if let (Execution::Confirmed { submitted_at }, None) = (execution, id) {
                     eprintln!("{}", check_retry_age(&founders.describe_action(&genesis, &action)?, submitted_at)?);
                 }
@@ -403,7 +404,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             (Ok(()), None) => eprintln!("The proposal is fully signed. Pass it to `shapeshift submit`."),
             (Err(error), _) => eprintln!("The proposal has {error}. Pass it to another founder for `shapeshift sign`."),
         }
+        let directory = arguments.founder.data_dir.as_deref().filter(|_| action.is_rollback());
+        let restart = directory.map(create_revival_restart).transpose()?.flatten();
         println!("{proposal}");
+        if let Some(restart) = restart {
+            println!("{}", founders.create_proposal(&genesis, restart, None, arguments.expires_in)?);
+        }
         Ok(())
     };
     let action = match arguments.action {
@@ -509,13 +515,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Action::Recover(options) => options.create_action(arguments.founder.data_dir.as_deref(), arguments.id)?,
     };
-    let directory = arguments.founder.data_dir.as_deref().filter(|_| action.is_rollback());
-    let restart = directory.map(create_revival_restart).transpose()?.flatten();
-    propose_action(action, arguments.id)?;
-    restart.map_or(Ok(()), |restart| {
-        eprintln!(
-            "A third of the validators is lost, so a recovery without --accept-loss follows, which lets newcomers join."
-        );
-        propose_action(restart, None)
-    })
+    propose_action(action, arguments.id)
 }

@@ -12,6 +12,7 @@ mod options;
 mod pending;
 mod proposal_id;
 mod recovery;
+mod revival;
 mod submission;
 
 use std::path::{Path, PathBuf};
@@ -33,7 +34,8 @@ pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, fetch_synchronized_ledger, request_ledger};
 pub use self::misspelling::refuse_misspelled_name;
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
-pub use self::recovery::{RecoveryOptions, create_revival_restart, create_upgrade_action, print_ledgers};
+pub use self::recovery::{RecoveryOptions, create_upgrade_action, print_ledgers};
+pub use self::revival::{create_revival_restart, submit_rollback};
 pub use self::submission::{Execution, check_retry_age, describe_replay, submit_action, submit_proposal};
 
 /// How long an invitation or a proposal stays valid unless `--expires-in` is given.

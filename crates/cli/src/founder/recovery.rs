@@ -72,7 +72,7 @@ impl RecoveryOptions {
 
 /// Returns the restart that a command with `id` repeats: one with an unknown outcome that has taken effect, or still can.
 /// A new query would name another generation, and so start a second restart.
-fn find_pending_restart(
+pub(super) fn find_pending_restart(
     directory: &Path,
     id: Option<[u8; 16]>,
     is_match: impl Fn(&RestartTerms) -> bool,
@@ -100,12 +100,8 @@ pub fn create_upgrade_action(directory: &Path, id: Option<[u8; 16]>) -> anyhow::
     let result = query_ledgers(directory)?;
     // If another upgrade has committed during the query, these terms would start a further generation.
     ensure!(super::fetch_ledger(directory)?.awaits_upgrade(), "the run in {} needs no upgrade", directory.display());
-    // An attempt cannot continue without its voters, and an earlier release may have left the record of a finished one.
-    let can_continue = |terms: &RestartTerms| {
-        terms.generation > ledger.get_generation_number()
-            && terms.voters.iter().all(|it| result.find_history(it).is_some())
-    };
-    if let Some((action, _)) = pending.filter(|(_, terms)| can_continue(terms)) {
+    // An earlier release may have left the record of a finished attempt.
+    if let Some((action, _)) = pending.filter(|(_, terms)| can_continue_restart(terms, &ledger, &result)) {
         return Ok(action);
     }
     let [history] = &result.histories[..] else {
@@ -120,32 +116,23 @@ pub fn create_upgrade_action(directory: &Path, id: Option<[u8; 16]>) -> anyhow::
     Ok(create_lossless_restart(result.next_generation, voters, history))
 }
 
-fn list_running_voters(ledger: &Ledger, history: &HistoryStatus) -> Vec<PublicKey> {
+/// An attempt cannot continue without its voters.
+pub(super) fn can_continue_restart(terms: &RestartTerms, ledger: &Ledger, result: &LedgerQueryResult) -> bool {
+    terms.generation > ledger.get_generation_number() && terms.voters.iter().all(|it| result.find_history(it).is_some())
+}
+
+pub(super) fn list_running_voters(ledger: &Ledger, history: &HistoryStatus) -> Vec<PublicKey> {
     let is_voter = |identity: &PublicKey| ledger.find_member_id(identity).is_some_and(|id| ledger.is_voter(id));
     history.holders.iter().map(|(identity, _)| *identity).filter(is_voter).collect()
 }
 
-fn create_lossless_restart(generation: u64, voters: Vec<PublicKey>, history: &HistoryStatus) -> FounderAction {
+pub(super) fn create_lossless_restart(
+    generation: u64,
+    voters: Vec<PublicKey>,
+    history: &HistoryStatus,
+) -> FounderAction {
     let terms = RestartTerms { generation, voters, ledger: Some(history.newest_ledger.clone()), accepts_loss: false };
     FounderAction::create_restart(terms, history.verifying_committee.clone())
-}
-
-/// Returns the restart that must follow a rollback, if a lost stage has taken so many validators with it that no newcomer
-/// could copy its checkpoint.
-pub fn create_revival_restart(directory: &Path) -> anyhow::Result<Option<FounderAction>> {
-    let Ok(ledger) = super::fetch_ledger(directory) else { return Ok(None) };
-    if (0..ledger.get_stage_count()).all(|index| ledger.count_available_quorum_replicas(index) > 0) {
-        return Ok(None);
-    }
-    let result = query_ledgers(directory)?;
-    let ([history], None) = (&result.histories[..], &result.possible_loss) else { return Ok(None) };
-    let is_absent = |key: &&PublicKey| history.holders.iter().all(|(holder, _)| holder != *key);
-    let can_ratify = ledger.ratifications.list_signing_committees().iter().all(|(committee, missing_signers)| {
-        committee.get_validators().len() - missing_signers.iter().filter(is_absent).count()
-            >= committee.get_supermajority()
-    });
-    let voters = list_running_voters(&ledger, history);
-    Ok((!can_ratify && !voters.is_empty()).then(|| create_lossless_restart(result.next_generation, voters, history)))
 }
 
 pub fn print_ledgers(directory: &Path) -> anyhow::Result<()> {
@@ -153,7 +140,7 @@ pub fn print_ledgers(directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn query_ledgers(directory: &Path) -> anyhow::Result<LedgerQueryResult> {
+pub(super) fn query_ledgers(directory: &Path) -> anyhow::Result<LedgerQueryResult> {
     crate::runtime::block_on(async {
         let node_directory = crate::target::find_node(directory).await?;
         Ok(ControlClient::query_node(&node_directory, &ControlRequest::QueryLedgers).await?)

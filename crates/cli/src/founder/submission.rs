@@ -41,6 +41,19 @@ pub enum Execution {
     Replayed,
 }
 
+/// An executed proposal. While its record exists, an equal command is a repetition.
+#[must_use]
+pub(super) struct Outcome {
+    pub execution: Execution,
+    record: Option<PendingProposal>,
+}
+
+impl Outcome {
+    pub fn remove_record(self) -> anyhow::Result<Execution> {
+        self.record.map_or(Ok(()), PendingProposal::remove).map(|()| self.execution)
+    }
+}
+
 /// The ledger has executed a proposal that has not taken effect yet.
 #[derive(Debug)]
 struct PendingEffect(String);
@@ -55,19 +68,32 @@ impl std::fmt::Display for PendingEffect {
 /// no supplied ID either.
 pub fn submit_action(
     directory: &Path,
-    (genesis, founders): (&Genesis, &Founders),
+    signers: (&Genesis, &Founders),
     action: &FounderAction,
     id: Option<[u8; 16]>,
     validity: Duration,
 ) -> anyhow::Result<Execution> {
+    let (proposal, outcome) = execute_action(directory, signers, action, (id, None), validity)?;
+    ensure!(outcome.execution != Execution::Replayed, describe_replay(&proposal));
+    outcome.remove_record()
+}
+
+/// Like [`submit_action`], but keeps the record and accepts a replay. `command_id` is the `--id` that repeats the command,
+/// if that is another proposal's.
+pub(super) fn execute_action(
+    directory: &Path,
+    (genesis, founders): (&Genesis, &Founders),
+    action: &FounderAction,
+    (id, command_id): (Option<[u8; 16]>, Option<[u8; 16]>),
+    validity: Duration,
+) -> anyhow::Result<(Proposal, Outcome)> {
     let description = founders.describe_action(genesis, action)?;
     let ledger = fetch_ledger(directory)?;
     let record = PendingProposal::find_retry(directory, id, |pending| ledger.is_repetition(pending, action))?;
     let reused_id = id.or(record.as_ref().map(|record| record.proposal.terms.id));
     let proposal = founders.create_proposal(genesis, action.clone(), reused_id, validity)?;
-    let execution = execute_proposal(directory, &proposal, &description, record, reused_id.is_none())?;
-    ensure!(execution != Execution::Replayed, describe_replay(&proposal));
-    Ok(execution)
+    let outcome = execute_proposal(directory, &proposal, &description, record, reused_id.is_none(), command_id)?;
+    Ok((proposal, outcome))
 }
 
 /// Returns the notice for a command that only confirmed the recorded action, as an error after [`MAX_RETRY_AGE`].
@@ -113,7 +139,7 @@ pub fn submit_proposal(directory: &Path, proposal: &Proposal) -> anyhow::Result<
             eprintln!("Warning: this proposal has its own --id, so it counts in addition to the equal one in {path}.");
         }
     }
-    execute_proposal(directory, proposal, &action.to_string(), record, false)
+    execute_proposal(directory, proposal, &action.to_string(), record, false, None)?.remove_record()
 }
 
 /// Returns the message for [`Execution::Replayed`].
@@ -165,7 +191,8 @@ fn execute_proposal(
     description: &str,
     record: Option<PendingProposal>,
     has_new_id: bool,
-) -> anyhow::Result<Execution> {
+    command_id: Option<[u8; 16]>,
+) -> anyhow::Result<Outcome> {
     let id = hex::encode(proposal.terms.id);
     let is_retry =
         |ledger: &Ledger, record: &PendingProposal| ledger.is_repetition(&record.proposal, &proposal.terms.action);
@@ -190,7 +217,7 @@ fn execute_proposal(
                  this one is sealed for earlier founders; nothing was submitted. Create it again with a present \
                  founder's key and `propose --id {id}`, which compares the accounts and applies nothing twice"
             );
-            return Ok(Execution::Replayed);
+            return Ok(Outcome { execution: Execution::Replayed, record: None });
         }
         None => PendingProposal::create(directory, proposal, has_new_id)?,
     };
@@ -214,7 +241,7 @@ fn execute_proposal(
             FounderAction::RevokeMachine { .. } | FounderAction::RevokeFirstMachine { .. } => {
                 "`revoke-machine`".to_owned()
             }
-            _ => format!("`propose --id {id}`"),
+            _ => format!("`propose --id {}`", hex::encode(command_id.unwrap_or(proposal.terms.id))),
         };
         format!(
             "the outcome of the proposal to {description} is unknown, and it may still commit. Repeating this command \
@@ -229,7 +256,7 @@ fn execute_proposal(
         let submitted_at = record.read_submission_time()?;
         let time = humantime::format_rfc3339_seconds(submitted_at);
         eprintln!("Committed by an earlier attempt whose outcome was unknown: {recorded_action} (submitted {time}).");
-        return record.remove().map(|()| Execution::Confirmed { submitted_at });
+        return Ok(Outcome { execution: Execution::Confirmed { submitted_at }, record: Some(record) });
     }
     eprintln!("Committed: {description}.");
     // A recovery lists a lost proposal only by this value.
@@ -240,9 +267,10 @@ fn execute_proposal(
         | FounderAction::RevokeFirstMachine { .. } => {
             eprintln!("If a recovery loses it, repeat this command unchanged. Its ID is {id}.")
         }
+        _ if command_id.is_some() => {}
         _ => eprintln!("Its --id is {id}."),
     }
-    record.remove().map(|()| Execution::Committed)
+    Ok(Outcome { execution: Execution::Committed, record: Some(record) })
 }
 
 /// Fails if `ledger` has executed the ID of `proposal` with another action, or has cancelled its rollback.

@@ -66,8 +66,8 @@ fn one_backup_of_a_pinned_checkpoint_rescues_a_lost_stage() {
     workspace.check_history();
 }
 
-#[test]
-fn backup_of_a_departed_member_rescues_a_third_of_the_validators() {
+/// Loses a stage with a third of the validators, and calls `roll_back` with the step that a departed member holds.
+fn revive_stage_from_departed_member(roll_back: impl FnOnce(&Workspace, u64)) {
     let workspace = Workspace::new();
     workspace.append_config("[membership]\neviction_timeout = \"8s\"");
     let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 3"));
@@ -101,10 +101,52 @@ fn backup_of_a_departed_member_rescues_a_third_of_the_validators() {
     workspace.wait_for_status("cluster", |status| status["wait_reasons"].to_string().contains("no reachable replica"));
     let _restored = workspace.spawn_process(&format!("node --data-dir {name}"));
     workspace.wait_for_status(&name, |status| status["is_registered"] == true);
-    propose_action(&workspace, &format!("rollback --step {step}"));
+    roll_back(&workspace, step);
     let _volunteers = ["first", "second"].map(spawn_volunteer);
     workspace.wait_for_progress("cluster");
     workspace.check_history();
+}
+
+#[test]
+fn backup_of_a_departed_member_rescues_a_third_of_the_validators() {
+    revive_stage_from_departed_member(|workspace, step| propose_action(workspace, &format!("rollback --step {step}")));
+}
+
+#[test]
+fn rollback_that_is_repeated_during_its_recovery_applies_once() {
+    revive_stage_from_departed_member(|workspace, step| {
+        let command = format!("propose rollback --step {step} --data-dir cluster");
+        let mut process = workspace.spawn_process(&command);
+        process.wait_for_output("A third of the validators");
+        send_signal(process.get_id(), Signal::KILL);
+        process.wait_for_exit();
+        workspace.assert_exit_code(&command, &[0], "an earlier attempt whose outcome was unknown: roll back");
+        assert_eq!(workspace.get_path("cluster/pending-proposals").read_dir().unwrap().count(), 0);
+    });
+}
+
+#[test]
+fn rollback_with_an_executed_id_adds_the_missing_recovery() {
+    revive_stage_from_departed_member(|workspace, step| {
+        let command = format!("propose rollback --step {step} --id revival --data-dir cluster");
+        let proposals = workspace.run_successfully(&format!("{command} --key cluster/founders/founder-0.key"));
+        let rollback =
+            workspace.run_successfully(&format!("sign --data-dir cluster {}", proposals.lines().next().unwrap()));
+        workspace.run_successfully(&format!("submit --data-dir cluster {rollback}"));
+        workspace.assert_exit_code(&command, &[0], "A third of the validators");
+        workspace.assert_failure(&command, "already executed");
+    });
+}
+
+#[test]
+fn rollback_and_its_recovery_pass_through_sign_and_submit() {
+    revive_stage_from_departed_member(|workspace, step| {
+        let options = |index| format!("--data-dir cluster --key cluster/founders/founder-{index}.key");
+        let proposals = workspace.run_successfully(&format!("propose rollback --step {step} {}", options(0)));
+        assert_eq!(proposals.lines().count(), 2);
+        let proposals = workspace.run_successfully(&format!("sign {} {proposals}", options(1)));
+        workspace.run_successfully(&format!("submit --data-dir cluster {proposals}"));
+    });
 }
 
 #[test]

@@ -4,8 +4,8 @@
 //! of the proposal's other effects.
 //!
 //! A replaced signer's key may be stolen, and a proposal does not show when it was signed. Such a revocation is repeated once
-//! more operators than may lie have stated that their ledger has executed it. So is one of a release up to 0.5.0, whose ledger
-//! has only the result.
+//! more operators than may lie have stated that their ledger has executed it. The keys that their ledger lacks are revoked in
+//! the same way, which covers a proposal whose signer or sealed name this ledger does not know, and releases up to 0.5.0.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -112,10 +112,9 @@ impl Ledger {
         })
     }
 
-    /// Returns the keys that this ledger of an earlier release has revoked after the base of a restart of `successor`.
+    /// Returns the keys that this ledger has revoked after the base of a restart of `successor`.
     pub fn list_lost_key_revocations(&self, successor: &Self) -> Vec<KeyHash> {
-        let is_branch =
-            |it: &&RestartRecord| self.awaits_upgrade() && self.compare_history(&it.base) == Ancestry::Ancestor;
+        let is_branch = |it: &&RestartRecord| self.compare_history(&it.base) == Ancestry::Ancestor;
         let Some(restart) = successor.history.restarts.iter().rfind(is_branch) else { return Vec::new() };
         let earlier_keys = successor
             .history
@@ -129,7 +128,8 @@ impl Ledger {
     fn lacks_revocation(&self, proposal: &Proposal) -> bool {
         let is_applicable = match parse_revocation(proposal) {
             Some(Revocation::Key(key_hash)) => self.metering.get_member(&key_hash).is_ok(),
-            other => other.is_some(),
+            Some(Revocation::Account(name)) => self.metering.find_account_id(name).is_some(),
+            None => false,
         };
         is_applicable
             && !self.has_executed_proposal(proposal)
@@ -173,11 +173,20 @@ impl Ledger {
                 return;
             }
         }
-        self.history.pending_claims.retain(|_, digests| !(digests.remove(&digest) && digests.is_empty()));
+        self.remove_pending_claims(&digest);
         match revocation {
             LostRevocation::Proposal(executed) => self.repeat_revocation(executed),
-            LostRevocation::Key(key_hash) => self.metering.revoke_key(*key_hash),
+            LostRevocation::Key(key_hash) => self.revoke_lost_key(*key_hash),
         }
+    }
+
+    fn remove_pending_claims(&mut self, digest: &Digest) {
+        self.history.pending_claims.retain(|_, digests| !(digests.remove(digest) && digests.is_empty()));
+    }
+
+    fn revoke_lost_key(&mut self, key_hash: KeyHash) {
+        self.metering.revoke_key(key_hash);
+        self.remove_pending_claims(&LostRevocation::Key(key_hash).compute_digest());
     }
 
     fn repeat_revocation(&mut self, &ExecutedRevocation { ref proposal, generation_number }: &ExecutedRevocation) {
@@ -191,11 +200,11 @@ impl Ledger {
                 let account_id = self.metering.find_account_id(name);
                 let is_revoked = |key_hash: &KeyHash| self.metering.get_member(key_hash).ok() == account_id.as_deref();
                 let key_hashes = Vec::from_iter(earlier_keys.map(|it| KeyHash(*it.0)).filter(is_revoked));
-                key_hashes.into_iter().for_each(|key_hash| self.metering.revoke_key(key_hash));
+                key_hashes.into_iter().for_each(|key_hash| self.revoke_lost_key(key_hash));
                 self.record_revocation(proposal, generation_number);
             }
             Some(Revocation::Key(key_hash)) => {
-                self.metering.revoke_key(key_hash);
+                self.revoke_lost_key(key_hash);
                 self.record_execution(proposal);
             }
             None => {}

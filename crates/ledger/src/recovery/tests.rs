@@ -283,6 +283,43 @@ fn revocation_of_an_earlier_release_is_repeated_from_the_missing_keys() {
     assert!(ledger.metering.find_account(&key_hash).is_none() && ledger.history.pending_claims.is_empty());
 }
 
+/// The recovered ledger knows neither the signer of the revocation nor the keys that seal its account's name.
+#[test]
+fn revocation_after_a_lost_replacement_of_a_founder_is_repeated_from_the_missing_keys() {
+    let mut base = extend_ledger(&create_ledger(), 1, 1, 0);
+    update_account(&mut base, 1, "alice", Some("earlier"));
+    update_account(&mut base, 2, "bob", Some("other"));
+    let (mut lost, founder) = (extend_ledger(&base, 1, 1, 0), create_key(MemberId(101)));
+    let (old_key, new_key) = (create_key(FOUNDER).get_public_key(), founder.get_public_key());
+    let replacement = sign_action(&lost, 3, FounderAction::ReplaceFounderAndNameKeys { old_key, new_key });
+    lost.execute_proposal(&replacement, 0).unwrap();
+    let old_name = NameSealer::new(&base.genesis, &create_key(FOUNDER)).seal_name("alice").unwrap();
+    let name = NameSealer::new(&lost.genesis, &founder).seal_name("alice").unwrap();
+    let update = Box::new(AccountUpdate::<()> { revoke_keys: true, ..Default::default() }.replace_member(name.clone()));
+    let revocation = FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: true });
+    for (id, action) in [([4; 16], FounderAction::ResealNames(vec![(old_name, name)])), ([5; 16], revocation)] {
+        let mut proposal = Proposal::new(&lost.genesis, ProposalTerms { id, expires_at: 1, action });
+        proposal.sign(&lost.genesis, &founder).unwrap();
+        lost.execute_proposal(&proposal, 0).unwrap();
+    }
+    let mut ledger = extend_ledger(&restart_ledger(&base, 6, true), 1, 1, 0);
+    update_account(&mut ledger, 7, "alice", Some("later"));
+    let key_hash = KeyHash::from_api_key("earlier");
+    assert_eq!(lost.list_lost_key_revocations(&ledger), [key_hash]);
+
+    // The signer is now known, but the name matches no account, so the proposal cannot count as repeated.
+    let (mut replaced, revocation) = (ledger.clone(), lost.list_lost_proposals(&ledger).pop().unwrap().3.unwrap());
+    replaced.execute_proposal(&replacement, 0).unwrap();
+    assert!(!replaced.awaits_revocation_claim(&LostRevocation::Proposal(revocation), &old_key));
+
+    for witness_id in 0..ledger.members.len() as u32 {
+        let claim = LostRevocation::Key(key_hash).sign_claim(&ledger, &create_key(MemberId(witness_id)));
+        ledger.apply_revocation_claim(&claim);
+    }
+    let is_valid = |key| ledger.metering.find_account(&KeyHash::from_api_key(key)).is_some();
+    assert_eq!(["earlier", "other", "later"].map(is_valid), [false, true, true]);
+}
+
 /// With `ends_appointment`, the founders remove the treasurer between the accepted loss and the repetition. One
 /// member then claims the revocation several times, and with `have_all_returned`, all others do too.
 fn assert_treasurers_revocation_is_repeated(ends_appointment: bool, have_all_returned: bool) {

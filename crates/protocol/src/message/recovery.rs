@@ -75,7 +75,7 @@ pub struct LedgerReport {
     pub ledger: LedgerSummary,
     /// The ledger that the last restart has replaced, until its generation saves a version.
     pub archived_ledger: Option<LedgerSummary>,
-    /// The restarts of the highest generation that the node has promised or seen.
+    /// The restarts of the highest generation that the node has promised or seen, and those that precede a running one.
     pub restarts: Vec<Proposal>,
     /// The entry after `ledger` that may be committed with this node's precommit.
     pub locked_entry: Option<LockedEntry>,

@@ -34,6 +34,7 @@ pub(crate) use self::reports::exceeds_fault_tolerance;
 use self::restart::{Restart, RestartOutcome};
 use self::results_time::{ResultsTime, read_stored_results_time};
 use self::superseded::{SupersededHistory, read_lost_proposals, read_revoked_keys};
+pub(crate) use self::suspension::PROMISE_LOG_NAME;
 use self::suspension::{Suspension, get_restart_rank, read_stored_promise};
 use crate::context::Context;
 use crate::feed::EndorsedLedger;
@@ -310,7 +311,8 @@ impl RecoveryRole {
         LedgerReport {
             ledger: LedgerSummary::from_comparison(ledger, named_ledger),
             archived_ledger: archived.map(|it| LedgerSummary::from_comparison(&it.ledger, named_ledger)),
-            restarts: suspension.list_restarts(ledger),
+            restarts: [suspension.list_restarts(ledger), suspension.list_preceding_restarts(ledger, context.now)]
+                .concat(),
             locked_entry: None,
             is_settled: true,
             retained_version: None,

@@ -11,8 +11,8 @@ use crate::ledger::recovery::LedgerSummary;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::LedgerReport;
 
-/// A node knows the restarts of its ledger, of its promise and of two documents.
-const MAX_REPORTED_RESTART_COUNT: usize = 4;
+/// A node knows the restarts of its ledger, of its promise and of two documents, and lists them with and without its last promise.
+const MAX_REPORTED_RESTART_COUNT: usize = 8;
 
 /// Returns the members that may hold a ledger or a saved version, each with its stage.
 pub(super) fn list_recipients(environment: &Environment, ledger: &Ledger) -> BTreeMap<PublicKey, usize> {

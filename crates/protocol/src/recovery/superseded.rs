@@ -29,7 +29,7 @@ pub(super) fn read_lost_proposals(contents: &StoredContents) -> Result<Option<Ve
     Ok(contents.decode_records(LOST_PROPOSAL_LOG_NAME, decode_versioned::<Vec<LostProposal>>)?.pop())
 }
 
-pub(super) fn read_revoked_keys(contents: &StoredContents) -> Result<Vec<KeyHash>, RecordError> {
+pub(super) fn read_revoked_keys(contents: &StoredContents) -> Result<BTreeSet<KeyHash>, RecordError> {
     Ok(contents.read_records(REVOKED_KEY_LOG_NAME)?.pop().unwrap_or_default())
 }
 
@@ -51,7 +51,7 @@ pub(crate) struct SupersededHistory {
     /// In commit order. The founders may have repeated some of them since.
     lost_proposals: Vec<LostProposal>,
     /// See [`Ledger::list_lost_key_revocations`].
-    revoked_keys: Vec<KeyHash>,
+    revoked_keys: BTreeSet<KeyHash>,
     /// A loss whose history excludes this node, and the IDs of the own ledger's proposals that it may lack.
     unconfirmed: Option<(AcceptedLoss, BTreeSet<[u8; 16]>)>,
 }
@@ -90,11 +90,10 @@ impl SupersededHistory {
         let Some(write) = &self.write else {
             let newest = locked.as_ref().unwrap_or(ledger);
             self.store_lost_proposals(environment, newest.list_lost_proposals(successor));
-            // A node gives up a ledger of an earlier release only once.
-            let revoked_keys = newest.list_lost_key_revocations(successor);
-            if !revoked_keys.is_empty() {
-                environment.store_record(REVOKED_KEY_LOG_NAME, &revoked_keys);
-                self.revoked_keys = revoked_keys;
+            let known_count = self.revoked_keys.len();
+            self.revoked_keys.extend(newest.list_lost_key_revocations(successor));
+            if self.revoked_keys.len() > known_count {
+                environment.store_record(REVOKED_KEY_LOG_NAME, &self.revoked_keys);
             }
             // The next process reads the last copy, which needs an endorsement.
             let copies = locked.map(EndorsedLedger::from).into_iter().chain([copy_ledger()]);
@@ -136,12 +135,13 @@ impl SupersededHistory {
     pub(super) fn repeat_revocations(&self, context: &mut Context) {
         let ledger = context.ledger;
         let revocations = self.lost_proposals.iter().filter_map(|LostProposal(.., revocation)| revocation.clone());
-        let revocations =
-            revocations.map(LostRevocation::Proposal).chain(self.revoked_keys.iter().copied().map(LostRevocation::Key));
         let identity = context.environment.public_key;
-        for revocation in
-            revocations.filter(|it| ledger.awaits_revocation_claim(it, &identity)).take(MAX_REPEATED_REVOCATION_COUNT)
-        {
+        let is_awaited = |revocation: &LostRevocation| ledger.awaits_revocation_claim(revocation, &identity);
+        let mut proposals = revocations.map(LostRevocation::Proposal).filter(is_awaited).peekable();
+        // A key needs the claims of several operators, and the proposals usually revoke all of them.
+        let awaits_proposal = proposals.peek().is_some();
+        let keys = self.revoked_keys.iter().filter(|_| !awaits_proposal).copied().map(LostRevocation::Key);
+        for revocation in proposals.chain(keys.filter(is_awaited)).take(MAX_REPEATED_REVOCATION_COUNT) {
             let claim = Box::new(revocation.sign_claim(ledger, &context.environment.signer));
             context.propose(AdmissionCommand::RepeatRevocation(claim).into());
         }

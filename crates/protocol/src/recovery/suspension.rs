@@ -21,7 +21,7 @@ use crate::status::UPGRADE_WAIT_REASON;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::Digest;
 
-const PROMISE_LOG_NAME: &str = "promise.log";
+pub(crate) const PROMISE_LOG_NAME: &str = "promise.log";
 /// Without a promise, a member resumes its generation this long after the first voter's last request.
 const LEASE_DURATION: Duration = Duration::from_secs(4);
 
@@ -32,6 +32,9 @@ pub(super) struct Promise {
     /// The only restart that the member helps to begin the generation after `generation_number`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     proposal: Option<Proposal>,
+    /// The restart that the member had promised before `proposal`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    previous_proposal: Option<Proposal>,
     /// At most two sealed restarts of one generation, which the member has received from peers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     documents: Vec<RestartDocument>,
@@ -177,9 +180,25 @@ impl Suspension {
 
     /// Returns the restarts of the highest generation that this node has promised or seen.
     pub fn list_restarts(&self, ledger: &Ledger) -> Vec<Proposal> {
+        self.list_newest_restarts(ledger, self.get_promised_restart())
+    }
+
+    /// Returns what [`Self::list_restarts`] would without the last promise, while that restart is being carried out. A
+    /// repeated attempt finds in it that it skips no generation.
+    pub fn list_preceding_restarts(&self, ledger: &Ledger, now: Instant) -> Vec<Proposal> {
+        match (&self.promise, self.get_lease(ledger, now)) {
+            (Some((Promise { proposal: Some(promised), previous_proposal, .. }, _)), Some(leased))
+                if promised.terms.id == leased.terms.id =>
+            {
+                self.list_newest_restarts(ledger, previous_proposal.as_ref())
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn list_newest_restarts(&self, ledger: &Ledger, promised: Option<&Proposal>) -> Vec<Proposal> {
         let documents = self.documents.iter().map(|document| &document.proposal);
-        let mut restarts =
-            Vec::from_iter(documents.chain(ledger.admission.find_last_recovery()).chain(self.get_promised_restart()));
+        let mut restarts = Vec::from_iter(documents.chain(ledger.admission.find_last_recovery()).chain(promised));
         let generation = restarts.iter().map(|proposal| proposal.get_recovery_generation()).max();
         restarts.retain(|proposal| Some(proposal.get_recovery_generation()) == generation);
         restarts.dedup_by_key(|proposal| proposal.terms.id);
@@ -211,10 +230,13 @@ impl Suspension {
     }
 
     fn store_promise(&mut self, environment: &mut Environment, generation_number: u64, proposal: Option<Proposal>) {
-        let previous = self.promise.take().map(|(promise, _)| promise).unwrap_or_default();
+        let mut previous = self.promise.take().map(|(promise, _)| promise).unwrap_or_default();
+        let replaced =
+            previous.proposal.take_if(|old| proposal.as_ref().is_some_and(|new| new.terms.id != old.terms.id));
         let promise = Promise {
             generation_number: generation_number.max(previous.generation_number),
             proposal: proposal.or(previous.proposal),
+            previous_proposal: replaced.or(previous.previous_proposal),
             documents: self.documents.clone(),
             ledger_time: Some(self.ledger_time),
             ..previous

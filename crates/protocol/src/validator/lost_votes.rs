@@ -13,7 +13,7 @@ use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::Ledger;
 
 /// It exists while `Environment::has_lost_votes` is true.
-const MARKER_LOG_NAME: &str = "lost-votes.log";
+pub(crate) const MARKER_LOG_NAME: &str = "lost-votes.log";
 /// A validator syncs the ledger before an entry with its vote for that entry, whose index is higher by at most this.
 const MAX_ENTRY_INDEX_STEP: u64 = 2;
 /// The ledger shows a crashed validator as live for a few seconds, or for an eighth of a long step, which both take fewer

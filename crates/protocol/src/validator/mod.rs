@@ -19,7 +19,7 @@ use shapeshift_bft::{self as bft, CatchUpWait, Engine, NodeId, Segment};
 use self::application::{Decision, LedgerApplication};
 pub use self::application::{decode_entry, encode_submission, list_submissions};
 use self::lost_votes::DiskCheck;
-pub(crate) use self::lost_votes::{detect_empty_disk, set_lost_votes};
+pub(crate) use self::lost_votes::{MARKER_LOG_NAME, detect_empty_disk, set_lost_votes};
 use self::objections::{StallTimer, is_timely};
 use self::proposer::Proposer;
 use self::proposer_monitor::ProposerMonitor;

@@ -608,3 +608,26 @@ fn restart_without_a_loss_skips_an_unsealed_one_if_all_of_its_possible_validator
     cluster.execute_action(1, create_restart(&cluster, (2, &[1, 0]), None, false));
     assert!(cluster.pass_read_barrier(1));
 }
+
+#[test]
+fn interrupted_restart_can_be_repeated_after_an_interrupted_predecessor() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let actions = [1, 2].map(|generation| create_restart(&cluster, (generation, &[0, 1]), None, false));
+    let proposals = actions.map(|action| Box::new(cluster.run.create_proposal(action, 2)));
+    for proposal in &proposals {
+        let proposal_id = Some(proposal.terms.id);
+        cluster.interceptor = Box::new(
+            move |_, _, message| !matches!(message, Message::Recovery(RecoveryMessage::Report(report)) if report.promised_id == proposal_id),
+        );
+        cluster.handle_input(0, Input::SubmitProposal(proposal.clone()));
+        cluster.run_for(Duration::from_secs(10));
+        assert!(cluster.read_disk(1).logs.contains_key("promise.log"));
+        cluster.restart_node(0);
+        cluster.run_for(Duration::from_secs(5));
+    }
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.handle_input(0, Input::SubmitProposal(proposals[1].clone()));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(get_generation_number(&cluster, 1), 2, "{:?}", cluster.get_status(0).warnings);
+    assert!(cluster.pass_read_barrier(1));
+}

@@ -143,3 +143,20 @@ fn restart_is_refused_before_any_promise_if_its_validators_have_left() {
     assert!(reason.contains("create the proposal again"), "{reason}");
     assert!(cluster.pass_read_barrier(0));
 }
+
+#[test]
+fn recovery_commits_although_a_named_voter_has_a_full_disk() {
+    let mut cluster = create_paused_cluster(2, 3);
+    cluster.reserve_log_space();
+    cluster.run_for(Duration::from_secs(5));
+    let history = query_ledgers(&mut cluster, RECOVERY_VOTER).histories.remove(0);
+    let full_index = cluster.nodes.iter().position(|node| node.identity == history.voters[1]).unwrap();
+    cluster.get_file_system(full_index).set_capacity(Some(0));
+    let ledger = Some(history.newest_ledger);
+    let terms = RestartTerms { generation: 1, voters: history.voters, ledger, accepts_loss: false };
+    let proposal = cluster.run.create_proposal(FounderAction::create_restart(terms, history.verifying_committee), 2);
+    cluster.handle_input(RECOVERY_VOTER, Input::SubmitProposal(Box::new(proposal)));
+    cluster.run_for(Duration::from_secs(30));
+    assert!(cluster.pass_read_barrier(full_index), "the ledger is stopped");
+    assert_eq!(get_generation_number(&cluster, full_index), 1);
+}

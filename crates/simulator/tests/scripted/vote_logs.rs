@@ -313,3 +313,21 @@ fn validator_notices_a_backup_from_many_steps_or_epochs_ago() {
         cluster.wait_until(|cluster| cluster.read_disk(restored).logs.contains_key("lost-votes.log"));
     }
 }
+
+/// The ledger's log advances in its reserve, and the next process could then not recognize the backup.
+#[test]
+fn restored_validator_with_a_full_disk_remembers_its_lost_votes() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.reserve_log_space();
+    cluster.wait_for_steps(2);
+    let restored = cluster.list_replicas(1)[2];
+    let backup = cluster.read_disk(restored);
+    cluster.wait_for_steps(110);
+    cluster.stop_node(restored);
+    cluster.edit_disk(restored, |disk| *disk = backup);
+    cluster.restart_node(restored);
+    cluster.get_file_system(restored).set_capacity(Some(0));
+    let has_marker = |cluster: &TestCluster| cluster.read_disk(restored).logs.contains_key("lost-votes.log");
+    cluster.wait_until(has_marker);
+    cluster.wait_until(|cluster| !has_marker(cluster));
+}
