@@ -109,3 +109,8 @@ The surges were repeated on the same machines with a30c0dad, which also [defers 
 Set B had ratios of 1.08 and 1.14 in periods of about a minute. On set C, 13 nodes share two slower cores: the run had 126 quarantines and 48,000 state transfers, whose cause was not traced.
 
 On set A, before the fixes that these runs led to, the coordinator sent 7.4 Mbit/s and changed once at 10 Mbit/s. Surges [aborted the steps](bugs/surge-aborts-running-steps.md), and 2,048 nodes took 4.4 s a step.
+
+## After the checks of the coordinator
+
+Validators now [watch for omitted commands](bugs/coordinator-omits-commands.md) and [probe members before their eviction](bugs/coordinator-evicts-later-stages.md). Both were argued to be harmless at 2,048 nodes, and one machine cannot run that many.
+The question: does the run still keep its coordinator through two surges, and save within 90 s after losing 40% of its nodes?
