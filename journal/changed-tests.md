@@ -288,3 +288,8 @@ The replay of version 38 has a test of its remaining guard (`replay_of_version_3
 
 `honest_coordinator_is_not_replaced_for_a_replica_that_only_other_validators_reach` required that a replica without any link to stage 0 stays, which
 [was a bug](bugs/refuting-majority-stops-stage.md). Its answers now reach one voter, and the assertions are unchanged. It has had no independent check.
+
+Seed 92 with crashing voters of a recovery reported that a node resumed from an unsaved version. The recovery had applied a locked entry with both that save and the node's registration, and the simulator
+judged the registration before it had recorded the entry. It now records the entry first, and judges the same.
+
+The tutorial asked its chat model without waiting for the last step to be served, and under load got an answer from before the fine-tuning. It now waits; the test's assertions are the same.

@@ -100,3 +100,16 @@ With the [recipe that ships](recipe.md#what-ships), which has key shift and mask
 
 The figures after the change are of a stage with both shifts and an FFN of 7,040, unless they name another. A stage without
 the shifts and with an FFN of 7,424 gave a snapshot of 420 MB and a join of 44.4 s in one run.
+
+## Long runs
+
+An independent tester suspected that the cost grows with the run's length, because the spacing stops shrinking at 8.6 bits while the rate decays. It does. Four stages of width 48 with exact codecs,
+1,024 tokens a step, 30,000 steps on GCIDE, with `reference --emulate-cluster`:
+
+| Seed | Validation loss | With `state_rounding_threshold = 0` | Cost |
+| --- | --- | --- | --- |
+| 1 | 1.2822 | 1.3018 | 1.5% |
+| 2 | 1.2673 | 1.2800 | 1.0% |
+| 3 | 1.2726 | 1.2917 | 1.5% |
+
+The manual now says so, and the default stays. A finer spacing in the decay would enlarge the snapshots, and would have to be a new setting, because stored updates are replayed bit for bit. It was not tried.

@@ -94,3 +94,15 @@ the same model, corpus and seed as the third row, so its margin of 0.2% is optim
 Not measured: `peer`'s shape at depth 6 over 8,000 steps, any depth above 6 with the tuned settings, batches of 131,072 tokens, a second
 seed, and loss at equal time. With the base settings, `peer`'s shape lost 2.6% at depth 4 over 4,000 steps. A first attempt at the
 real runs put about 20 nodes on a machine; the machines' tunnels limited it, and it was stopped.
+
+## Early in a run
+
+An independent tester found the loss 17% above the reference's after 160 steps with eight steps in flight. A second measurement, with 32 stages of width 32, 512 tokens a step and 11,200 steps on GCIDE,
+compared `reference --emulate-cluster`, which includes the default codecs, with `reference`:
+
+| Excess loss | Steps 121 to 200 | 701 to 900 | 2,601 to 3,000 | 5,401 to 6,000 | Final validation |
+| --- | --- | --- | --- | --- | --- |
+| Seed 1 | 5.5% | 2.8% | 1.3% | 1.8% | 0.9% |
+| Seed 2 | 5.9% | 3.9% | 1.3% | 2.5% | 1.4% |
+
+The bound of 2% holds at the end, which is where a run is scored, so the default stays. The manual states the early cost.

@@ -13,3 +13,6 @@
 - **Cost:** iroh selects a path only when one opens or closes, so each move reconnects and loses that pair's messages in flight. The selector is an unstable feature,
   so iroh is pinned to 1.7. Only tensors and queued messages count as a backlog.
 - **Tests:** `test_throttled_udp_uses_the_relay`, and those in `network/src/throttling.rs`. A real link that is full was not tried.
+- **Still open in a training run.** An independent rerun of the original case, with 25 kB/s for one volunteer, failed four times of five: 75 s later the node had no work. By reading, the rule needs 30 lost
+  packets and a backlog at one peer, whereas such a node spreads little traffic over six peers and soon loses its work. Judging the loss of all direct paths together is untried.
+  There is no expected failure, because the case does not fail every time.

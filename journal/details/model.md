@@ -159,7 +159,7 @@ bit-identical. Versions hold the entropy-coded matrices, which are also their sn
 | Momentum | 1/16 of the RMS of a matrix, or of a row of the embedding or the head | Up to 6 |
 | Frozen matrices, once | 2⁻¹⁵ of the largest value | About 14 |
 
-Rounding raised the loss of a scale model by 0.06% with the shipped recipe (three seeds), by 0.3% with both shifts (six), and by 0.5% with neither (three). A middle stage of `configs/dorado-8b.toml` takes 420 MB, which a joiner
+Rounding raised the loss of a scale model by 0.06% with the shipped recipe (three seeds), by 0.3% with both shifts (six), and by 0.5% with neither (three), over at most 1,000 steps. [Long runs](../compact-stage.md#long-runs) lose more. A middle stage of `configs/dorado-8b.toml` takes 420 MB, which a joiner
 copies in 44 s at 100 Mbit/s, and its replicas peaked at 6.0 GB of memory with emulated GPUs (`benchmarks/measure_stage.py`).
 
 A weight without an update keeps its value, and an import is not rounded before its first update. Runs created by 0.4.0 or

@@ -164,7 +164,13 @@ impl World {
             Event::ForkDetected { .. } | Event::HistorySetAside { .. } => {
                 self.report_violation(Promise::Durability, format!("machine {index} reports a fork"))
             }
-            Event::Registered { saved, .. } => self.check_resumption(index, *saved),
+            Event::Registered { saved, .. } => {
+                // The locked entry that a recovery has just applied can contain both the save and this registration.
+                self.follow_recovery(index);
+                if self.machines[index].process.is_some() {
+                    self.check_resumption(index, *saved);
+                }
+            }
             _ => {}
         }
     }
