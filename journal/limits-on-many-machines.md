@@ -114,3 +114,16 @@ On set A, before the fixes that these runs led to, the coordinator sent 7.4 Mbit
 
 Validators now [watch for omitted commands](bugs/coordinator-omits-commands.md) and [probe members before their eviction](bugs/coordinator-evicts-later-stages.md). Both were argued to be harmless at 2,048 nodes, and one machine cannot run that many.
 The question: does the run still keep its coordinator through two surges, and save within 90 s after losing 40% of its nodes?
+
+One run of c927baa4, on a fourth set of 160 machines, with two steps in flight, churn and 100 paying clients:
+
+| Phase | Mean step | Longest save interval | Changes of the coordinator |
+| --- | --- | --- | --- |
+| 640 nodes, 120 s | 2.25 s | 3.9 s | 0 |
+| Surge to 1,280 nodes, 120 s | 3.0 s | 9.7 s | 0 |
+| Surge to 2,048 nodes, 180 s | 5.1 s | 26.8 s | 1, whose cause was not traced |
+| 2,048 nodes, 180 s | 3.6 s | 8.0 s | 0 |
+| 40% of them killed | 4.6 s in the following minute | 29.7 s | 0 |
+
+Of 12,597 requests, three got a 503. 11,614 answers shared their prompt, step and epoch with another, and none differed. The second surge was worse than before, with an interval of 27 s against 19 s, but
+the machines differ. `check-history` was not run. The later fixes of evictions, memory and serving were not in this build.
