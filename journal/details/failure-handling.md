@@ -109,7 +109,7 @@ rotations continue as in a pause, and the `status` of every node names the stage
 A slow lead ranks itself below another replica, but keeps the role if it returns because every link of the stage is slow.
 A slow coordinator transfers the leadership to the voter with the best
 uplink. After 10 s it also does so if its own uplink is below 25 Mbit/s and that voter's is 2.5 times as fast, or if
-its writes of votes take 150 ms and four times as long as that voter's. The disk decides first.
+its writes of votes take 150 ms and four times as long as that voter's. The disk decides first. One that is quarantined for broken links transfers it at once if its blocks take a second.
 A coordinator whose event loop stalls repeatedly for 15 s is slow too. No voter that
 has had such stalls in the last 5 min receives it that way.
 

@@ -1,10 +1,10 @@
-//! Decides when a coordinator that is slow, or has a slow disk or a weak uplink, passes its role to another voter.
+//! Decides when a coordinator that is slow, or has a slow disk, a weak uplink or cut links, passes its role to another voter.
 
 use std::time::{Duration, Instant};
 
 use super::membership::Membership;
 use crate::context::Context;
-use crate::ledger::MemberId;
+use crate::ledger::{MemberId, QuarantineCause};
 use crate::message::MemberSummary;
 
 /// 25 Mbit/s carries the control traffic of 2,048 nodes while they form a run (`journal/headroom.md`).
@@ -17,6 +17,8 @@ const MIN_SLOW_WRITE_MILLISECONDS: u32 = 150;
 const MIN_WRITE_RATIO: u32 = 4;
 /// For how long another voter's uplink or disk must have been better.
 const COMPARISON_CONFIRMATION_DURATION: Duration = Duration::from_secs(10);
+/// Votes cross a cut link only as answers to polls, so a block then takes at least this long.
+const MIN_POLLED_BLOCK_DURATION: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A successor was punctual when it was chosen. If its heartbeats are late this soon after a transfer, or after the last
 /// such lateness, the role's own work causes that, and would delay any other voter too.
@@ -89,7 +91,13 @@ impl Succession {
         let weak_limit = SUFFICIENT_UPLINK_BYTES_PER_SECOND.min(best_uplink / MIN_UPLINK_RATIO);
         let is_weak = uplinks.any(|(id, uplink)| id == own_id && uplink.is_some_and(|uplink| uplink < weak_limit));
         self.weak_uplink_start_time = is_weak.then(|| self.weak_uplink_start_time.unwrap_or(now));
+        let has_cut_links = context.environment.commit_pace.block_duration >= MIN_POLLED_BLOCK_DURATION
+            && matches!(
+                ledger.get_quarantine_cause(own_id),
+                Some(QuarantineCause::UnreachablePeers | QuarantineCause::UnreachableMember)
+            );
         let is_due = context.environment.stall_monitor.is_stalling()
+            || (!is_role_load && has_cut_links)
             || (!is_role_load
                 && self.lateness_start_time.is_some_and(|time| now - time >= LATENESS_CONFIRMATION_DURATION))
             || [self.weak_uplink_start_time, self.slow_disk_start_time]

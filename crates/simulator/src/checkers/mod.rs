@@ -24,6 +24,7 @@ use self::consistency::{ComputedVersions, FoldSeeds};
 use self::inference::Clients;
 use self::progress::LivenessGoal;
 use crate::machine::MachineIndex;
+use crate::recovery_crashes::VoterCrash;
 use crate::unrounded_sums::UnroundedSums;
 use crate::world::World;
 
@@ -166,10 +167,10 @@ impl World {
             }
             Event::Registered { saved, .. } => {
                 // The locked entry that a recovery has just applied can contain both the save and this registration.
-                self.follow_recovery(index);
-                if self.machines[index].process.is_some() {
-                    self.check_resumption(index, *saved);
+                if self.faults.voter_crash != VoterCrash::AtGenerationStart {
+                    self.follow_recovery(index);
                 }
+                self.check_resumption(index, *saved);
             }
             _ => {}
         }
