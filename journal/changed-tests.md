@@ -238,11 +238,11 @@ Five tests changed with the fixes of [overload](overload.md). An independent rea
 | `disk_check_covers_a_large_ledger`, `memory_check_covers_a_large_ledger` | Pass the ledger's size, and also require that a small ledger is accepted |
 
 `replay_of_version_38_fails_only_for_a_charge_whose_reservation_it_has_refused` required an error that was [the bug](bugs/repeated-charge-blocks-upgrade.md).
-Its replacement requires that the same ledgers open. It has had no independent check.
+Its replacement requires that the same ledgers open.
 
 `keep_every_promise_on_a_thousand_seeds` left seed 941 to a strict expected failure for a while. [That bug](bugs/reports-pass-through-one-voter.md) is fixed, and the test runs every seed again.
 
-These changes of the serving tests have had no independent check:
+These serving tests changed:
 
 | Test | Change |
 | --- | --- |
@@ -253,7 +253,7 @@ These changes of the serving tests have had no independent check:
 | `known_issue_retry_at_another_gateway_waits_for_the_charge` | Replaced by a retry that does not wait, and by `retry_that_the_hold_does_not_cover_waits_for_the_charge` |
 | `never_exceed_quota_or_balance` | Also extends and reduces reservations |
 
-These changes came with the fixes of memory limits, and have had no independent check.
+These changes came with the fixes of memory limits.
 
 | Test | Change |
 | --- | --- |
@@ -263,9 +263,9 @@ These changes came with the fixes of memory limits, and have had no independent 
 
 `deposit_to_an_unknown_account_is_not_reported_as_executed` expected "cannot verify" for the correct name after one resealing. That name [now resolves](bugs/former-signers-test-names.md), so
 it expects the exact answer. `replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed` replaces a founder twice to reach the same limit, with unchanged
-assertions, and copies `founder-changes.txt` as the manual requires. Neither has had an independent check.
+assertions, and copies `founder-changes.txt` as the manual requires.
 
-Three expected failures became ordinary tests with the setup that their fix needs, and have had no independent check.
+Three expected failures became ordinary tests with the setup that their fix needs.
 
 | Test | Change |
 | --- | --- |
@@ -274,7 +274,7 @@ Three expected failures became ordinary tests with the setup that their fix need
 | `ledger_commits_while_half_of_the_validators_have_full_disks` | Its nodes reserve space as real ones do. It continues with all disks full, 300 entries and a restart |
 
 Three tests of `containment.rs` changed with the rules for [false reports](bugs/false-reports-evict-honest-replicas.md) and
-[aborted attempts](bugs/sole-refused-sender-is-suspended.md). They have had no independent check.
+[aborted attempts](bugs/sole-refused-sender-is-suspended.md).
 
 - `repeat_sender_is_suspended_and_training_is_unaffected` required an eviction. It now requires the suspension, and that the sender has no work at any later moment.
 - `false_reports_by_one_member_evict_at_most_one_replica` is now `..._suspend_at_most_one_replica`, and requires that all five keep their votes.
@@ -287,9 +287,36 @@ After an independent review, `test_full_gateway_stays_within_max_memory` require
 The replay of version 38 has a test of its remaining guard (`replay_of_version_38_fails_if_it_drops_a_leading_save`), and requires that a charge without a reservation has no effect.
 
 `honest_coordinator_is_not_replaced_for_a_replica_that_only_other_validators_reach` required that a replica without any link to stage 0 stays, which
-[was a bug](bugs/refuting-majority-stops-stage.md). Its answers now reach one voter, and the assertions are unchanged. It has had no independent check.
+[was a bug](bugs/refuting-majority-stops-stage.md). Its answers now reach one voter, and the assertions are unchanged.
 
 Seed 92 with crashing voters of a recovery reported that a node resumed from an unsaved version. The recovery had applied a locked entry with both that save and the node's registration, and the simulator
 judged the registration before it had recorded the entry. It now records the entry first, and judges the same.
 
 The tutorial asked its chat model without waiting for the last step to be served, and under load got an answer from before the fine-tuning. It now waits; the test's assertions are the same.
+
+### Independent readings of these changes
+
+Two independent readers have since read every change above, from the replay of version 38 on, without running it. The weaker tests of the first reading were restored. The second found these weaker, and they are kept:
+
+| Test or checker | What it no longer shows |
+| --- | --- |
+| `repeat_sender_is_suspended_and_training_is_unaffected` | An eviction, since a suspended replica now keeps its vote |
+| `minority_that_keeps_sending_invalid_tensors_is_evicted_with_overlapped_steps` | That three aborted incidents suffice; it takes twelve |
+| `honest_coordinator_is_not_replaced_for_a_replica_that_only_other_validators_reach` | The case without any link to stage 0 |
+| `rotation_changes_the_curve_of_a_trained_boundary_no_more_than_rounding` | A bound for each step |
+| `replaced_founders_deposit_to_an_unknown_account_is_not_reported_as_executed` | The case with one replacement |
+| `founders_can_undo_a_batch_that_exceeds_the_memory_of_every_voter`, and its twin for sequences | That a running node with a limit receives the setting |
+| `check-history` | Any save in a range that one node reports as given up |
+| The simulation's invitations and recoveries | The forms without `--data-dir` |
+| `check_machines.py` | Gradients after step 3,000 |
+
+The second reader also found these adapted reproductions weaker than their originals:
+
+| Reproduction | Why |
+| --- | --- |
+| Answers after an eviction | It accepts a stopped run that `--accept-loss` continues |
+| Two of recoveries and forks | One does not show that it hit its race. In the other, one run is vacuous and one has another trigger. Neither ran on a faulty binary |
+| The slow divergence | It repeats up to six times, until it agrees with the ledger on the last healthy checkpoint |
+| A revoked key on a superseded side | One run is vacuous, and with `--accept-loss` the key still works |
+| Two published checkpoints of one step | It tells them apart only by `checkpoint_epoch` |
+| One of the clients' record | It waits 90 s for the first probe, after an unexplained failure |
