@@ -152,7 +152,7 @@ could then neither be probed nor answer. `FoldKind::Full` remains in the model, 
 ## The reproductions of earlier bugs under Tendermint
 
 Of 130 scripts, 117 passed unchanged at fdf997dd, and the fixes of chat templates have since changed the setup of two more. Earlier copies of four were less strict than
-their originals, and are withdrawn. The present copies have had no independent check yet. Each passes, and so does its control without the trigger.
+their originals, and are withdrawn. An independent reader found some of the present copies [weaker too](#independent-readings-of-these-changes). Each passes, and so does its control without the trigger.
 
 | Reproduction | Why it did not pass | Now |
 | --- | --- | --- |
@@ -182,7 +182,7 @@ These scripts are unchanged:
 | Free answers after a gateway's crash | Allows none. One answer was free in 150 kills, and 11 in 15 kills of 0.4.0. So it can still fail, through the [window after the last write](bugs/charge-lost-with-gateway.md) |
 | Throttled UDP | Still failed in 4 of 5 runs after [the first move to the relay](bugs/throttled-udp.md) |
 
-`check_machines.py` no longer fits the gradients of steps at which [that fit fails without any fault](power-losses.md#the-fit-was-wrong). Its tolerance is the same. This has had no independent check.
+`check_machines.py` no longer fits the gradients of steps at which [that fit fails without any fault](power-losses.md#the-fit-was-wrong). Its tolerance is the same.
 
 `names_stay_unique_between_the_treasurer_and_every_founder` required that a founders' creation changes the treasurer's account. It now requires a refusal,
 and makes the change with an update.
