@@ -320,3 +320,6 @@ The second reader also found these adapted reproductions weaker than their origi
 | A revoked key on a superseded side | One run is vacuous, and with `--accept-loss` the key still works |
 | Two published checkpoints of one step | It tells them apart only by `checkpoint_epoch` |
 | One of the clients' record | It waits 90 s for the first probe, after an unexplained failure |
+
+`rollback_that_is_repeated_during_its_recovery_applies_once` required an empty directory of pending proposals after killing a command. Beside a busy disk, 14 of 36 runs failed, each
+for the temporary file of a record that the kill had interrupted. The test now requires that no record remains.

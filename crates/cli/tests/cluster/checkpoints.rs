@@ -121,7 +121,10 @@ fn rollback_that_is_repeated_during_its_recovery_applies_once() {
         send_signal(process.get_id(), Signal::KILL);
         process.wait_for_exit();
         workspace.assert_exit_code(&command, &[0], "an earlier attempt whose outcome was unknown: roll back");
-        assert_eq!(workspace.get_path("cluster/pending-proposals").read_dir().unwrap().count(), 0);
+        // The kill can interrupt the write of a record, whose temporary file has no extension and is never read.
+        let paths = workspace.get_path("cluster/pending-proposals").read_dir().unwrap().map(|it| it.unwrap().path());
+        let records = Vec::from_iter(paths.filter(|path| path.extension().is_some()));
+        assert!(records.is_empty(), "{records:?}");
     });
 }
 
