@@ -322,4 +322,4 @@ The second reader also found these adapted reproductions weaker than their origi
 | One of the clients' record | It waits 90 s for the first probe, after an unexplained failure |
 
 `rollback_that_is_repeated_during_its_recovery_applies_once` required an empty directory of pending proposals after killing a command. Beside a busy disk, 14 of 36 runs failed, each
-for the temporary file of a record that the kill had interrupted. The test now requires that no record remains.
+for the temporary file of a record that the kill had interrupted. The test now requires that no record remains. An independent reader found that as strict.
