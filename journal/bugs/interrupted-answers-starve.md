@@ -6,3 +6,4 @@
 - **Fix:** That rule holds back only answers without a token. While answers wait to rebuild, decoding keeps a quarter of its window. With a whole window each, the longest silence was still 41 s.
 - **Cost:** The uninterrupted answers are slower meanwhile. The links still have to carry every rebuilt token, so the last answer waits for a little more than that time.
 - **Test:** `interrupted_answers_continue_beside_those_that_fill_the_window`.
+- **Only partly fixed.** In one rerun of the tester's case, 31 of 300 streams were silent for over 31 s, and the longest for 36 s. None failed.

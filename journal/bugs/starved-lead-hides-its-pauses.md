@@ -5,3 +5,4 @@
 - **Cause:** Only a lead judges a lead. It counted a pause only beyond its timeout margin, which those pauses had raised.
 - **Fix:** A lead measures its pauses against the median margin of its followers. So a stage in which most machines are overloaded still keeps its lead.
 - **Test:** `replace_a_pausing_lead_whose_machine_has_raised_its_timeout_margin`.
+- **Still open on real processes.** One rerun of the tester's case had two quarantines instead of none, but 0.45 to 1.75 steps a second against 2.8. That was not traced.
