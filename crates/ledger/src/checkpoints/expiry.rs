@@ -69,6 +69,10 @@ impl Ledger {
     /// The checkpoints that remain whatever follows them: the best one, and the last healthy one if `periodic_count`
     /// leaves room for it and the newest.
     fn list_protected_positions(&self) -> BTreeSet<Position> {
+        // Releases up to 0.4.0 protected none, so their nodes have deleted those files and kept the later ones.
+        if self.has_raft_rules() {
+            return BTreeSet::new();
+        }
         let has_room = self.get_config().checkpoints.periodic_count >= 3;
         self.find_best_checkpoint()
             .into_iter()

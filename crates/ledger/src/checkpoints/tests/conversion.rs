@@ -141,3 +141,15 @@ fn rollback_must_name_the_skip_at_an_old_pinned_checkpoint() {
     assert_eq!(run.list_steps(|_| true), [5, 20, 24, 28]);
     assert_skip_is_required(run, 5);
 }
+
+#[test]
+fn replay_retains_the_checkpoints_that_a_release_up_to_0_4_0_has_kept() {
+    let mut run = TestRun::new(3);
+    let voters = run.ledger.genesis.get_voter_keys();
+    LedgerConverter(&mut run.ledger).require_upgrade();
+    LedgerConverter(&mut run.ledger).set_released_voters(&voters);
+    // The loss rises, so the oldest checkpoint is the best.
+    (1..=16).for_each(|step| run.save_step(2.0 + 0.01 * step as f32));
+    run.report_files();
+    assert_eq!(run.list_steps(|_| true), [8, 12, 16]);
+}
