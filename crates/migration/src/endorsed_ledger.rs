@@ -29,5 +29,6 @@ pub fn migrate_endorsed_ledger(snapshot: &Snapshot, batches: &[EntryBatch]) -> R
     }
     let commit_time_ms = endorsement.map(|endorsement| endorsement.compute_commit_time(&ledger));
     LedgerConverter(&mut ledger).set_commit_time(commit_time_ms);
+    LedgerConverter(&mut ledger).prefer_rollback_target();
     Ok(ledger)
 }

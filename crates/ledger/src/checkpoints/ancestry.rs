@@ -45,6 +45,11 @@ impl CheckpointState {
         self.retained.iter().filter(|checkpoint| !checkpoint.is_abandoned)
     }
 
+    /// The target of the last rollback, or its newest retained ancestor once it has expired.
+    pub(super) fn find_rollback_target(&self) -> Option<&Checkpoint> {
+        self.list_ancestors().rfind(|checkpoint| checkpoint.saved.position.epoch < self.timeline_epoch)
+    }
+
     pub(super) fn collect_saved_ancestors(&self) -> Ancestors {
         collect_ancestors(self.list_ancestors())
     }

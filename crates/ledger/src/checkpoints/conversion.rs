@@ -1,5 +1,6 @@
 //! The checkpoints' part of [`LedgerConverter`].
 
+use super::divergence::HEALTHY_LOSS_RATIO;
 use crate::LedgerConverter;
 
 impl LedgerConverter<'_> {
@@ -18,11 +19,35 @@ impl LedgerConverter<'_> {
             ledger.reject_unchecked_versions();
         }
         if ledger.checkpoints.get_served_checkpoint().is_some_and(|checkpoint| checkpoint.is_unchecked) {
-            let best_position = ledger.find_best_checkpoint();
-            match &mut ledger.checkpoints.divergence {
-                Some(divergence) => divergence.served_position = best_position,
-                None => ledger.checkpoints.fallback_position = best_position,
+            self.serve_best_checkpoint();
+        }
+    }
+
+    /// Release 0.5.0 has passed the failed checkpoints before a rollback's target, and given them about the target's loss.
+    /// The ledger does not show which those are, so no checkpoint with such a loss ranks before the target.
+    pub fn prefer_rollback_target(&mut self) {
+        let state = &mut self.0.checkpoints;
+        let Some(target) = state.find_rollback_target().filter(|target| target.can_answer()) else { return };
+        let (target_position, Some(target_loss)) = (target.saved.position, target.get_smoothed_loss()) else { return };
+        let served_position = state.divergence.as_ref().map_or(state.fallback_position, |it| it.served_position);
+        let mut demotes_served = false;
+        for checkpoint in state.retained.iter_mut().filter(|it| !it.is_abandoned && it.saved.position < target_position)
+        {
+            if checkpoint.checked_loss.is_some_and(|loss| (loss..HEALTHY_LOSS_RATIO * loss).contains(&target_loss)) {
+                checkpoint.checked_loss = Some(target_loss);
+                demotes_served |= served_position == Some(checkpoint.saved.position);
             }
+        }
+        if demotes_served {
+            self.serve_best_checkpoint();
+        }
+    }
+
+    fn serve_best_checkpoint(&mut self) {
+        let best_position = self.0.find_best_checkpoint();
+        match &mut self.0.checkpoints.divergence {
+            Some(divergence) => divergence.served_position = best_position,
+            None => self.0.checkpoints.fallback_position = best_position,
         }
     }
 }

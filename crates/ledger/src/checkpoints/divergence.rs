@@ -10,7 +10,7 @@ use crate::Ledger;
 use crate::version::Position;
 
 /// A checkpoint is healthy while its loss is below that of the best one times this factor.
-const HEALTHY_LOSS_RATIO: f32 = 1.25;
+pub(super) const HEALTHY_LOSS_RATIO: f32 = 1.25;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Symptom {

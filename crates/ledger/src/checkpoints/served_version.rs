@@ -196,8 +196,7 @@ impl Ledger {
     /// The losses after a rollback say nothing about the checkpoints before its target, which may have failed their checks.
     /// This runs after every entry, so that it also covers the rollback of a stored ledger.
     pub(super) fn reject_versions_before_rollback(&mut self) {
-        let state = &self.checkpoints;
-        let target = state.list_ancestors().rfind(|checkpoint| checkpoint.saved.position.epoch < state.timeline_epoch);
+        let target = self.checkpoints.find_rollback_target();
         if let Some(step) = target.map(|target| target.saved.position.step).filter(|_| !self.awaits_upgrade()) {
             self.checkpoints.checks.last_spike_step = self.checkpoints.checks.last_spike_step.max(step);
         }
