@@ -323,3 +323,6 @@ The second reader also found these adapted reproductions weaker than their origi
 
 `rollback_that_is_repeated_during_its_recovery_applies_once` required an empty directory of pending proposals after killing a command. Beside a busy disk, 14 of 36 runs failed, each
 for the temporary file of a record that the kill had interrupted. The test now requires that no record remains. An independent reader found that as strict.
+
+`newcomer_refuses_a_false_ledger_of_a_former_committee` also asserted that the forgery succeeds without an anchor. That case is now the expected failure
+`known_issue_newcomer_without_an_anchor_refuses_a_false_ledger_of_a_former_committee`, which fails the suite if the forgery stops working.

@@ -53,6 +53,7 @@ What failed on the way:
 - Ranking by the limit before everything else lowered the weakest stage's capacity under churn to that of a draw without claims. So
   beyond the validators' stages, only a stage at its target size applies the limit, and only against an actual half.
 
-The draw cannot choose who leaves, so after heavy churn the limit gains almost nothing. Such stages shrink.
+The draw cannot choose who leaves, so after heavy churn the limit gains almost nothing. Such stages shrink
+(`known_issue_largest_region_holds_no_majority_after_heavy_churn`). No rule can prevent it: departures alone can leave a region with half of a stage, and no member may move to another stage.
 
 In one run of `scenarios/region-outage.toml` at 32 x 20, before the switch to Tendermint, the run saved again after 8.8 s and no stage had to shrink.

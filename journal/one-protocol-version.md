@@ -36,6 +36,6 @@ rules. Nodes store snapshots at different indices, so one history can give diffe
 
 ## Known limits
 
-- Account entries of 0.1.0 that only `raft.log` holds are replayed after the names are sealed, and may be refused.
-- A pause by a divergence and the expiry of checkpoints follow the new criteria during a replay, which usually has at most 256 entries.
+- Under Raft, account entries of 0.1.0 that only `raft.log` held could be refused. That file is [no longer read](tendermint-switch.md#upgrades), because such entries were never confirmed.
+- A pause by a divergence follows the new criteria during a replay, which usually has at most 256 entries. The expiry of checkpoints [did too](bugs/replay-drops-retained-checkpoint.md).
 - 0.3.0 recorded only the sum of its skipped batches, so only its last skip can be assigned to a checkpoint.

@@ -43,6 +43,8 @@ Of 48 identical replicas on two cores, 2 had under a third of a share in one run
 ## Limits
 
 - A false confirmation remains possible on an overloaded machine. Two of eight 100 Mbit/s nodes were confirmed at about 40 Mbit/s in one run.
+  In the estimator's simulation, acknowledgements that start to arrive 60 to 120 ms late look like a queue, and five of six seeds confirm under 5% of the link
+  (`known_issue_overloaded_machine_reports_no_false_capacity`). The stricter rules above confirmed true capacities too late.
 - A link that is never busy for 200 ms counts as fast, so it can lengthen a step by about that much.
 - `local` used to declare its emulated rates, which hid false estimates. Now only a link class with `declares_uplink` does. The cluster tests of placement, planning and bottlenecks set it, which keeps their conditions.
 - [Runs on separate machines](limits-on-many-machines.md) have the shares of 640 nodes.

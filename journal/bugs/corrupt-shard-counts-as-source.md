@@ -25,4 +25,4 @@
   `store_of_a_large_dataset_is_no_source_once_a_read_has_found_wrong_bytes` and
   `shard_that_is_overwritten_after_it_was_hashed_is_found_without_a_read` fail without the fixes.
   `shard_with_wrong_bytes_is_replaced_before_the_node_is_a_source` and `scrub_finds_a_corrupt_shard_whose_timestamps_are_unchanged` were not run
-  without them. The expected failure is `known_issue_store_with_wrong_bytes_in_an_unread_shard_of_a_large_dataset_is_no_source`.
+  without them. `store_with_wrong_bytes_in_an_unread_shard_of_a_large_dataset_is_no_source` was an expected failure.

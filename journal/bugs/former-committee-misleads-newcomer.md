@@ -10,5 +10,6 @@
   anchor has their member IDs and one digest.
 - **Cost:** About 40 bytes of a token, and one to three for each validator. The newcomer verifies the statements after the anchor twice.
 - **Inherent:** A node cannot tell that the validators it knows have left. That includes the first voters, for an invitation without `--data-dir`.
-- **Tests:** `former_committees::newcomer_refuses_a_false_ledger_of_a_former_committee`, which also shows the forgery without an anchor, and the ledger's
+- **Tests:** `former_committees::newcomer_refuses_a_false_ledger_of_a_former_committee`, the expected failure
+  `known_issue_newcomer_without_an_anchor_refuses_a_false_ledger_of_a_former_committee`, and the ledger's
   `anchors_of_any_age_accept_exactly_the_later_committees`.

@@ -6,3 +6,4 @@
   before they registered, and had to request access again. They were following the ledger and electing a lead when the run ended.
 - **Not fixed.** It appears to be a delay, but the seed was not run beyond its deadline.
 - **Test:** `newcomer_restores_a_stage_whose_only_running_replica_withholds_the_ledger` has the same conditions with one joiner, and passes within 90 s without any change.
+  That joiner needs 23 s, against 8 s beside an honest replica (`known_issue_only_running_replica_cannot_delay_a_newcomer_by_withholding_the_ledger`).

@@ -369,3 +369,38 @@ fn deposit_in_a_released_snapshot_does_not_count_again_as_a_top_up() {
     let top_up = Proposal::create_top_up(&ledger.genesis, &founders[0], String::new(), 7, deposit.terms.id);
     assert!(ledger.check_proposal(&top_up, 0).unwrap_err().to_string().contains("already executed"));
 }
+
+/// Replays the first six steps of a run of 0.3.0, with a loss of 1 in the first and `later_loss` in the others. That release
+/// has taken the first loss alone as its baseline, and paused after five losses above 2.
+fn assert_replay_keeps_pause(later_loss: f32) {
+    let mut stored = ReleasedLedger::from_contents(&read_fixture_contents("v33/finished", 4)).unwrap().unwrap();
+    let mut step = 0;
+    stored.entries.retain_mut(|entry| {
+        let (mut commands, is_retained) = (ReleasedEntry::decode(&entry.bytes).unwrap().commands, step < 6);
+        for command in &mut commands {
+            if let Command::Save(save) = command
+                && let Some(loss) = &mut save.training_loss
+            {
+                (step, *loss) = (save.position.step, if save.position.step == 1 { 1.0 } else { later_loss });
+            }
+        }
+        if step > 0 {
+            entry.bytes = encode_versioned(&commands).into();
+        }
+        is_retained
+    });
+    let ledger = migrate_ledger(&stored.snapshot, &stored.entries).unwrap();
+    assert_eq!(ledger.get_saved_step(), 6);
+    assert!(ledger.is_paused, "known issue: the replay judges the losses of 0.3.0 by the present baseline");
+}
+
+#[test]
+fn replay_keeps_the_pause_after_a_large_divergence() {
+    assert_replay_keeps_pause(9.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the replay judges the losses of 0.3.0 by the present baseline")]
+fn known_issue_replay_keeps_the_pause_of_a_divergence_just_after_the_first_loss() {
+    assert_replay_keeps_pause(2.2);
+}

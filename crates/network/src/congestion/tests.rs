@@ -406,6 +406,21 @@ fn delayed_short_trains_are_not_reported_as_a_capacity() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the delay of an overloaded machine counts as a queue at its uplink")]
+fn known_issue_overloaded_machine_reports_no_false_capacity() {
+    for seed in 0..6 {
+        let mut simulation = Simulation { random: StdRng::seed_from_u64(seed), ..Simulation::new(100.0, &[80, 160]) };
+        // After its handshakes, the machine reads each acknowledgement 60 to 120 ms late.
+        simulation.reverse_delay = Duration::from_millis(60);
+        let reports = send_bursts_to_busy_receivers(&mut simulation, 30, 1_000_000);
+        assert!(
+            reports.iter().flatten().all(|fraction| *fraction >= 0.5),
+            "known issue: the delay of an overloaded machine counts as a queue at its uplink: seed = {seed}, {reports:?}"
+        );
+    }
+}
+
+#[test]
 fn filled_uplink_is_reported_despite_delays_and_short_buffers() {
     for (seed, megabits) in (0..4).flat_map(|seed| [0.3, 2.0, 10.0, 50.0].map(|megabits| (seed, megabits))) {
         let mut simulation =

@@ -356,6 +356,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: 64 subnets fill the queue of applications")]
+    fn known_issue_flood_from_64_subnets_defers_no_applicant_of_another_subnet() {
+        let mut fixture = Fixture::new();
+        for index in 0..64 * MAX_SUBNET_COUNT {
+            fixture.send_application(index, Some([198, 18, (index % 64) as u8, (index / 64) as u8].into()), NOW);
+        }
+        let reply = fixture.send_application(usize::MAX, Some([192, 0, 2, 1].into()), NOW);
+        assert!(reply.contains("Pending"), "known issue: 64 subnets fill the queue of applications: {reply}");
+    }
+
+    #[test]
     fn concurrent_approval_does_not_replace_a_signature() {
         let mut fixture = Fixture::new();
         fixture.send_application(1, None, NOW);

@@ -234,6 +234,13 @@ impl TestCluster {
         self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_send_window(byte_count));
     }
 
+    /// Tells node `index` that it has the shards of every required dataset on its disk, as a real driver does.
+    pub fn report_held_datasets(&mut self, index: usize) {
+        let digests = self.ledger.list_required_datasets();
+        let node = &mut self.world.machines[index].process.as_mut().expect("the node is stopped").node;
+        node.set_held_datasets(digests.clone(), BTreeSet::new(), digests);
+    }
+
     pub fn set_formation(&mut self, index: usize, formation: shapeshift_protocol::validator::Formation) {
         self.world.machines[index].process.iter_mut().for_each(|process| process.node.set_formation(formation));
     }

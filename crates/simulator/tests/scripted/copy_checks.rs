@@ -1,12 +1,15 @@
-//! The last intact copy of a checkpoint does not leave, although the ledger lists other holders.
+//! The last intact copy of a checkpoint or a dataset does not leave, although the ledger lists other holders.
 
 use std::time::Duration;
 
-use shapeshift_protocol::Input;
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::{ControlMessage, CopyId};
 use shapeshift_protocol::version::Position;
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::FileSystem;
+
+use super::holders::{form_cluster_with_one_dataset_source, submit_proposals};
 
 /// Returns a paused run in which all replicas of stage 1 hold an old pin, and that pin's position.
 fn form_cluster(replica_count: usize) -> (TestCluster, Position) {
@@ -63,4 +66,51 @@ fn last_intact_checkpoint_is_copied_before_its_holder_leaves_or_is_removed() {
         }
         assert!(has_successor(&cluster), "replica_count={replica_count} is_removal={is_removal}");
     }
+}
+
+/// The only intact copy of a large dataset departs, beside `corrupt_count` copies whose damage no scrub has found yet.
+fn assert_intact_dataset_stays(corrupt_count: usize, is_removal: bool) {
+    let (mut cluster, indices) = form_cluster_with_one_dataset_source();
+    let digest = cluster.ledger.list_usable_datasets()[0];
+    cluster.report_held_datasets(indices[0]);
+    indices
+        .iter()
+        .rev()
+        .take(corrupt_count)
+        .for_each(|it| cluster.handle_input(*it, Input::PartialDatasets(Vec::new())));
+    cluster.wait_until(|cluster| cluster.ledger.list_verified_sources(digest).count() == 1 + corrupt_count);
+    // As on a real node, only a check with `is_last` reads a large dataset, and so finds the damage.
+    cluster.interceptor = Box::new(|_, _, message| {
+        !matches!(
+            message,
+            Message::Control(ControlMessage::IntactCopy { copy: CopyId::Dataset { is_last: true, .. }, .. })
+        )
+    });
+    let has_departed = if is_removal {
+        let action = FounderAction::RemoveIdentity(cluster.nodes[indices[0]].identity);
+        let proposal = cluster.run.create_proposal(action, 2);
+        submit_proposals(&mut cluster, &[proposal], 20)
+    } else {
+        cluster.handle_input(indices[0], Input::Leave);
+        cluster.run_for(Duration::from_secs(20));
+        cluster.get_process(indices[0]).is_none()
+    };
+    assert!(!has_departed, "known issue: a large dataset is hashed only for an exit that leaves one copy");
+}
+
+#[test]
+fn last_intact_copy_of_a_large_dataset_stays_beside_one_corrupt_copy() {
+    assert_intact_dataset_stays(1, false);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large dataset is hashed only for an exit that leaves one copy")]
+fn known_issue_last_intact_copy_of_a_large_dataset_is_not_removed() {
+    assert_intact_dataset_stays(1, true);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large dataset is hashed only for an exit that leaves one copy")]
+fn known_issue_last_intact_copy_of_a_large_dataset_stays_beside_two_corrupt_copies() {
+    assert_intact_dataset_stays(2, false);
 }

@@ -60,6 +60,14 @@ fn newcomer_refuses_a_false_ledger_of_a_third_of_a_former_committee() {
 #[test]
 fn newcomer_refuses_a_false_ledger_of_a_former_committee() {
     assert!(!is_false_ledger_accepted(2, true) && !is_false_ledger_accepted(3, true));
-    // The forgery is valid for a node that knows only the genesis.
-    assert!(is_false_ledger_accepted(2, false));
+}
+
+/// This also shows that the forgery of the previous test is valid for a node that knows only the genesis.
+#[test]
+#[should_panic(expected = "known issue: an invitation without an anchor names only the first voters")]
+fn known_issue_newcomer_without_an_anchor_refuses_a_false_ledger_of_a_former_committee() {
+    assert!(
+        !is_false_ledger_accepted(2, false),
+        "known issue: an invitation without an anchor names only the first voters"
+    );
 }

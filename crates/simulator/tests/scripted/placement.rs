@@ -118,6 +118,16 @@ fn count_dependent_stages(balance_regions: bool, arrivals: (usize, usize), seed_
 }
 
 #[test]
+#[should_panic(expected = "known issue: the draw does not keep a region below half of a stage after random departures")]
+fn known_issue_largest_region_holds_no_majority_after_heavy_churn() {
+    let [_, stage_count] = count_dependent_stages(true, (usize::MAX, 640), 1);
+    assert_eq!(
+        stage_count, 0,
+        "known issue: the draw does not keep a region below half of a stage after random departures"
+    );
+}
+
+#[test]
 fn largest_region_holds_no_majority_of_a_formed_stage() {
     for arrivals in [(usize::MAX, 0), (8, 0)] {
         assert_eq!(count_dependent_stages(true, arrivals, 4), [0, 0], "{arrivals:?}");

@@ -186,15 +186,15 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
     }
 }
 
-#[test]
-fn newcomer_restores_a_stage_whose_only_running_replica_withholds_the_ledger() {
+/// Returns how long a newcomer needs to join a stage whose only running replica `withholds_ledger`, or is honest.
+fn measure_join_beside_sole_replica(withholds_ledger: bool) -> Duration {
     let mut cluster = TestCluster::form(create_config(2, 3));
     let lead = find_lead(&cluster, 1);
     cluster.list_replicas(1).into_iter().filter(|index| *index != lead).for_each(|index| cluster.stop_node(index));
     let voters = Vec::from_iter(cluster.nodes[..3].iter().map(|node| node.identity));
     cluster.execute_action(0, FounderAction::create_recovery(1, voters, true));
     cluster.interceptor = Box::new(move |sender, recipient, message| match message {
-        _ if sender != lead || recipient < 3 => true,
+        _ if sender != lead || recipient < 3 || !withholds_ledger => true,
         Message::Control(ControlMessage::Heartbeat(heartbeat)) => {
             heartbeat.ledger_index = 1 << 30;
             true
@@ -206,9 +206,26 @@ fn newcomer_restores_a_stage_whose_only_running_replica_withholds_the_ledger() {
                 | Message::Admission(AdmissionMessage::Ledger(_))
         ),
     });
-    let newcomer = cluster.invite_node(true);
+    let (start_time, newcomer) = (cluster.elapsed, cluster.invite_node(true));
     cluster.wait_until(|cluster| cluster.nodes[newcomer].stage_index == Some(1) && cluster.is_serving(newcomer));
+    let duration = cluster.elapsed - start_time;
     cluster.wait_for_steps(2);
+    duration
+}
+
+#[test]
+fn newcomer_restores_a_stage_whose_only_running_replica_withholds_the_ledger() {
+    measure_join_beside_sole_replica(true);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a learner takes the ledger only from its lead until it suspects that lead")]
+fn known_issue_only_running_replica_cannot_delay_a_newcomer_by_withholding_the_ledger() {
+    let [honest_duration, duration] = [false, true].map(measure_join_beside_sole_replica);
+    assert!(
+        duration < honest_duration + Duration::from_secs(5),
+        "known issue: a learner takes the ledger only from its lead until it suspects that lead: {duration:?} instead of {honest_duration:?}"
+    );
 }
 
 #[test]

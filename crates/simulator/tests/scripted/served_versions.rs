@@ -5,7 +5,9 @@ use std::sync::mpsc;
 
 use shapeshift_protocol::Input;
 use shapeshift_protocol::inference::{GenerationRequest, ServingRequest, ServingResponse};
-use shapeshift_protocol::message::{Message, ServingMessage};
+use shapeshift_protocol::ledger::Command;
+use shapeshift_protocol::ledger::checkpoints::CheckpointCommand;
+use shapeshift_protocol::message::{ControlMessage, Message, ServingMessage};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use crate::scheduled_changes::create_change;
@@ -50,6 +52,22 @@ fn diverged_last_version_never_answers() {
     let step = request_answering_step(&mut cluster);
     let expected_reason = format!("step {step} answers requests, because training has diverged");
     assert_eq!(cluster.get_status(0).served_step_reason, Some(expected_reason));
+}
+
+#[test]
+#[should_panic(expected = "known issue: one gateway's report of a check needs no evidence")]
+fn known_issue_one_gateway_cannot_pass_a_diverged_version() {
+    let mut cluster = form_cluster();
+    cluster.execute_action(0, create_change(Some(LAST_STEP), "optimizer.head_learning_rate=100"));
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == LAST_STEP);
+    let (coordinator, saved) = (cluster.leader.unwrap(), cluster.ledger.saved.clone().unwrap());
+    let gateway = cluster.list_replicas(0).into_iter().rfind(|index| *index != coordinator).unwrap();
+    let report = CheckpointCommand::ReportCheck { position: saved.position, loss: saved.training_loss.unwrap() };
+    let (member_id, key) = (cluster.get_member_id(gateway).unwrap(), &cluster.nodes[gateway].key);
+    let submission = cluster.ledger.sign_command(Command::Checkpoint(report), member_id, key);
+    cluster.inject_message(gateway, coordinator, Message::Control(ControlMessage::Proposals(vec![submission])));
+    let step = request_answering_step(&mut cluster);
+    assert!(step < LAST_STEP, "known issue: one gateway's report of a check needs no evidence");
 }
 
 #[test]

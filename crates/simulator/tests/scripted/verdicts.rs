@@ -72,8 +72,7 @@ fn remove_the_producer_of_every_kind_of_wrong_result() {
 }
 
 /// Returns a run in which node `SOLE_OWNER` owns every shard of stage 0.
-fn form_with_sole_owner(replica_count: usize, codec: CodecConfig) -> TestCluster {
-    let mut config = create_config(2, replica_count);
+fn form_with_sole_owner(mut config: RunConfig, codec: CodecConfig) -> TestCluster {
     config.codec = CodecConfig { gradient_bits: 4, ..codec };
     let mut cluster = TestCluster::start(config);
     let member_id = cluster.get_member_id(SOLE_OWNER).unwrap();
@@ -105,17 +104,43 @@ fn loses_work(cluster: &mut TestCluster, step_count: u64) -> bool {
 fn detect_a_shard_owners_wrong_contribution() {
     let plain_codec = CodecConfig { whitening_threshold: None, ..CodecConfig::default() };
     for codec in [plain_codec, create_whitened_codec(1.0, 1.0 / 3.0), create_whitened_codec(1.0, 1.0)] {
-        let mut cluster = form_with_sole_owner(3, codec);
+        let mut cluster = form_with_sole_owner(create_config(2, 3), codec);
         let fault = ArithmeticFault { result: Some(ResultKind::WeightGradient), ..FaultKind::SignFlip.into() };
         inject_fault(&mut cluster, SOLE_OWNER, fault);
         assert!(loses_work(&mut cluster, 3 * MAX_DETECTION_STEP_COUNT), "{codec:?}");
     }
 }
 
+/// The owner of all shards repeats its previous contribution, and proves the correct terms.
+fn assert_stale_contribution_is_detected(replica_count: usize) {
+    let mut config = create_config(2, 3);
+    config.placement.formation_sizes = vec![replica_count, 3];
+    config.training.batch_tokens = replica_count * config.model.sequence_length;
+    let mut cluster = form_with_sole_owner(config, create_whitened_codec(0.6, 1.0));
+    let fault = ArithmeticFault { result: Some(ResultKind::WeightGradient), ..FaultKind::Stale.into() };
+    inject_fault(&mut cluster, SOLE_OWNER, fault);
+    assert!(
+        loses_work(&mut cluster, 3 * MAX_DETECTION_STEP_COUNT),
+        "known issue: the allowance for the sum's rounding errors exceeds the owner's own term"
+    );
+}
+
+#[test]
+fn shard_owners_stale_whitened_contribution_is_detected_in_a_stage_of_3() {
+    assert_stale_contribution_is_detected(3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the allowance for the sum's rounding errors exceeds the owner's own term")]
+fn known_issue_shard_owners_stale_whitened_contribution_is_detected_in_a_stage_of_20() {
+    assert_stale_contribution_is_detected(20);
+}
+
 #[test]
 fn approve_an_honest_shard_owners_whitened_contribution() {
     for (replica_count, whitening_step) in [(3, 0.2), (3, 1.0), (3, 1.5), (8, 1.0), (8, 1.5)] {
-        let mut cluster = form_with_sole_owner(replica_count, create_whitened_codec(whitening_step, 1.0));
+        let mut cluster =
+            form_with_sole_owner(create_config(2, replica_count), create_whitened_codec(whitening_step, 1.0));
         assert!(!loses_work(&mut cluster, 300), "replica_count={replica_count} whitening_step={whitening_step}");
         let statuses = cluster.list_replicas(0).into_iter().map(|index| cluster.get_status(index).verification);
         let [timeout_count, check_count] =

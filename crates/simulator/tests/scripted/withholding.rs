@@ -67,17 +67,22 @@ fn quarantine_a_replica_that_withholds_any_kind_of_result() {
     filters.into_iter().for_each(check_quarantine);
 }
 
+/// Drops the tensors of node `faulty`, while it claims to make progress.
+fn withhold_tensors(cluster: &mut TestCluster, faulty: usize) {
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        if let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message {
+            heartbeat.report.performance.is_advancing |= sender == faulty;
+        }
+        sender != faulty || !matches!(message, Message::Step(step) if matches!(step.body, StepBody::Tensor { .. }))
+    });
+}
+
 #[test]
 fn withholder_stalls_the_run_only_once() {
     for changes_coordinator in [false, true] {
         let mut cluster = TestCluster::form(create_config(2, 3));
         let faulty = cluster.list_replicas(1)[1];
-        cluster.interceptor = Box::new(move |sender, _, message| {
-            if let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message {
-                heartbeat.report.performance.is_advancing |= sender == faulty;
-            }
-            sender != faulty || !matches!(message, Message::Step(step) if matches!(step.body, StepBody::Tensor { .. }))
-        });
+        withhold_tensors(&mut cluster, faulty);
         let (mut stall_count, mut return_count, mut was_serving) = (0, 0, true);
         while cluster.elapsed < Duration::from_secs(600) {
             let (start_time, step) = (cluster.elapsed, cluster.ledger.get_saved_step());
@@ -98,6 +103,36 @@ fn withholder_stalls_the_run_only_once() {
         }
         assert_eq!((stall_count, return_count), (1, 1), "changes_coordinator={changes_coordinator}");
     }
+}
+
+/// A replica returns from a quarantine, works correctly for `honest_duration`, and then withholds its tensors.
+fn assert_second_stall_is_short(honest_duration: Duration) {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let faulty = cluster.list_replicas(1)[1];
+    quarantine_node(&mut cluster, faulty);
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(100)));
+    cluster.run_for(Duration::from_secs(120));
+    cluster.wait_until(|cluster| cluster.is_serving(faulty));
+    cluster.run_for(honest_duration);
+    let start_time = cluster.elapsed;
+    withhold_tensors(&mut cluster, faulty);
+    cluster.wait_until(|cluster| !cluster.is_serving(faulty));
+    let duration = cluster.elapsed - start_time;
+    assert!(
+        duration < Duration::from_secs(15),
+        "known issue: a withholder gets the whole stall timeout after its probation: {duration:?}"
+    );
+}
+
+#[test]
+fn withholder_on_probation_loses_its_work_before_the_stall_timeout() {
+    assert_second_stall_is_short(Duration::from_secs(10));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a withholder gets the whole stall timeout after its probation")]
+fn known_issue_withholder_loses_its_work_before_the_stall_timeout_after_its_probation() {
+    assert_second_stall_is_short(Duration::from_secs(240));
 }
 
 #[test]
@@ -392,6 +427,34 @@ fn replace_a_lead_whose_false_reports_explain_a_stall() {
         cluster.wait_for_steps(10);
         assert_eq!(Vec::from_iter(cluster.ledger.lead_penalties.keys()), [&cluster.get_member_id(lead).unwrap()]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: each saved step restarts the timeout for a lead that explains a stall")]
+fn known_issue_lead_that_passes_one_step_in_each_stall_timeout_is_replaced() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.wait_for_steps(3);
+    let (lead, is_withholding) = (cluster.list_replicas(1)[0], Rc::new(Cell::new(true)));
+    assert!(cluster.get_status(lead).is_lead);
+    let is_filtered = is_withholding.clone();
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        if let Message::Control(ControlMessage::Report(report)) = message
+            && sender == lead
+            && is_filtered.get()
+        {
+            report.certificates.clear();
+            report.members.iter_mut().for_each(|member| member.performance.is_advancing = true);
+        }
+        true
+    });
+    let is_replaced = (0..6).any(|_| {
+        is_withholding.set(true);
+        cluster.run_for(Duration::from_secs(20));
+        is_withholding.set(false);
+        cluster.wait_for_steps(1);
+        !cluster.get_status(lead).is_lead
+    });
+    assert!(is_replaced, "known issue: each saved step restarts the timeout for a lead that explains a stall");
 }
 
 #[test]

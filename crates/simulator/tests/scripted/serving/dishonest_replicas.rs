@@ -98,6 +98,20 @@ fn answer_despite_dishonest_replicas_in_several_stages() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: each replica that drops chunks costs a request one more, doubled timeout")]
+fn known_issue_answer_despite_a_replica_that_drops_chunks_in_every_later_stage() {
+    for combination in 0..REPLICA_COUNT.pow(3) {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        let node_indices =
+            [0, 1, 2].map(|it| (it + 1) * REPLICA_COUNT + combination / REPLICA_COUNT.pow(it as u32) % REPLICA_COUNT);
+        cluster.modified_nodes.extend(node_indices.map(|node_index| (node_index, drop_chunks::<0> as Modification)));
+        let request_id = cluster.submit_request(0, ServingRequest::Generate(create_generation(60)));
+        let description = "known issue: each replica that drops chunks costs a request one more, doubled timeout";
+        cluster.verify_delayed_answer(request_id, &format!("{description}: node_indices={node_indices:?}"));
+    }
+}
+
 /// The replica drops its chunks, and keeps telling the gateway about each of their streams and of the following ones.
 #[test]
 fn answer_despite_any_replica_that_sends_false_reports() {
