@@ -47,10 +47,11 @@ impl Founders {
         Ok(NameSealer::new(genesis, self.get_first_key(genesis)?))
     }
 
-    /// Decrypts a name that may be sealed for earlier founders.
+    /// Decrypts a name that may be sealed for earlier founders, with any of the keys.
     fn decrypt_name(&self, genesis: &Genesis, name: &SealedName) -> anyhow::Result<String> {
-        let key = self.get_first_key(genesis)?;
-        let name = genesis.list_founder_sets().find_map(|genesis| name.decrypt_name(genesis, key));
+        self.get_first_key(genesis)?;
+        let decrypt_with_key = |key| genesis.list_founder_sets().find_map(|genesis| name.decrypt_name(genesis, key));
+        let name = self.select_keys(genesis).find_map(decrypt_with_key);
         name.context("the account's name is altered or belongs to another run, or it needs `propose reseal-names`")
     }
 
@@ -58,8 +59,8 @@ impl Founders {
     pub fn create_resealing_actions(&self, ledger: &Ledger) -> anyhow::Result<Vec<FounderAction>> {
         let genesis = &ledger.genesis;
         let sealer = self.create_sealer(genesis)?;
-        let public_key = self.get_first_key(genesis)?.get_public_key();
-        let is_earlier_founder = genesis.list_founder_sets().nth(1).is_none_or(|it| it.founders.contains(&public_key));
+        let has_key = |set: &Genesis| self.select_keys(genesis).any(|key| set.founders.contains(&key.get_public_key()));
+        let is_earlier_founder = genesis.list_founder_sets().nth(1).is_none_or(has_key);
         let reseal_name = |(account_id, name): (&String, &SealedName)| {
             // A stolen treasurer's key can seal a name that nobody can read. That account is renamed to its ID.
             let may_rename = is_earlier_founder && ledger.metering.is_treasury_account(account_id);
@@ -173,9 +174,9 @@ impl Founders {
             similar_names.is_empty(),
             "no account is named {member:?}, and names may not differ only in case or spacing; use {similar_names:?}"
         );
-        ensure!(update.may_create_account(), "member={member:?}: {}", MeteringError::UnknownAccount);
         let unreadable_count = ledger.metering.get_sealed_names().len() - names.len();
         ensure!(unreadable_count == 0, MeteringError::OutdatedNames(unreadable_count));
+        ensure!(update.may_create_account(), "member={member:?}: {}", MeteringError::UnknownAccount);
         eprintln!("No account is named {member:?}, so this proposal creates one.");
         Ok(None)
     }
@@ -191,19 +192,57 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn resealing_repairs_a_name_that_a_treasurer_has_made_unreadable() {
-        let [keys @ .., treasurer_key] = [1, 2, 3, 4].map(|byte| SecretKey::from_bytes([byte; 32]));
+    fn create_founders(key_bytes: &[u8]) -> Founders {
+        Founders { keys: key_bytes.iter().map(|byte| SecretKey::from_bytes([*byte; 32])).collect() }
+    }
+
+    fn create_ledger(Founders { keys }: &Founders) -> Ledger {
         let (config, dataset_digest, nonce) = Default::default();
         let voters = vec![Contact { public_key: keys[0].get_public_key(), addresses: Vec::new() }];
-        let public_keys = keys.iter().map(SecretKey::get_public_key).collect();
-        let genesis = Genesis::new(GenesisContents { config, founders: public_keys, voters, dataset_digest, nonce });
-        let (founders, mut ledger) = (Founders { keys: keys.into() }, Ledger::new(genesis.clone().into()));
-        let execute_action = |ledger: &mut Ledger, action| {
-            ledger
-                .execute_proposal(&founders.create_proposal(&genesis, action, None, Duration::ZERO).unwrap(), 0)
-                .unwrap()
+        let founders = keys.iter().map(SecretKey::get_public_key).collect();
+        Ledger::new(Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce }).into())
+    }
+
+    fn execute_signed_action(founders: &Founders, ledger: &mut Ledger, action: FounderAction) {
+        let proposal = founders.create_proposal(&ledger.genesis, action, None, Duration::ZERO).unwrap();
+        ledger.execute_proposal(&proposal, 0).unwrap();
+    }
+
+    #[test]
+    fn any_order_of_keys_reads_the_names_after_a_replacement() {
+        let first_founders = create_founders(&[1, 2, 3]);
+        let mut ledger = create_ledger(&first_founders);
+        let update = AccountUpdate { member: "alice".into(), new_key: Some(KeyHash([2; 32])), ..Default::default() };
+        let action = first_founders.create_account_action(&ledger.genesis, Some(&ledger), &update).unwrap();
+        execute_signed_action(&first_founders, &mut ledger, action);
+        let [old_key, new_key] = [3, 4].map(|byte| SecretKey::from_bytes([byte; 32]).get_public_key());
+        let action = FounderAction::ReplaceFounderAndNameKeys { old_key, new_key };
+        execute_signed_action(&first_founders, &mut ledger, action);
+
+        let create_action = |founders: &Founders, ledger: &Ledger| {
+            founders.create_top_count_action(&ledger.genesis, Some(ledger), "alice".into(), 5)
         };
+        let new_founder = create_founders(&[4]);
+        for founders in [create_founders(&[4, 2]), create_founders(&[2, 4])] {
+            let mut ledger = ledger.clone();
+            let action = create_action(&founders, &ledger).unwrap();
+            assert!(founders.describe_action(&ledger.genesis, &action).unwrap().contains("alice"));
+            execute_signed_action(&founders, &mut ledger, action);
+            for action in founders.create_resealing_actions(&ledger).unwrap() {
+                execute_signed_action(&founders, &mut ledger, action);
+            }
+            assert_eq!(Vec::from_iter(new_founder.decrypt_names(&ledger).unwrap().into_values()), ["alice"]);
+        }
+        let error = create_action(&new_founder, &ledger).unwrap_err();
+        assert!(error.to_string().contains("reseal-names"), "{error}");
+    }
+
+    #[test]
+    fn resealing_repairs_a_name_that_a_treasurer_has_made_unreadable() {
+        let (founders, treasurer_key) = (create_founders(&[1, 2, 3]), SecretKey::from_bytes([4; 32]));
+        let mut ledger = create_ledger(&founders);
+        let genesis = ledger.genesis.clone();
+        let execute_action = |ledger: &mut Ledger, action| execute_signed_action(&founders, ledger, action);
         execute_action(
             &mut ledger,
             founders.create_treasurer_action(&genesis, treasurer_key.get_public_key(), 1).unwrap(),
