@@ -149,7 +149,7 @@ Its memory, 8 bytes a parameter, is outside the node's limits.
 | Queued choices at one gateway; the account that holds the least goes first | `serving.max_queued_requests`, shared by the same rule | 503, or 429 for one account's part, at once |
 | One account's [unpaid work](#unpaid-work) | 8,192 tokens plus its charged ones | 429 |
 | Prompt activations in flight | 8 MiB a gateway; the account with the least in flight goes first, and among equals the oldest request | the prompt waits |
-| Caches on any node | `serving.cache_bytes` | another replica is tried; 503 if a verified answer finds memory at only one operator of a stage |
+| Caches on any node | `serving.cache_bytes` | another replica is tried; 503 if a verified answer finds memory at only one operator of a stage; one that does not fit alone gets it after `serving.progress_timeout` |
 | Queued activations on any node | 64 MiB | another replica is tried |
 
 Smaller requests pass a queued one only as far as it still fits once the older requests have ended. A request without funds does not

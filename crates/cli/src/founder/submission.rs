@@ -172,11 +172,14 @@ fn fetch_checked_ledger(
     result.map(|()| ledger).with_context(|| format!("cannot {description}"))
 }
 
-/// Applies the ledger's rules, and checks changed settings against the memory of the replicas.
+/// Applies the ledger's rules, and checks changed settings and publications against the memory of the replicas.
 fn check_new_proposal(ledger: &Ledger, proposal: &Proposal) -> anyhow::Result<()> {
     let unix_time = get_unix_time();
     ledger.check_proposal(proposal, unix_time)?;
-    if matches!(proposal.terms.action, FounderAction::Configure(_) | FounderAction::ScheduleChange(_)) {
+    if matches!(
+        proposal.terms.action,
+        FounderAction::Configure(_) | FounderAction::ScheduleChange(_) | FounderAction::PublishModel { .. }
+    ) {
         let (mut changed, proposal) = (ledger.clone(), Box::new(proposal.clone()));
         changed.apply_commands(ledger.index + 1, &[], vec![AdmissionCommand::Execute { proposal, unix_time }.into()]);
         shapeshift_node::check_replica_memory(ledger, &changed)?;
@@ -388,7 +391,94 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
 
 #[cfg(test)]
 mod tests {
+    use shapeshift_node::{MemoryModel, Processor};
+    use shapeshift_protocol::genesis::Contact;
+    use shapeshift_protocol::identity::SecretKey;
+    use shapeshift_protocol::ledger::{Command, MemoryReport, SavedStage, SavedVersion};
+    use shapeshift_protocol::version::{Digest, Position};
+    use shapeshift_protocol::{GenesisContents, PublicKey, RunConfig};
+
     use super::*;
+
+    /// A run in a private basis, whose only stage has three replicas.
+    struct PublishingRun {
+        founders: Founders,
+        ledger: Ledger,
+    }
+
+    impl PublishingRun {
+        fn new() -> Self {
+            let keys = Vec::from_iter((1..=3).map(|byte| SecretKey::from_bytes([byte; 32])));
+            let (mut config, dataset_digest, nonce): (RunConfig, _, _) = Default::default();
+            config.model.stage_count = 1;
+            let founders = keys.iter().map(SecretKey::get_public_key).collect();
+            let voters = (4..=6).map(|byte| Contact { public_key: PublicKey([byte; 32]), addresses: vec![] }).collect();
+            let genesis = Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce });
+            let mut ledger = Ledger::new(genesis.into());
+            let mut checkpoints = serde_json::to_value(&ledger.checkpoints).unwrap();
+            checkpoints["basis_epoch"] = 0.into();
+            ledger.checkpoints = serde_json::from_value(checkpoints).unwrap();
+            Self { founders: Founders { keys }, ledger }
+        }
+
+        /// The replicas report the required memory, rounded down, plus `surplus_megabytes`.
+        fn report_memory(&mut self, surplus_megabytes: [u32; 3]) {
+            let config = self.ledger.get_config();
+            let processor = Processor { thread_count: 1, has_gpu: false, has_bf16: config.model.has_bf16_passes() };
+            let megabytes = (MemoryModel::new(config, 0, processor).estimate_required_bytes() / 1_000_000) as u32;
+            let commands = self.ledger.members.keys().zip(surplus_megabytes).map(|(member_id, surplus)| {
+                let report = MemoryReport { megabytes: megabytes + surplus, thread_count: 1, has_gpu: false };
+                Command::ReportMemory(*member_id, report)
+            });
+            self.ledger.apply_commands(self.ledger.index + 1, &[], commands.collect());
+        }
+
+        /// Makes `step` the saved one, and publishes it unless the check refuses that.
+        fn publish_step(&mut self, name: &str, step: u64, context_length: Option<usize>) -> Result<(), String> {
+            let stage = SavedStage { digest: Digest([0; 32]), holders: Default::default() };
+            let (position, stages) = (Position { epoch: 0, step }, vec![stage; self.ledger.get_stage_count()]);
+            self.ledger.saved = Some(SavedVersion { position, stages, training_loss: None });
+            let action = FounderAction::PublishModel { name: name.into(), step, epoch: None, context_length };
+            let proposal = self.founders.create_proposal(&self.ledger.genesis, action, None, MAX_RETRY_AGE).unwrap();
+            check_new_proposal(&self.ledger, &proposal).map_err(|error| error.to_string())?;
+            self.ledger.execute_proposal(&proposal, 0).map_err(|error| error.to_string())
+        }
+    }
+
+    #[test]
+    fn further_published_checkpoint_needs_memory_at_two_operators() {
+        let mut run = PublishingRun::new();
+        run.report_memory([0, 0, 10_000]);
+        for (name, step) in [("production", 1), ("production", 2), ("alias", 2)] {
+            assert_eq!(run.publish_step(name, step, None), Ok(()));
+        }
+        for name in ["comparison", "alias"] {
+            let error = run.publish_step(name, 3, None).unwrap_err();
+            assert!(error.contains("stage 0") && error.contains("2 published checkpoints"), "{error}");
+        }
+        run.report_memory([0, 10_000, 10_000]);
+        assert_eq!(run.publish_step("comparison", 3, None), Ok(()));
+
+        // An earlier release has accepted the shortage. A moved name would change which checkpoint answers.
+        run.report_memory([0; 3]);
+        assert_eq!(run.publish_step("second-alias", 3, None), Ok(()));
+        assert!(run.publish_step("production", 4, None).is_err());
+        assert_eq!(run.publish_step("production", 3, None), Ok(()));
+    }
+
+    #[test]
+    fn published_context_needs_cache_memory_at_two_operators() {
+        let mut run = PublishingRun::new();
+        let context_length = run.ledger.get_config().get_max_cache_length() / 2;
+        run.report_memory([0, 0, 10_000]);
+        let error = run.publish_step("long", 1, Some(context_length)).unwrap_err();
+        assert!(error.contains(&format!("context_length={context_length}")), "{error}");
+        run.report_memory([0, 10_000, 10_000]);
+        assert_eq!(run.publish_step("long", 1, Some(context_length)), Ok(()));
+        run.report_memory([0; 3]);
+        assert!(run.publish_step("long", 1, Some(context_length + 1)).is_err());
+        assert_eq!(run.publish_step("long", 1, Some(context_length - 1)), Ok(()));
+    }
 
     #[test]
     fn confirmation_reports_that_nothing_was_applied_and_fails_after_a_day() {

@@ -83,6 +83,11 @@ impl Publications {
         self.by_name.iter().map(|(name, publication)| (name.as_str(), publication))
     }
 
+    /// Returns the publication of each name once the pending ones have completed.
+    pub fn list_intended(&self) -> impl Iterator<Item = &Publication> {
+        self.by_name.iter().map(|(name, publication)| self.pending.get(name).map_or(publication, |it| &it.0))
+    }
+
     /// Returns the publication that a request's `model` selects, or `None` for the default model.
     pub fn resolve_name(&self, name: Option<&str>) -> Result<Option<&Publication>, UnknownModel> {
         let Some(name) = name.filter(|name| self.checks_names && *name != DEFAULT_MODEL_NAME) else { return Ok(None) };

@@ -28,7 +28,12 @@ impl RunConfig {
     /// Returns how many superseded versions a replica must be able to keep for answers: all that they can pin, the
     /// served one, and its candidate unless that is always the saved one.
     pub fn count_required_serving_versions(&self) -> usize {
-        MAX_PIN_COUNT + MAX_CACHED_STEP_COUNT + 1 + usize::from(self.get_max_depth() > 1)
+        MAX_PIN_COUNT + MAX_CACHED_STEP_COUNT + self.count_min_serving_versions()
+    }
+
+    /// Like [`Self::count_required_serving_versions`], without the versions that only earlier answers pin.
+    pub fn count_min_serving_versions(&self) -> usize {
+        1 + usize::from(self.get_max_depth() > 1)
     }
 }
 

@@ -171,6 +171,19 @@ impl<'a> MemoryModel<'a> {
         model.estimate_lowest_bytes().max(model.estimate_share_bytes(self.count_required_microbatches()))
     }
 
+    /// Returns the memory with which the selected limits hold the workload's published models and one answer of
+    /// `context_length` tokens, with its drafts. `None` means that admission has already required that much.
+    pub(super) fn estimate_publication_bytes(&self, context_length: usize) -> Option<u64> {
+        let config = self.config;
+        let row_count = context_length + config.serving.get_draft_token_count(&config.model, 1, 1.0);
+        let cache_bytes = get_cache_bytes(&config.model, row_count.min(config.get_max_cache_length()));
+        let level = (0..LEVEL_COUNT).find(|level| self.interpolate_limits(*level).cache_byte_count >= cache_bytes);
+        let limits = self.interpolate_limits(level.unwrap_or(LEVEL_COUNT));
+        let needs_more_cache = level != Some(0) && context_length > config.model.sequence_length;
+        let cache_peak_bytes = needs_more_cache.then(|| self.estimate_peak_bytes(&limits));
+        cache_peak_bytes.max((self.workload.published_model_count > 1).then(|| self.estimate_required_bytes()))
+    }
+
     /// Returns the memory for the workload under the required limits.
     fn estimate_lowest_bytes(&self) -> u64 {
         let published_model_count = self.workload.published_model_count;
@@ -270,8 +283,14 @@ impl<'a> MemoryModel<'a> {
         let required = MemoryLimits { published_model_count: 0, ..self.interpolate_limits(0) };
         let reduced =
             (1..required.unsaved_update_count).map(|count| MemoryLimits { unsaved_update_count: count, ..required });
-        let with_fewer_models = (0..self.workload.published_model_count)
-            .map(|count| MemoryLimits { published_model_count: count, ..required });
+        let with_fewer_models = (0..self.workload.published_model_count).flat_map(|count| {
+            // The first published model precedes the pinned versions, whose absence ends only long answers.
+            let version_counts = self.config.count_min_serving_versions()..required.pinned_version_count;
+            let with_first_model = version_counts.filter(move |_| count == 0).map(move |pinned_version_count| {
+                MemoryLimits { published_model_count: 1, pinned_version_count, ..required }
+            });
+            std::iter::once(MemoryLimits { published_model_count: count, ..required }).chain(with_first_model)
+        });
         let mut candidates =
             reduced.chain(with_fewer_models).chain((0..=LEVEL_COUNT).map(|level| self.interpolate_limits(level)));
         let lowest = MemoryLimits { microbatch_token_count: 0, ..candidates.clone().next().unwrap_or(required) };
@@ -532,6 +551,20 @@ mod tests {
             let counts = [initial_bytes, model.estimate_required_bytes()]
                 .map(|budget_bytes| model.select_limits(budget_bytes).published_model_count);
             assert_eq!(counts, [1, published_model_count]);
+        }
+    }
+
+    #[test]
+    fn first_published_model_precedes_pinned_versions_below_the_required_memory() {
+        let config = RunConfig::default();
+        let mut model = MemoryModel::new(&config, 1, Processor { thread_count: 4, has_gpu: false, has_bf16: true });
+        for published_model_count in [1, 3] {
+            model.set_workload(ReplicaWorkload { published_model_count, ..ReplicaWorkload::default() });
+            for pinned_version_count in config.count_min_serving_versions()..=config.count_required_serving_versions() {
+                let expected =
+                    MemoryLimits { published_model_count: 1, pinned_version_count, ..model.interpolate_limits(0) };
+                assert_eq!(model.select_limits(model.estimate_peak_bytes(&expected)), expected);
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! How much of a batch a replica can take, and whether the replicas of each stage can follow a proposal.
 
+use std::collections::BTreeSet;
+
 use shapeshift_protocol::ledger::MemoryReport;
 use shapeshift_protocol::{Ledger, RunConfig};
 
@@ -45,30 +47,77 @@ pub(super) fn find_max_share(
     ))
 }
 
+/// Returns the model of the replica that has sent `report`.
+fn create_reported_model(
+    config: &RunConfig,
+    stage_index: usize,
+    MemoryReport { thread_count, has_gpu, .. }: MemoryReport,
+    published_model_count: usize,
+) -> MemoryModel<'_> {
+    let processor = Processor { thread_count: thread_count.into(), has_gpu, has_bf16: config.model.has_bf16_passes() };
+    let mut model = MemoryModel::new(config, stage_index, processor);
+    model.set_workload(ReplicaWorkload { published_model_count, ..ReplicaWorkload::default() });
+    model
+}
+
 /// Returns the memory that a replica of `stage_index` requires under `config`, unless every majority of its vetted replicas
 /// can hold a batch. One that has not reported its memory can hold any share.
 fn find_shortage(ledger: &Ledger, config: &RunConfig, stage_index: usize) -> Option<u64> {
     let published_model_count = ledger.checkpoints.list_published().count().max(1);
     let mut required_bytes = None;
     let mut max_counts = Vec::from_iter(ledger.get_quorum_replicas(stage_index).map(|member_id| {
-        let Some(MemoryReport { megabytes, thread_count, has_gpu }) = ledger.get_memory_report(member_id) else {
-            return u32::MAX;
-        };
-        let processor =
-            Processor { thread_count: thread_count.into(), has_gpu, has_bf16: config.model.has_bf16_passes() };
-        let mut model = MemoryModel::new(config, stage_index, processor);
-        model.set_workload(ReplicaWorkload { published_model_count, ..ReplicaWorkload::default() });
+        let Some(report) = ledger.get_memory_report(member_id) else { return u32::MAX };
+        let model = create_reported_model(config, stage_index, report, published_model_count);
         required_bytes = required_bytes.max(Some(model.estimate_required_bytes()));
-        model.count_max_microbatches(u64::from(megabytes) * 1_000_000)
+        model.count_max_microbatches(u64::from(report.megabytes) * 1_000_000)
     }));
     max_counts.sort_unstable();
     let microbatch_count = max_counts.iter().take(max_counts.len() / 2 + 1).copied().fold(0, u32::saturating_add);
     required_bytes.filter(|_| microbatch_count < config.get_microbatch_count())
 }
 
+/// Refuses a longer context, or a new checkpoint beside another, if some stage has too few operators with the memory for
+/// an answer. A replica holds the oldest checkpoints that fit, so a new one could displace a model that answers.
+fn check_publication_memory(ledger: &Ledger, changed: &Ledger) -> Result<(), NodeError> {
+    let [(checkpoints, context_length), (changed_checkpoints, changed_length)] = [ledger, changed].map(|ledger| {
+        let list_publications = || ledger.checkpoints.publications.list_intended();
+        let max_length = list_publications().map(|it| it.context_length).max().unwrap_or(0);
+        (BTreeSet::from_iter(list_publications().map(|it| it.checkpoint)), max_length)
+    });
+    let (config, model_count) = (ledger.get_config(), changed_checkpoints.len());
+    if changed_length <= context_length && (model_count < 2 || changed_checkpoints.is_subset(&checkpoints)) {
+        return Ok(());
+    }
+    for stage_index in 0..ledger.get_stage_count() {
+        // Returns the missing and the required megabytes. A report is rounded down, so the requirement is too.
+        let find_deficit = |member_id| {
+            let report = ledger.get_memory_report(member_id)?;
+            let model = create_reported_model(config, stage_index, report, model_count);
+            let required = model.estimate_publication_bytes(changed_length)? / 1_000_000;
+            (required > report.megabytes.into()).then(|| (required - u64::from(report.megabytes), required))
+        };
+        let replicas = ledger.replicas[stage_index].iter().copied().filter(|id| ledger.is_active_quorum_member(*id));
+        let min_count = ledger.count_operators(replicas.clone()).min(1 + usize::from(config.serving.verify_answers));
+        let operator_count = ledger.count_operators(replicas.clone().filter(|id| find_deficit(*id).is_none()));
+        if let Some((missing, required)) =
+            replicas.filter_map(find_deficit).min().filter(|_| operator_count < min_count)
+        {
+            let noun = if model_count == 1 { "checkpoint" } else { "checkpoints" };
+            return Err(NodeError::Refused(format!(
+                "the replicas of stage {stage_index} lack the memory for {model_count} published {noun} with up to \
+                 context_length={changed_length}: an answer needs {min_count} of its operators, and {operator_count} \
+                 can hold that. The next replica needs {required} MB for the stage, which is {missing} MB more than it \
+                 has. Have --max-memory raised, lower --context-length, or withdraw a model with `propose unpublish`"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Refuses a proposal that turns `ledger` into `changed`, if it causes or worsens a shortage that would stop training
-/// once a minority of a stage is absent.
+/// once a minority of a stage is absent, or that would keep a published model from answering.
 pub fn check_replica_memory(ledger: &Ledger, changed: &Ledger) -> Result<(), NodeError> {
+    check_publication_memory(ledger, changed)?;
     let [configs, changed_configs] = [ledger, changed].map(Ledger::list_future_configs);
     for stage_index in (0..ledger.get_stage_count()).filter(|_| configs != changed_configs) {
         let [shortage, changed_shortage] = [&configs, &changed_configs]

@@ -268,7 +268,7 @@ pub enum Failure {
     MissingVersion { stage_index: usize, position: Position },
     #[error("a replica of stage {stage_index} no longer has the key-value cache")]
     MissingCache { stage_index: usize },
-    #[error("a replica of stage {stage_index} has no room in its queue, or too little cache memory for the request")]
+    #[error("a replica of stage {stage_index} has no room in its queue")]
     Overloaded { stage_index: usize },
     #[error("stage {stage_index} received a malformed chunk")]
     InvalidData { stage_index: usize },
@@ -290,6 +290,9 @@ pub enum Failure {
     /// `suspects` are the replica whose attestation is the last invalid one, and its successor. One of them is the cause.
     #[error("the attestation of a replica of stage {stage_index} is malformed")]
     InvalidAttestation { stage_index: usize, suspects: [MemberId; 2] },
+    /// The stream does not fit even alone, so it does not wait for other requests.
+    #[error("a replica of stage {stage_index} has cache memory for only {max_token_count} tokens of one request")]
+    InsufficientCache { stage_index: usize, max_token_count: usize },
 }
 
 impl Failure {

@@ -134,7 +134,13 @@ impl Worker {
         let (stream, first_chunk) = (chunk.stream, (chunk.index == 0).then(|| chunk.clone()));
         let failure = self.admit_chunk(context, context.member_id, position, chunk).err()?;
         let refused_chunk = first_chunk.filter(|_| {
-            matches!(failure, Failure::MissingVersion { .. } | Failure::Overloaded { .. } | Failure::FullCache { .. })
+            matches!(
+                failure,
+                Failure::MissingVersion { .. }
+                    | Failure::Overloaded { .. }
+                    | Failure::FullCache { .. }
+                    | Failure::InsufficientCache { .. }
+            )
         });
         if refused_chunk.is_none() {
             report_failure(context, stream, failure);
@@ -227,7 +233,8 @@ impl Worker {
             return Err(if fits_alone {
                 Failure::FullCache { stage_index }
             } else {
-                Failure::Overloaded { stage_index }
+                let max_token_count = limit / get_cache_bytes(&context.ledger.get_config().model, 1);
+                Failure::InsufficientCache { stage_index, max_token_count }
             });
         }
         self.drop_streams(context, &evicted);

@@ -225,6 +225,33 @@ fn long_answer_precedes_the_younger_answers_of_another_gateway() {
 }
 
 #[test]
+fn answer_that_outgrows_the_replicas_memory_times_out_while_others_advance() {
+    let timeout = Duration::from_secs(5);
+    // With one unlimited replica, only the second lane lacks memory.
+    for (unlimited_count, expected_cause) in [(0, "cache memory for only 300 tokens"), (1, "stage 1")] {
+        let mut cluster = create_cluster(ServingConfig { progress_timeout: timeout, ..Default::default() });
+        let cache_byte_count = get_cache_bytes(&cluster.ledger.get_config().model, 300);
+        for machine_index in cluster.list_replicas(1).into_iter().skip(unlimited_count) {
+            let limits = MemoryLimits { cache_byte_count, ..MemoryLimits::UNLIMITED };
+            cluster.handle_input(machine_index, shapeshift_protocol::Input::MemoryLimits(limits));
+        }
+        // After 16 tokens, its cache grows from 256 tokens to 440.
+        let request = GenerationRequest { prompt: vec![1; 240], max_draft_tokens: Some(0), ..create_generation(200) };
+        let long_id = cluster.submit_request(0, ServingRequest::Generate(request));
+        cluster.run_until(|cluster| cluster.responses[&long_id].len() >= 16);
+        let deadline = cluster.elapsed + 2 * timeout;
+        while !matches!(cluster.responses[&long_id].last(), Some(ServingResponse::Failed(_))) {
+            assert!(cluster.elapsed < deadline, "no timeout with unlimited_count={unlimited_count}");
+            let short_id = cluster.submit_request(0, ServingRequest::Generate(create_generation(2)));
+            assert_eq!(cluster.wait_for_answer(short_id).1.len(), 2);
+        }
+        let Some(ServingResponse::Failed(error)) = cluster.responses[&long_id].last() else { unreachable!() };
+        assert!(matches!(error, ServingError::ProgressTimeout { .. }), "{error}");
+        assert!(error.to_string().contains(expected_cause), "{error}");
+    }
+}
+
+#[test]
 fn queue_fairly_and_refuse_beyond_the_limit_at_once() {
     let mut cluster =
         Cluster::new(ServingConfig { max_request_count: 4, max_queued_requests: 8, ..ServingConfig::default() });
