@@ -1,11 +1,9 @@
-//! The coordinator's division of work and choice of depth, on uneven links.
-
-use serde_json::Value;
+//! The coordinator's division of work on uneven links.
 
 use crate::harness::Workspace;
 
 #[test]
-fn link_bound_cluster_divides_work_by_uplink_and_lowers_its_depth() {
+fn link_bound_cluster_divides_work_by_uplink() {
     let workspace = Workspace::new();
     workspace.append_config("overlap_steps = true\nmax_steps_in_flight = 8");
     let links = "{ uplink = '4mbit', declares_uplink = true }, { uplink = '1mbit', declares_uplink = true }";
@@ -25,9 +23,6 @@ fn link_bound_cluster_divides_work_by_uplink_and_lowers_its_depth() {
     let [[slow_uplink, slow_count], .., [fast_uplink, fast_count]] = loads[..] else { panic!("{loads:?}") };
     assert!(slow_uplink < fast_uplink && 2 * slow_count < fast_count, "{loads:?}");
 
-    let is_shallow = |status: &Value| status["steps_in_flight"].as_u64().is_some_and(|depth| (1..8).contains(&depth));
-    let saved_step = workspace.wait_for_status("cluster", is_shallow)["saved_step"].as_u64().unwrap();
-    // The change takes effect after the 16 steps that may have started.
-    local.wait_for_step(saved_step + 20);
+    local.wait_for_step(20);
     workspace.check_history();
 }

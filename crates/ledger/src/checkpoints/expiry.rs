@@ -39,6 +39,30 @@ impl Ledger {
             && state.retained.iter().enumerate().any(is_replaced)
     }
 
+    /// Call this before a rollback keeps the checkpoint at `target`. An incomplete one that would have replaced it may
+    /// already have its disk space, so that one is dropped. If it is pinned, the next periodic one is dropped instead.
+    pub(super) fn drop_replacements_of_target(&mut self, target: Position) {
+        let (retained, current_index) = (&self.checkpoints.retained, self.find_current_checkpoint());
+        let Some(target_index) = retained.iter().position(|other| other.saved.position == target) else { return };
+        let is_droppable = |index: &usize| {
+            retained[*index].kind == CheckpointKind::Periodic
+                && Some(*index) != current_index
+                && !self.is_checkpoint_in_use(*index)
+        };
+        // The saved version's own checkpoint takes the space of a superseded one.
+        let replacements = (0..retained.len()).filter(|index| {
+            Some(*index) != current_index
+                && !retained[*index].is_complete
+                && self.replaces_held_checkpoint(retained[*index].saved.position, |it| it.saved.position == target)
+        });
+        let dropped_indices = BTreeSet::from_iter(replacements.filter_map(|index| {
+            std::iter::once(index).chain(self.list_successor_indices(target_index)).find(is_droppable)
+        }));
+        for index in dropped_indices.into_iter().rev() {
+            self.checkpoints.retained.remove(index);
+        }
+    }
+
     /// Drops a checkpoint only once enough later ones are complete.
     pub(super) fn expire_checkpoints(&mut self) {
         for index in 0..self.checkpoints.retained.len() {

@@ -166,6 +166,9 @@ impl Ledger {
             return Err(CheckpointRefusal::TooManySkippedSequences(newly_skipped_count));
         }
         self.end_pending_rollback(None, Some(step));
+        if !self.awaits_upgrade() {
+            self.drop_replacements_of_target(position);
+        }
         if self.find_current_checkpoint().is_none() {
             self.drop_unused_superseded_checkpoint(Some(position));
             self.add_checkpoint(CheckpointKind::Superseded);

@@ -18,6 +18,7 @@ mod delegation;
 mod deletions;
 mod departure_rule;
 mod departures;
+mod depth;
 mod draw_votes;
 mod durability;
 mod earlier_invitations;

@@ -59,3 +59,28 @@ fn periodic_checkpoint_that_is_pinned_before_its_completion_replaces_the_oldest(
         assert_eq!(run.list_steps(|_| true), [8, 12, 16, 20], "is_complete={is_complete}");
     }
 }
+
+#[test]
+fn rollback_to_the_checkpoint_that_an_incomplete_one_replaces_keeps_only_one_more() {
+    for (is_pinned, saved_step, target_step, expected_steps) in [
+        (false, 17, 4, [4, 8, 12, 17]),
+        (true, 17, 4, [4, 12, 16, 17]),
+        // The incomplete checkpoint undoes the rollback.
+        (false, 16, 4, [4, 8, 12, 16]),
+        // It still replaces step 4.
+        (false, 17, 8, [8, 12, 16, 17]),
+    ] {
+        let mut run = TestRun::new(3);
+        run.train_until(15);
+        run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap();
+        if is_pinned {
+            run.execute_action(FounderAction::PinCheckpoint).unwrap();
+        }
+        if saved_step == 17 {
+            run.apply_command(Command::Save(run.create_save(Some(2.0)))).unwrap();
+        }
+        run.roll_back(target_step, 0);
+        let case = format!("is_pinned={is_pinned} saved_step={saved_step} target_step={target_step}");
+        assert_eq!(run.list_steps(|_| true), expected_steps, "{case}");
+    }
+}
