@@ -138,7 +138,7 @@ impl World {
                 *requires_promise = false
             }
             (Some(PlantedBug::SkipPromise), Message::Recovery(RecoveryMessage::Report(report))) => {
-                report.promised_id = self.get_recovery_proposal().map(|proposal| proposal.terms.id)
+                report.promised_id = self.get_recovery_proposal().map(|proposal| proposal.compute_restart_digest())
             }
             _ => {}
         }

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::Ledger;
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::admission::{FounderAction, ProposalTerms};
 use shapeshift_protocol::ledger::recovery::{LedgerId, RestartTerms, format_generation_id};
 use shapeshift_protocol::status::{HistoryStatus, LedgerQueryResult};
 
@@ -49,6 +49,9 @@ impl RecoveryOptions {
             }
             let result = query_ledgers(directory)?;
             eprint!("{}", describe_ledgers(&result));
+            if let Some((action, _)) = find_restart_by_id(&result.latest_restart, id, has_same_options) {
+                return Ok(action);
+            }
             generation.get_or_insert(result.next_generation);
             if ledger.is_none() {
                 let history = result.find_history(&voters[0]).with_context(|| {
@@ -70,14 +73,28 @@ impl RecoveryOptions {
     }
 }
 
-/// Returns the restart that a command with `id` repeats: one with an unknown outcome that has taken effect, or still can.
-/// A new query would name another generation, and so start a second restart.
+/// Returns the one of `restarts` that has `id` and satisfies `is_match`.
+fn find_restart_by_id<'a>(
+    restarts: impl IntoIterator<Item = &'a ProposalTerms>,
+    id: Option<[u8; 16]>,
+    is_match: impl Fn(&RestartTerms) -> bool,
+) -> Option<(FounderAction, RestartTerms)> {
+    let action = &restarts.into_iter().find(|restart| Some(restart.id) == id)?.action;
+    Some((action.clone(), action.get_restart_terms().filter(is_match)?))
+}
+
+/// Returns the restart that a command with `id` repeats: one that the ledger has executed under `id`, or one with an unknown
+/// outcome that has taken effect, or still can. A new query would name another generation, and so start a second restart.
 pub(super) fn find_pending_restart(
     directory: &Path,
     id: Option<[u8; 16]>,
     is_match: impl Fn(&RestartTerms) -> bool,
 ) -> anyhow::Result<Option<(FounderAction, RestartTerms)>> {
     let ledger = super::fetch_ledger(directory)?;
+    let executed_restarts = ledger.admission.list_recoveries().map(|proposal| &proposal.terms);
+    if let Some(restart) = find_restart_by_id(executed_restarts, id, &is_match) {
+        return Ok(Some(restart));
+    }
     let record = PendingProposal::find_retry(directory, id, |pending| {
         pending.terms.action.get_restart_terms().is_some_and(|terms| {
             is_match(&terms)
@@ -100,6 +117,7 @@ pub fn create_upgrade_action(directory: &Path, id: Option<[u8; 16]>) -> anyhow::
     let result = query_ledgers(directory)?;
     // If another upgrade has committed during the query, these terms would start a further generation.
     ensure!(super::fetch_ledger(directory)?.awaits_upgrade(), "the run in {} needs no upgrade", directory.display());
+    let pending = pending.or_else(|| find_restart_by_id(&result.latest_restart, id, |terms| !terms.accepts_loss));
     // An earlier release may have left the record of a finished attempt.
     if let Some((action, _)) = pending.filter(|(_, terms)| can_continue_restart(terms, &ledger, &result)) {
         return Ok(action);

@@ -348,7 +348,9 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
                 let result = ledger.check_proposal(proposal, notice.unix_time);
                 result.context("the coordinator's clock is ahead of this machine's")?;
             }
-            if let Some(refusal) = status.recovery_refusal.filter(|refusal| refusal.proposal_id == proposal.terms.id) {
+            if let Some(refusal) =
+                status.recovery_refusal.filter(|it| it.restart_digest == proposal.compute_restart_digest())
+            {
                 return Err(refusal.into());
             }
             if let Some(reason) =

@@ -1,11 +1,13 @@
 //! A recovery or an upgrade that is repeated after an unknown outcome starts one generation.
 
 use shapeshift_protocol::Ledger;
+use shapeshift_protocol::ledger::admission::Proposal;
 
 use crate::harness::{Workspace, wait_for};
 use crate::released_data::extract_fixture;
 
 /// Executes `propose ACTION` through the node in `directory`, leaves the record of an unknown outcome, and repeats the command.
+/// That removes the record, and the last repetition has only the `--id`.
 fn repeat_restart(workspace: &Workspace, directory: &str, action: &str) {
     let [first_key, second_key] = [0, 1].map(|index| format!("--key cluster/founders/founder-{index}.key"));
     let command = format!("propose {action} --data-dir {directory} {first_key}");
@@ -15,11 +17,15 @@ fn repeat_restart(workspace: &Workspace, directory: &str, action: &str) {
     });
     let signed = workspace.run_successfully(&format!("sign --data-dir {directory} {second_key} {proposal}"));
     workspace.run_successfully(&format!("submit --data-dir {directory} {signed}"));
+    let id = hex::encode(signed.trim().parse::<Proposal>().unwrap().terms.id);
     std::fs::write(workspace.get_path(directory).join("pending-proposals/proposal-0.txt"), signed).unwrap();
 
     let output = workspace.run_command(&format!("{command} {second_key}"));
     let notice = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && notice.contains("Nothing new was applied"), "{notice}");
+    let output = workspace.run_command(&format!("{command} {second_key} --id {id}"));
+    let notice = String::from_utf8_lossy(&output.stderr);
+    assert!(notice.contains("was already executed, so nothing has changed"), "{notice}");
     let ledger_index = workspace.query_json("status", directory).unwrap()["ledger_index"].as_u64().unwrap();
     assert_eq!(Ledger::find_generation_number(ledger_index), 1);
 }

@@ -13,6 +13,7 @@ use crate::version::Digest;
 use crate::{Ledger, Lineage};
 
 const COMMITTEE_DOMAIN: &str = "shapeshift ratified committee v1";
+const RESTART_DOMAIN: &str = "shapeshift restart identity v1";
 const LEDGER_ID_PREFIX: &str = "ledger1_";
 
 /// Names the ledger after one entry of one history. Its text form is one line.
@@ -80,6 +81,17 @@ impl FounderAction {
 }
 
 impl Proposal {
+    /// Identifies a restart. The founders may reuse an ID with other voters or another generation, so the digest covers the
+    /// action too. It omits the expiry, in which a repetition differs.
+    pub fn compute_restart_digest(&self) -> Digest {
+        Digest(compute_digest(RESTART_DOMAIN, &(self.terms.id, &self.terms.action)))
+    }
+
+    /// Whether both proposals have the same [`Self::compute_restart_digest`].
+    pub fn has_same_restart(&self, other: &Self) -> bool {
+        self.compute_restart_digest() == other.compute_restart_digest()
+    }
+
     /// Returns the new voters if this is a restart.
     pub fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
         match &self.terms.action {

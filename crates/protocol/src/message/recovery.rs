@@ -85,8 +85,8 @@ pub struct LedgerReport {
     pub retained_version: Option<Version>,
     /// The node is still replaying or writing the requested version.
     pub is_loading_version: bool,
-    /// The ID of the restart for which the node's promise is durable. It signs no further vote.
-    pub promised_id: Option<[u8; 16]>,
+    /// `Proposal::compute_restart_digest` of the restart for which the node's promise is durable. It signs no further vote.
+    pub promised_id: Option<Digest>,
     /// The node's signature of that promise.
     pub witness: Option<RestartWitness>,
     /// Present with `witness`, if the restart has a verifying committee and the node is settled.
@@ -124,6 +124,8 @@ pub struct Handshake {
 #[error("{reason}")]
 pub struct RecoveryRefusal {
     pub proposal_id: [u8; 16],
+    /// See `Proposal::compute_restart_digest`.
+    pub restart_digest: Digest,
     pub reason: String,
 }
 

@@ -214,7 +214,9 @@ impl RecoveryRole {
             RecoveryMessage::Submit(proposal) if is_member => self.handle_submission(context, peer, *proposal),
             RecoveryMessage::Refused(refusal) => {
                 let submission = self.submission.as_mut()?;
-                if is_first_voter(&submission.proposal) && submission.proposal.terms.id == refusal.proposal_id {
+                if is_first_voter(&submission.proposal)
+                    && submission.proposal.compute_restart_digest() == refusal.restart_digest
+                {
                     submission.refusal = Some((refusal, now));
                 }
             }
@@ -259,13 +261,13 @@ impl RecoveryRole {
     }
 
     fn handle_submission(&mut self, context: &mut Context, peer: PublicKey, proposal: Proposal) {
+        let restart_digest = proposal.compute_restart_digest();
         if let Some((refusal, time)) = &self.refusal
-            && refusal.proposal_id == proposal.terms.id
+            && refusal.restart_digest == restart_digest
             && context.now - *time < REFUSAL_DURATION
         {
             return context.environment.send_public_message(peer, RecoveryMessage::Refused(refusal.clone()));
         }
-        let proposal_id = proposal.terms.id;
         if proposal.get_recovery_generation() > Some(context.ledger.get_generation_number())
             && self.successor.is_none()
             && self.restart.as_ref().is_none_or(|restart| restart.is_replaceable_by(&proposal))
@@ -273,7 +275,11 @@ impl RecoveryRole {
             let archived = self.superseded.get_archived_ledger().map(|archived| &archived.ledger);
             self.restart = Restart::start(context, proposal, archived).or(self.restart.take());
         }
-        if self.restart.as_ref().is_some_and(|restart| restart.get_proposal().terms.id == proposal_id) {
+        if self
+            .restart
+            .as_ref()
+            .is_some_and(|restart| restart.get_proposal().compute_restart_digest() == restart_digest)
+        {
             self.submitter = Some(peer);
             if self.restart.as_ref().is_some_and(|restart| restart.awaits_replay(context.now)) {
                 context.environment.send_public_message(peer, RecoveryMessage::AwaitsReplay);
@@ -298,7 +304,7 @@ impl RecoveryRole {
             return None;
         }
         let has_lease = self.suspension.prepare_restart(context, proposal, requires_promise);
-        self.restart.take_if(|restart| has_lease && restart.get_proposal().terms.id != proposal.terms.id);
+        self.restart.take_if(|restart| has_lease && !restart.get_proposal().has_same_restart(proposal));
         Some(has_lease)
     }
 
@@ -317,7 +323,7 @@ impl RecoveryRole {
             is_settled: true,
             retained_version: None,
             is_loading_version: false,
-            promised_id: promised.map(|proposal| proposal.terms.id),
+            promised_id: promised.map(Proposal::compute_restart_digest),
             witness: promised.map(|proposal| RestartWitness::sign_promise(proposal, &context.environment.signer)),
             final_state: None,
             base_digests: [None; 2],
@@ -341,11 +347,13 @@ impl RecoveryRole {
             (self.query, self.query_result) = (None, Some(result));
         }
         let outcome = self.restart.as_mut()?.poll_outcome(context)?;
-        let proposal_id = self.restart.take()?.get_proposal().terms.id;
+        let restart = self.restart.take()?;
+        let (proposal_id, restart_digest) =
+            (restart.get_proposal().terms.id, restart.get_proposal().compute_restart_digest());
         match outcome {
             RestartOutcome::Sealed(ledger) => return Some(RecoveryOutcome::InstallLedger(ledger)),
             RestartOutcome::Refused(reason) => {
-                let refusal = RecoveryRefusal { proposal_id, reason };
+                let refusal = RecoveryRefusal { proposal_id, restart_digest, reason };
                 self.refusal = Some((refusal.clone(), context.now));
                 context.environment.send_public_message(self.submitter?, RecoveryMessage::Refused(refusal));
             }

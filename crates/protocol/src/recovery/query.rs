@@ -66,6 +66,7 @@ impl LedgerQuery {
             histories: self.list_histories(ledger),
             silent_replicas: replicas.filter(|(peer, _)| self.reports.get_report(peer).is_none()).collect(),
             next_generation: self.reports.find_used_generation(None).max(ledger.get_generation_number()) + 1,
+            latest_restart: self.reports.find_latest_restart().map(|proposal| proposal.terms.clone()),
             generation_id: ledger.get_generation_id(),
             possible_loss: self.reports.describe_possible_loss(ledger, None, |_| true),
         }

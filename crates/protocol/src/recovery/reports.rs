@@ -10,6 +10,7 @@ use crate::ledger::committee::VALIDATOR_STAGE_COUNT;
 use crate::ledger::recovery::LedgerSummary;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::LedgerReport;
+use crate::version::Digest;
 
 /// A node knows the restarts of its ledger, of its promise and of two documents, and lists them with and without its last promise.
 const MAX_REPORTED_RESTART_COUNT: usize = 8;
@@ -45,8 +46,8 @@ pub(super) fn has_other_history(base: &Ledger, summary: &LedgerSummary) -> bool 
 pub(super) struct LedgerReports {
     /// Each member's latest report, and when it arrived.
     reports: BTreeMap<PublicKey, (LedgerReport, Instant)>,
-    /// The authentic restarts that vetted members have promised or seen, by proposal ID.
-    restarts: BTreeMap<[u8; 16], Proposal>,
+    /// The authentic restarts that vetted members have promised or seen, by [`Proposal::compute_restart_digest`].
+    restarts: BTreeMap<Digest, Proposal>,
 }
 
 impl LedgerReports {
@@ -57,11 +58,12 @@ impl LedgerReports {
             return;
         }
         for proposal in std::mem::take(&mut report.restarts).into_iter().take(MAX_REPORTED_RESTART_COUNT) {
-            if !self.restarts.contains_key(&proposal.terms.id)
+            let digest = proposal.compute_restart_digest();
+            if !self.restarts.contains_key(&digest)
                 && is_vetted_member(ledger, &peer)
                 && ledger.genesis.verify_with_any_founders(|genesis| proposal.verify_signatures(genesis)).is_ok()
             {
-                self.restarts.insert(proposal.terms.id, proposal);
+                self.restarts.insert(digest, proposal);
             }
         }
         self.reports.insert(peer, (report, now));
@@ -87,22 +89,28 @@ impl LedgerReports {
         times.get(times.len().checked_sub(1)? / 2).copied()
     }
 
-    /// Returns the restarts other than the one with `own_id`.
-    fn list_other_restarts(&self, own_id: Option<[u8; 16]>) -> impl Iterator<Item = &Proposal> {
-        self.restarts.values().filter(move |proposal| Some(proposal.terms.id) != own_id)
+    /// Returns the restarts other than the one with `own_digest`.
+    fn list_other_restarts(&self, own_digest: Option<Digest>) -> impl Iterator<Item = &Proposal> {
+        self.restarts.iter().filter(move |(digest, _)| Some(**digest) != own_digest).map(|(_, proposal)| proposal)
     }
 
-    /// Returns the highest generation that a restart other than the one with `own_id` has used.
-    pub fn find_used_generation(&self, own_id: Option<[u8; 16]>) -> u64 {
-        self.list_other_restarts(own_id).filter_map(Proposal::get_recovery_generation).max().unwrap_or(0)
+    /// Returns the highest generation that a restart other than the one with `own_digest` has used.
+    pub fn find_used_generation(&self, own_digest: Option<Digest>) -> u64 {
+        self.list_other_restarts(own_digest).filter_map(Proposal::get_recovery_generation).max().unwrap_or(0)
     }
 
-    /// Says why the restart with `own_id` could give up a final entry, if it continues `base` with the reports of the
+    /// Returns the restart of the highest generation, unless another one has used that generation too.
+    pub fn find_latest_restart(&self) -> Option<&Proposal> {
+        let (digest, latest) = self.restarts.iter().max_by_key(|(_, proposal)| proposal.get_recovery_generation())?;
+        (latest.get_recovery_generation() > Some(self.find_used_generation(Some(*digest)))).then_some(latest)
+    }
+
+    /// Says why the restart with `own_digest` could give up a final entry, if it continues `base` with the reports of the
     /// members that satisfy `has_answered`.
     pub fn describe_possible_loss(
         &self,
         base: &Ledger,
-        own_id: Option<[u8; 16]>,
+        own_digest: Option<Digest>,
         has_answered: impl Fn(&PublicKey) -> bool,
     ) -> Option<String> {
         let mut vetted_reports = self.list_reports().filter(|(peer, _)| is_vetted_member(base, peer));
@@ -127,9 +135,10 @@ impl LedgerReports {
             let voters = proposal.get_recovery_voters().unwrap_or_default();
             proposal.accepts_loss() || has_silent_replica || !voters.iter().all(has_report)
         };
-        let restarts = self.list_other_restarts(own_id).filter(may_have_continued);
-        let generation =
-            restarts.filter(|it| !base.has_executed_proposal(it)).filter_map(Proposal::get_recovery_generation).max();
+        let restarts = self.list_other_restarts(own_digest).filter(may_have_continued);
+        let is_executed =
+            |proposal: &Proposal| base.admission.list_recoveries().any(|it| it.has_same_restart(proposal));
+        let generation = restarts.filter(|it| !is_executed(it)).filter_map(Proposal::get_recovery_generation).max();
         if let Some(generation) = generation.filter(|generation| *generation >= base.get_generation_number()) {
             return Some(format!("the restart as generation {generation} may have continued among the silent nodes"));
         }

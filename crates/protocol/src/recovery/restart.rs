@@ -17,6 +17,7 @@ use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::recovery::{LedgerId, RestartDocument, RestartTerms};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{LedgerReport, RecoveryMessage, Snapshot};
+use crate::version::Digest;
 
 /// The lost voters' last entries may still be in transit, so the first round lasts at least this long.
 const MIN_ROUND_DURATION: Duration = Duration::from_secs(3);
@@ -59,6 +60,8 @@ struct PromiseRound {
 
 pub(super) struct Restart {
     document: RestartDocument,
+    /// See [`Proposal::compute_restart_digest`].
+    digest: Digest,
     terms: RestartTerms,
     start_time: Instant,
     next_request_time: Instant,
@@ -83,6 +86,7 @@ impl Restart {
         let (reports, promise_round) = (LedgerReports::default(), None);
         let (start_time, next_request_time, next_fetch_time) = (now, now, now);
         Some(Self {
+            digest: document.proposal.compute_restart_digest(),
             document,
             terms,
             start_time,
@@ -260,7 +264,7 @@ impl Restart {
         self.reports.get_report(peer).is_some_and(|report| {
             report.is_settled
                 && self.base.find_missing_ledger(report).is_none()
-                && (self.promise_round.is_none() || report.promised_id == Some(self.get_proposal().terms.id))
+                && (self.promise_round.is_none() || report.promised_id == Some(self.digest))
         })
     }
 
@@ -277,8 +281,8 @@ impl Restart {
     /// Returns the base once the restart may continue from it.
     fn check_conditions(&self, now: Instant) -> Result<&Ledger, Obstacle> {
         let check_wait = |reason: Option<String>| reason.map_or(Ok(()), |reason| Err(Obstacle::Wait(reason)));
-        let (elapsed, own_id) = (now - self.start_time, Some(self.get_proposal().terms.id));
-        let used_generation = self.reports.find_used_generation(own_id);
+        let (elapsed, own_digest) = (now - self.start_time, Some(self.digest));
+        let used_generation = self.reports.find_used_generation(own_digest);
         if used_generation >= self.terms.generation {
             return Err(Obstacle::Refusal(format!(
                 "another recovery has used generation {used_generation}; sign this one with --generation {}",
@@ -292,7 +296,7 @@ impl Restart {
         // A locked entry may change the committee, so both committees must rule out an entry that the base lacks.
         let mut bases = self.base.get_committed_ledger().into_iter().chain([base]);
         let possible_loss =
-            bases.find_map(|it| self.reports.describe_possible_loss(it, own_id, |peer| self.has_answered(peer)));
+            bases.find_map(|it| self.reports.describe_possible_loss(it, own_digest, |peer| self.has_answered(peer)));
         check_wait(self.describe_missing_ledger(base, now, possible_loss.is_some()))?;
         let holders = self.list_unobtained_holders(base, now);
         if exceeds_fault_tolerance(base, &holders) {
@@ -350,9 +354,9 @@ impl Restart {
                 && !self.has_answered(peer)
                 && self.reports.get_report(peer).is_some_and(|it| self.base.find_missing_ledger(it).is_none())
         };
-        let own_id = Some(self.get_proposal().terms.id);
+        let own_digest = Some(self.digest);
         let remaining_loss =
-            self.reports.describe_possible_loss(base, own_id, |it| self.has_answered(it) || is_writing(it));
+            self.reports.describe_possible_loss(base, own_digest, |it| self.has_answered(it) || is_writing(it));
         let peers = Vec::from_iter(self.reports.list_reports().map(|(peer, _)| peer).filter(|peer| is_writing(peer)));
         let (count, peer) = (peers.len(), peers.first().filter(|_| remaining_loss.is_none())?);
         Some(format!("{count} running members, such as {peer}, have not stored their answer; check their disks"))

@@ -54,8 +54,13 @@ pub(super) fn read_stored_promise(contents: &StoredContents) -> Result<Option<Pr
 }
 
 /// Of two concurrent restarts, only the one with the higher rank continues.
-pub(super) fn get_restart_rank(proposal: &Proposal) -> (Option<u64>, u64, [u8; 16]) {
-    (proposal.get_recovery_generation(), proposal.terms.expires_at, proposal.terms.id)
+pub(super) fn get_restart_rank(proposal: &Proposal) -> (Option<u64>, u64, [u8; 16], Digest) {
+    (
+        proposal.get_recovery_generation(),
+        proposal.terms.expires_at,
+        proposal.terms.id,
+        proposal.compute_restart_digest(),
+    )
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -188,7 +193,7 @@ impl Suspension {
     pub fn list_preceding_restarts(&self, ledger: &Ledger, now: Instant) -> Vec<Proposal> {
         match (&self.promise, self.get_lease(ledger, now)) {
             (Some((Promise { proposal: Some(promised), previous_proposal, .. }, _)), Some(leased))
-                if promised.terms.id == leased.terms.id =>
+                if promised.has_same_restart(leased) =>
             {
                 self.list_newest_restarts(ledger, previous_proposal.as_ref())
             }
@@ -201,7 +206,7 @@ impl Suspension {
         let mut restarts = Vec::from_iter(documents.chain(ledger.admission.find_last_recovery()).chain(promised));
         let generation = restarts.iter().map(|proposal| proposal.get_recovery_generation()).max();
         restarts.retain(|proposal| Some(proposal.get_recovery_generation()) == generation);
-        restarts.dedup_by_key(|proposal| proposal.terms.id);
+        restarts.dedup_by(|proposal, other| proposal.has_same_restart(other));
         restarts.into_iter().cloned().collect()
     }
 
@@ -213,9 +218,8 @@ impl Suspension {
     /// if its generation is used or another restart outranks it.
     pub fn prepare_restart(&mut self, context: &mut Context, proposal: &Proposal, requires_promise: bool) -> bool {
         let (ledger, generation) = (context.ledger, proposal.get_recovery_generation().unwrap_or(0));
-        let is_rival = |other: &Proposal| {
-            other.terms.id != proposal.terms.id && other.get_recovery_generation() >= Some(generation)
-        };
+        let is_rival =
+            |other: &Proposal| !other.has_same_restart(proposal) && other.get_recovery_generation() >= Some(generation);
         if generation <= ledger.get_generation_number()
             || self.list_restarts(ledger).iter().any(is_rival)
             || self.get_lease(ledger, context.now).is_some_and(|it| get_restart_rank(it) > get_restart_rank(proposal))
@@ -231,8 +235,7 @@ impl Suspension {
 
     fn store_promise(&mut self, environment: &mut Environment, generation_number: u64, proposal: Option<Proposal>) {
         let mut previous = self.promise.take().map(|(promise, _)| promise).unwrap_or_default();
-        let replaced =
-            previous.proposal.take_if(|old| proposal.as_ref().is_some_and(|new| new.terms.id != old.terms.id));
+        let replaced = previous.proposal.take_if(|old| proposal.as_ref().is_some_and(|new| !new.has_same_restart(old)));
         let promise = Promise {
             generation_number: generation_number.max(previous.generation_number),
             proposal: proposal.or(previous.proposal),

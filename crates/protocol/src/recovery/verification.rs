@@ -74,7 +74,7 @@ impl RecoveryRole {
         let locked = report.locked_entry.as_ref();
         let next = locked.and_then(|locked| locked.apply_entry(environment, ledger));
         report.base_digests = [Some(ledger), next.as_ref()].map(|it| it.map(Ledger::compute_state_digest));
-        if report.is_settled && report.promised_id == Some(restart.terms.id) {
+        if report.is_settled && report.promised_id == Some(restart.compute_restart_digest()) {
             let state = LedgerStateId::from_ledger(ledger);
             let lock = next.as_ref().map(LedgerStateId::from_ledger).zip(locked.map(LockedEntry::get_rank));
             let signature = environment.signer.sign(FINAL_STATE_DOMAIN, &(restart.run_id, &restart.terms, state, lock));

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::identity::PublicKey;
+use crate::ledger::admission::ProposalTerms;
 use crate::ledger::committee::Committee;
 use crate::ledger::recovery::LedgerId;
 
@@ -15,6 +16,9 @@ pub struct LedgerQueryResult {
     pub silent_replicas: Vec<(PublicKey, usize)>,
     /// The lowest generation that no restart has used.
     pub next_generation: u64,
+    /// The only restart of the highest generation that the members have promised or seen. A repetition needs its action.
+    #[serde(default)]
+    pub latest_restart: Option<ProposalTerms>,
     /// The generation that an invitation to the querying node's history names.
     pub generation_id: u64,
     /// Why a restart from the querying node's history would need `accepts_loss`.

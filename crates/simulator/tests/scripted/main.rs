@@ -57,6 +57,7 @@ mod replaced_versions;
 mod replaying_holders;
 mod resources;
 mod restarts;
+mod reused_restart_ids;
 mod rival_histories;
 mod rival_returns;
 mod rotation_starvation;

@@ -554,7 +554,7 @@ fn rollback_with_a_sole_holder_reports_that_it_needs_volunteers() {
 
 /// Lets generation 1, which has accepted no loss, commit an extension while `uninformed` receive only its requests for
 /// a promise and `absent` receive nothing.
-fn commit_in_unannounced_generation(cluster: &mut TestCluster, uninformed: Vec<usize>, absent: &[usize]) {
+pub fn commit_in_unannounced_generation(cluster: &mut TestCluster, uninformed: Vec<usize>, absent: &[usize]) {
     cluster.partition = absent.iter().copied().collect();
     cluster.interceptor = Box::new(move |_, recipient, message| {
         !uninformed.contains(&recipient) || matches!(message, Message::Recovery(RecoveryMessage::Prepare { .. }))
@@ -615,7 +615,7 @@ fn interrupted_restart_can_be_repeated_after_an_interrupted_predecessor() {
     let actions = [1, 2].map(|generation| create_restart(&cluster, (generation, &[0, 1]), None, false));
     let proposals = actions.map(|action| Box::new(cluster.run.create_proposal(action, 2)));
     for proposal in &proposals {
-        let proposal_id = Some(proposal.terms.id);
+        let proposal_id = Some(proposal.compute_restart_digest());
         cluster.interceptor = Box::new(
             move |_, _, message| !matches!(message, Message::Recovery(RecoveryMessage::Report(report)) if report.promised_id == proposal_id),
         );
