@@ -336,3 +336,9 @@ asserted the machine's speed. On nine overloaded cores, 3 of 1,100 reviews allow
 The cluster test keeps the division of work and the check of the history. `depth::link_bound_run_lowers_its_depth_and_continues` shows the lower depth in
 simulated time, and also requires that it takes effect without an abort. Its uplinks are only reported, because a limit in the scripted network made the
 repairs of late tensors collapse the run. So no test shows any more that real steps are fast enough for a lower depth, or changes the depth on real processes.
+
+## Concurrent cluster tests
+
+The cluster tests ran 32 at a time, which saturates 32 cores. With other load beside them, four of 294 failed in one run: two commands got no reply in 10 s, the
+software GPU did not finish in 240 s, and repeated uploads exceeded `estimate` by 57%. At most one test for two cores now runs at once. No test's limit or
+workload has changed, but the suite exposes the product to less accidental overload.

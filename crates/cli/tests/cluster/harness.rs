@@ -116,6 +116,7 @@ impl NodeEntry {
 
 impl Workspace {
     pub fn new() -> Self {
+        crate::concurrency::acquire_permit();
         let workspace = Self(tempfile::tempdir().unwrap());
         workspace.write_file("config.toml", CONFIG);
         workspace

@@ -7,6 +7,7 @@ mod billing;
 mod bottlenecks;
 mod boundaries;
 mod checkpoints;
+mod concurrency;
 mod controls;
 mod corrupt_files;
 mod deferred_pauses;
