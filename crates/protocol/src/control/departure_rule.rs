@@ -137,6 +137,20 @@ impl DepartureCheck<'_> {
 
     /// The part of the rule without which no further entry would commit.
     pub fn describe_quorum_shortage(&self) -> Option<String> {
+        self.describe_validator_shortage().or_else(|| self.describe_voter_shortage())
+    }
+
+    /// Only a voter can coordinate, and only a coordinator passes a removed machine's vote to another of its operator.
+    fn describe_voter_shortage(&self) -> Option<String> {
+        let is_voter = |id: &&MemberId| self.ledger.is_voter(**id);
+        let mut others = self.ledger.replicas[0].difference(self.member_ids).filter(is_voter);
+        (matches!(self.kind, DepartureKind::Removal { .. })
+            && self.member_ids.iter().any(|id| is_voter(&id))
+            && !others.any(|id| (self.is_signer)(*id)))
+        .then(|| "stage 0 would keep no reachable voter that can coordinate".to_owned())
+    }
+
+    fn describe_validator_shortage(&self) -> Option<String> {
         let committee = self.find_remaining_committee()?;
         let (vote_count, quorum) = (self.count_signers(list_keys(&committee)), committee.get_quorum());
         let verb = if matches!(self.kind, DepartureKind::Exit) { "has" } else { "would keep" };

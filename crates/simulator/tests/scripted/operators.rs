@@ -288,6 +288,32 @@ fn save_nothing_on_machines_of_one_operator() {
 }
 
 #[test]
+fn revocation_of_the_last_running_voter_waits_for_another() {
+    let mut config = create_config(4, 3);
+    config.membership.eviction_timeout = Duration::from_secs(600);
+    let mut cluster = TestCluster::form(config);
+    let leader = cluster.leader.unwrap();
+    let other_voters = Vec::from_iter(cluster.list_voters().into_iter().filter(|index| *index != leader));
+    let [sibling] = add_siblings(&mut cluster, leader);
+    cluster.wait_for_steps(3);
+    other_voters.iter().for_each(|index| cluster.stop_node(*index));
+    cluster.run_for(Duration::from_secs(5));
+
+    let machine = &cluster.nodes[leader];
+    let proposal = Proposal::create_machine_revocation(&cluster.run.genesis, &machine.key, machine.identity);
+    cluster.handle_input(leader, Input::SubmitProposal(Box::new(proposal.clone())));
+    cluster.run_for(Duration::from_secs(10));
+    assert!(!cluster.ledger.has_executed_proposal(&proposal), "the last running voter was removed");
+    let wait_reasons = cluster.get_status(leader).wait_reasons;
+    assert!(wait_reasons.iter().any(|reason| reason.contains("no reachable voter")), "{wait_reasons:?}");
+
+    cluster.restart_node(other_voters[0]);
+    assert_eq!(cluster.wait_for_exit(leader), ExitReason::Removed);
+    cluster.wait_until(|cluster| cluster.ledger.is_voter(cluster.get_member_id(sibling).unwrap()));
+    cluster.wait_for_steps(3);
+}
+
+#[test]
 fn replace_and_revoke_machines_without_founders() {
     for stage_index in [0, 2] {
         let mut cluster = TestCluster::form(create_config(3, 3));
