@@ -259,6 +259,7 @@ impl Gateway {
             response_time: context.now,
             origin: None,
             last_failure: None,
+            has_failed_after_wait: false,
             route: Vec::new(),
             prefix_hit: None,
             cache_pin_time: None,

@@ -30,6 +30,9 @@ pub(super) struct Request {
     /// For a probe of another node, that node and its number for the request.
     pub origin: Option<(MemberId, u64)>,
     pub last_failure: Option<Failure>,
+    /// Whether, since the last token, a wait for cache memory has ended in a failure that free memory does not prevent.
+    /// A full cache then neither suspends the timeout nor takes memory from other answers.
+    pub has_failed_after_wait: bool,
     /// The routes of the most recent result, which earn the credit.
     pub route: Vec<MemberId>,
     /// The cache that the answer continues if the ledger grants its version.
@@ -72,11 +75,27 @@ impl Request {
         Some((cache_purpose.unwrap_or(self.task.get_purpose()), position))
     }
 
+    /// Must precede the stream's `schedule_retry`. A full cache can hide the failure of a later stage or of another lane.
+    pub fn record_failure(&mut self, failure: Failure) {
+        let is_lasting = failure.indicates_lost_version() || matches!(failure, Failure::InsufficientCache { .. });
+        self.has_failed_after_wait = self.task.streams[0].failure_count > 0
+            && (self.has_failed_after_wait || (is_lasting && self.awaits_cache_memory()));
+        self.last_failure = Some(failure);
+    }
+
+    /// Whether it is a started answer that a replica last refused for a full cache, and that free memory may continue.
+    pub fn awaits_cache_memory(&self) -> bool {
+        matches!(self.last_failure, Some(Failure::FullCache { .. }))
+            && !self.has_failed_after_wait
+            && self.task.count_generated_tokens() > 0
+    }
+
     /// Whether it waits for other requests: it has tokens to send and none in flight, or a replica has no memory for
     /// the growth of its answer.
     pub fn awaits_other_requests(&self, now: Instant) -> bool {
         let streams = &self.task.streams;
-        let awaits_memory = matches!(self.last_failure, Some(Failure::Overloaded { .. } | Failure::FullCache { .. }))
+        let awaits_memory = (self.awaits_cache_memory()
+            || matches!(self.last_failure, Some(Failure::Overloaded { .. })))
             && streams[0].failure_count > 0
             && self.task.count_generated_tokens() > 0;
         let awaits_turn = || {

@@ -199,15 +199,12 @@ impl Gateway {
         if request.task.count_generated_tokens() == 0 {
             request.task.cached_token_count = 0;
         }
-        request.last_failure = Some(failure);
+        request.record_failure(failure);
         self.failover_count += 1;
         // This gateway cannot see the progress of the others' answers. The older ones end or time out, and the younger
         // ones yield once this one has starved.
         let mut other_leases = context.ledger.serving.leases.iter().filter(|(id, _)| **id != context.member_id);
-        if matches!(failure, Failure::FullCache { .. })
-            && request.task.count_generated_tokens() > 0
-            && other_leases.any(|(_, lease)| !lease.reservations.is_empty())
-        {
+        if request.awaits_cache_memory() && other_leases.any(|(_, lease)| !lease.reservations.is_empty()) {
             request.progress_time = context.now;
         }
         if let Failure::InvalidResult { suspects, .. } = failure

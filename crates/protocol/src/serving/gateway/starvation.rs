@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use crate::context::Context;
-use crate::inference::Failure;
 use crate::ledger::MemberId;
 use crate::serving::request::{Phase, Request};
 
@@ -24,11 +23,11 @@ impl AnswerRank {
 
     /// Returns the rank of the oldest answer of this gateway that the replicas keep refusing for a full cache.
     pub fn find_own_starved(context: &Context, requests: &BTreeMap<u64, Request>) -> Option<Self> {
-        let is_starved = |Request { phase, task, last_failure, .. }: &Request| {
-            matches!((phase, last_failure), (Phase::Running(_), Some(Failure::FullCache { .. })))
-                && task.streams[0].failure_count >= MIN_FAILURE_COUNT
-                && task.count_generated_tokens() > 0
-                && !task.awaits_funds()
+        let is_starved = |request: &Request| {
+            matches!(request.phase, Phase::Running(_))
+                && request.awaits_cache_memory()
+                && request.task.streams[0].failure_count >= MIN_FAILURE_COUNT
+                && !request.task.awaits_funds()
         };
         requests.iter().filter(|(_, it)| is_starved(it)).map(|(id, request)| Self::new(context, *id, request)).min()
     }

@@ -103,3 +103,37 @@ fn answers_of_a_lost_version_leave_their_cache_memory_to_new_requests() {
     assert!(!new_ids.iter().chain(&lost_ids).any(|request_id| has_failed(&cluster, request_id)));
     cluster.run_until(|cluster| lost_ids.iter().all(|request_id| has_failed(cluster, request_id)));
 }
+
+#[test]
+fn answer_of_a_lost_version_times_out_while_another_gateway_fills_the_caches() {
+    let timeout = Duration::from_secs(10);
+    let config =
+        ServingConfig { cache_bytes: 1 << 20, max_draft_tokens: 0, progress_timeout: timeout, ..Default::default() };
+    let mut cluster = Cluster::with_model(config, |model| (model.sequence_length, model.width) = (1024, 128));
+    cluster.add_account("bob", None);
+    // Its cache takes nearly all of the 1,024 tokens that a replica holds.
+    let request = GenerationRequest { prompt: vec![1; 770], ..create_generation(250) };
+    let long_id = cluster.submit_request(0, ServingRequest::Generate(request));
+    let has_tokens = |response: &ServingResponse| matches!(response, ServingResponse::Tokens { .. });
+    cluster.run_until(|cluster| cluster.responses[&long_id].iter().any(has_tokens));
+    cluster.save_version();
+    ((STAGE_COUNT - 1) * REPLICA_COUNT..).take(2).for_each(|node_index| cluster.restart_node(node_index));
+    let submit_short_request = |cluster: &mut Cluster, count| {
+        let request = GenerationRequest { prompt: vec![1; 60], ..create_paid_choice("bob", count, None) };
+        cluster.submit_request(1, ServingRequest::Generate(request))
+    };
+    let mut short_ids = [20, 27, 34, 41].map(|count| (submit_short_request(&mut cluster, count), count));
+    let deadline = cluster.elapsed + 3 * timeout;
+    while !matches!(cluster.responses[&long_id].last(), Some(ServingResponse::Failed(_))) {
+        assert!(cluster.elapsed < deadline, "the lost answer has not timed out");
+        cluster.run_for(Duration::from_millis(100));
+        for (request_id, count) in &mut short_ids {
+            if matches!(cluster.responses[request_id].last(), Some(ServingResponse::Tokens { is_final: true, .. })) {
+                cluster.send_request(1, *request_id, ServingRequest::Finish { delivered_tokens: *count });
+                *request_id = submit_short_request(&mut cluster, *count);
+            }
+        }
+    }
+    let response = cluster.wait_for_last_response(long_id);
+    assert!(matches!(response, ServingResponse::Failed(ServingError::ProgressTimeout { .. })), "{response:?}");
+}
