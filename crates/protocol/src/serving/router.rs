@@ -63,6 +63,29 @@ struct HopHistory {
     /// The replicas that have refused it for their cache usage. They must accept it if they are chosen again.
     unbalanced_peers: BTreeSet<MemberId>,
     has_full_cache: bool,
+    /// The last refusal for the lack of the stream's version, and its sender.
+    version_refusal: Option<(Failure, Option<MemberId>)>,
+    /// How many of `failed_peers` have not answered.
+    unreachable_count: usize,
+}
+
+impl HopHistory {
+    /// Returns what to report once every replica has failed, `last_peer` with `failure`.
+    fn select_failure(
+        &self,
+        stage_index: usize,
+        (failure, last_peer): (Failure, Option<MemberId>),
+    ) -> (Failure, Option<MemberId>) {
+        // Unreachable replicas are tried last, and a minority of them must not hide that the others have lost the version.
+        let hides_refusal = !self.has_full_cache && 2 * self.unreachable_count < self.failed_peers.len();
+        match failure {
+            Failure::Unreachable { .. } => {
+                self.version_refusal.filter(|_| hides_refusal).unwrap_or((failure, last_peer))
+            }
+            _ if self.has_full_cache => (Failure::FullCache { stage_index }, last_peer),
+            _ => (failure, last_peer),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -265,6 +288,10 @@ impl Router {
             }
             let mut history = self.hops.remove(&stream).map(|hop| hop.history).unwrap_or_default();
             history.has_full_cache |= matches!(failure, Failure::FullCache { .. });
+            history.unreachable_count += usize::from(matches!(failure, Failure::Unreachable { .. }));
+            if matches!(failure, Failure::MissingVersion { .. }) {
+                history.version_refusal = Some((failure, Some(peer)));
+            }
             if !(matches!(failure, Failure::UnbalancedCache { .. }) && history.unbalanced_peers.insert(peer)) {
                 history.failed_peers.insert(peer);
                 send_message(context, peer, ServingMessage::Close(vec![stream]));
@@ -312,8 +339,7 @@ impl Router {
         let replicas =
             context.ledger.replicas[stage_index].difference(&history.failed_peers).copied().filter(may_serve);
         let Some(preferred_peer) = replicas.clone().min_by_key(get_cost) else {
-            let is_waiting = history.has_full_cache && !matches!(failure, Failure::Unreachable { .. });
-            let failure = if is_waiting { Failure::FullCache { stage_index } } else { failure };
+            let (failure, last_peer) = history.select_failure(stage_index, (failure, last_peer));
             return report_hop_failure(context, stream, failure, last_peer);
         };
         // A replica refuses a second lane of a stream, but cannot know of one on another machine of its operator.

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::mpsc;
+use std::time::Duration;
 
-use shapeshift_protocol::Input;
 use shapeshift_protocol::inference::{GenerationRequest, ServingRequest, ServingResponse};
 use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::checkpoints::CheckpointCommand;
 use shapeshift_protocol::message::{ControlMessage, Message, ServingMessage};
+use shapeshift_protocol::{Input, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use crate::scheduled_changes::create_change;
@@ -28,7 +29,10 @@ fn request_answering_step(cluster: &mut TestCluster) -> u64 {
 }
 
 fn form_cluster() -> TestCluster {
-    let mut config = create_config(3, 3);
+    form_cluster_with_config(create_config(3, 3))
+}
+
+fn form_cluster_with_config(mut config: RunConfig) -> TestCluster {
     (config.training.steps, config.checkpoints.interval_steps) = (LAST_STEP, Some(4));
     config.optimizer.decay_fraction = 0.0;
     TestCluster::form(config)
@@ -104,6 +108,45 @@ fn checked_checkpoint_answers_after_restarts_without_the_training_data() {
         cluster.interceptor = Box::new(|_, _, _| true);
         cluster.wait_until(|cluster| cluster.get_status(0).served_step > Some(8));
     }
+}
+
+/// Returns a run that evicts nobody, and has stopped after step 9 or later without its training data.
+fn form_cluster_without_data() -> TestCluster {
+    let mut config = create_config(3, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = form_cluster_with_config(config);
+    cluster.wait_until(|cluster| cluster.ledger.get_served_position().is_some_and(|position| position.step == 9));
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Step(_)));
+    cluster.list_replicas(0).into_iter().for_each(|index| cluster.handle_input(index, Input::Datasets(Vec::new())));
+    cluster.run_for(Duration::from_secs(1));
+    cluster
+}
+
+#[test]
+fn checked_checkpoint_answers_although_one_replica_does_not_return_from_the_restarts() {
+    for (stage_index, restart_count) in [(1, 2), (2, 2), (1, 1), (2, 1)] {
+        println!("stage_index={stage_index} restart_count={restart_count}");
+        let mut cluster = form_cluster_without_data();
+        let replicas = cluster.list_replicas(stage_index);
+        cluster.stop_node(replicas[0]);
+        replicas[1..=restart_count].iter().for_each(|index| cluster.restart_node(*index));
+        cluster.wait_until(|cluster| replicas[1..].iter().all(|index| cluster.get_status(*index).is_registered));
+        assert_eq!(request_answering_step(&mut cluster), 8);
+    }
+}
+
+#[test]
+fn served_version_outlasts_the_outage_of_a_majority_that_holds_it() {
+    let mut cluster = form_cluster_without_data();
+    let (replicas, position) = (cluster.list_replicas(1), cluster.ledger.get_served_position().unwrap());
+    cluster.restart_node(replicas[0]);
+    cluster.wait_until(|cluster| cluster.get_status(replicas[0]).is_registered);
+    cluster.partition = BTreeSet::from_iter(replicas[1..].iter().copied());
+    let request = ServingRequest::Generate(GenerationRequest { prompt: vec![1], ..create_generation(1) });
+    cluster.handle_input(0, Input::Serving { request_id: 1000, request });
+    cluster.run_for(Duration::from_secs(40));
+    cluster.partition.clear();
+    assert_eq!(request_answering_step(&mut cluster), position.step);
 }
 
 #[test]
