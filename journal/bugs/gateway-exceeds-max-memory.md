@@ -8,6 +8,6 @@
   that part. A draft model counts too. The lower limit at first closed most connections of a burst without a response, so a
   request that has already arrived now always gets its 503.
 - **Cost:** At that budget, 1,500 clients got a quarter as many answers. 70% of their connections were still closed without a response,
-  apparently because their requests arrived after the accept.
+  because their requests arrived after the accept, which was [fixed later](burst-gets-no-response.md).
 - **Test:** `test_full_gateway_stays_within_max_memory`, `burst_beyond_the_refused_connections_gets_responses` and
   `memory::api::tests`.

@@ -147,6 +147,7 @@ the account's other requests hold the funds for 30 s, or after too much [unpaid 
 comes within `serving.progress_timeout` plus 1 s.
 
 A gateway holds at most 4,096 connections, and 2,048 from one IP address. If the hard `RLIMIT_NOFILE` is below 5,376, it
-lowers both and logs a warning, so that the rest of the node keeps 1,024 descriptors, or half of a limit below 2,048. It closes a connection that is idle, or
+lowers both and logs a warning, so that the rest of the node keeps 1,024 descriptors, or half of a limit below 2,048. Further connections get a 503. Up to 256 of them
+may wait for their request, and as many more as a small memory budget takes from the 4,096. The gateway closes a connection that is idle, or
 that leaves its response unread, for 30 s. Its `X-Accel-Buffering` header turns off a proxy's buffering for streams. Headers are limited to 16 KiB. Bodies above 8 KiB are read only
 while they total at most 4 MiB for one API key and 64 MiB in all; the others wait for up to 30 s.

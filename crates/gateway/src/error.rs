@@ -81,6 +81,11 @@ impl From<Refusal> for ApiError {
     }
 }
 
+/// The jitter keeps clients that were refused together from returning together.
+pub(crate) fn draw_retry_seconds() -> u32 {
+    rand::random_range(1..=3)
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let mut response = (self.status, Json(self.to_json())).into_response();
@@ -101,8 +106,7 @@ impl IntoResponse for ApiError {
                 headers.insert(header::RETRY_AFTER, HeaderValue::from(60));
             }
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                // The jitter keeps clients that were refused together from returning together.
-                headers.insert(header::RETRY_AFTER, HeaderValue::from(rand::random_range(1..=3)));
+                headers.insert(header::RETRY_AFTER, HeaderValue::from(draw_retry_seconds()));
             }
             _ => {}
         }

@@ -16,6 +16,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use shapeshift_platform::process::get_descriptor_limit;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -24,12 +25,13 @@ use tokio_io_timeout::TimeoutStream;
 use crate::backend::Backend;
 use crate::dashboard::Dashboard;
 use crate::delivery::{ClientStream, UnflushedFrames};
-use crate::error::ApiError;
+use crate::error::{ApiError, draw_retry_seconds};
 use crate::metrics::Metrics;
 use crate::overview::Overview;
 use crate::routes;
 
-/// Connections over a limit get a 503 response. Beyond this many at once, only if their request has already arrived.
+/// Connections over a limit get a 503 response. Beyond this many at once, and the descriptors that a lack of memory leaves
+/// unused, they get it only if their request has already arrived.
 const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
 /// One account leaves the others this many of an address's connections, or a quarter of a lower limit.
 const MAX_SPARE_CONNECTION_COUNT: usize = 64;
@@ -37,6 +39,8 @@ const MAX_SPARE_CONNECTION_COUNT: usize = 64;
 const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
 /// Bounds a request's headers, the read-ahead of a waiting body, and the response bytes buffered for a slow client.
 const CONNECTION_BUFFER_BYTES: usize = 16 << 10;
+/// Keeps the task of a refused connection small, because thousands can exist beside the memory budget's connections.
+const REFUSAL_BUFFER_BYTES: usize = 512;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a slow client can delay the shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -72,6 +76,12 @@ impl GatewayConfig {
     /// Like [`Self::compute_connection_limit`], within `memory_fraction` of `max_connection_count`.
     fn compute_scaled_limit(&self, memory_fraction: f64) -> usize {
         self.compute_connection_limit().min((self.max_connection_count as f64 * memory_fraction) as usize)
+    }
+
+    /// Returns how many refused connections may wait for their request, beside `scaled_limit` accepted ones.
+    fn compute_refusal_limit(&self, scaled_limit: usize) -> usize {
+        let connection_limit = self.compute_connection_limit();
+        MAX_REFUSED_CONNECTION_COUNT.min(connection_limit) + connection_limit.saturating_sub(scaled_limit)
     }
 
     /// Returns how many requests one account may have open. Behind a proxy, all accounts share one address's connections.
@@ -130,7 +140,6 @@ async fn accept_connections(
     if max_connection_count < config.max_connection_count {
         tracing::warn!(max_connection_count, "RLIMIT_NOFILE lowers the limit on HTTP connections");
     }
-    let refusal_router = Router::new().fallback(async || create_refusal());
     let mut refusals = JoinSet::new();
     let mut addresses: HashMap<tokio::task::Id, IpAddr> = HashMap::new();
     loop {
@@ -149,30 +158,37 @@ async fn accept_connections(
         let address_count = addresses.values().filter(|&&other| other == address).count();
         let max_connection_count = config.compute_scaled_limit(backend.get_memory_fraction());
         if connections.len() < max_connection_count && address_count < max_connection_count.div_ceil(2) {
-            let task = connections.spawn(serve_connection(
-                stream,
-                router.clone(),
-                config.client_timeout,
-                true,
-                shutdown.clone(),
-            ));
+            let task =
+                connections.spawn(serve_connection(stream, router.clone(), config.client_timeout, shutdown.clone()));
             addresses.insert(task.id(), address);
-        } else if refusals.len() < MAX_REFUSED_CONNECTION_COUNT.min(max_connection_count) {
-            refusals.spawn(serve_connection(
-                stream,
-                refusal_router.clone(),
-                config.client_timeout,
-                false,
-                shutdown.clone(),
-            ));
+        } else if refusals.len() < config.compute_refusal_limit(max_connection_count) {
+            refusals.spawn(refuse_connection(stream, config.client_timeout));
         } else if let Err(error) = refuse_without_waiting(stream) {
             tracing::debug!(%error, "closed an HTTP connection without a response");
         }
     }
 }
 
-fn create_refusal() -> ApiError {
-    ApiError::from_unavailable("the gateway has too many connections")
+fn encode_refusal() -> String {
+    let body = ApiError::from_unavailable("the gateway has too many connections").to_json().to_string();
+    let headers =
+        format!("content-type: application/json\r\nconnection: close\r\nretry-after: {}", draw_retry_seconds());
+    format!("HTTP/1.1 503 Service Unavailable\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
+/// Answers a request once its first bytes arrive. It then discards the rest, because unread input resets a connection.
+async fn refuse_connection(mut stream: TcpStream, client_timeout: Duration) -> std::io::Result<()> {
+    let mut buffer = [0; REFUSAL_BUFFER_BYTES];
+    if tokio::time::timeout(client_timeout, stream.read(&mut buffer)).await?? == 0 {
+        return Ok(());
+    }
+    let respond = async {
+        stream.write_all(encode_refusal().as_bytes()).await?;
+        stream.shutdown().await?;
+        while stream.read(&mut buffer).await? > 0 {}
+        Ok(())
+    };
+    tokio::time::timeout(LINGER_TIMEOUT, respond).await?
 }
 
 /// Answers a request that has already arrived, and closes its connection. The socket does not block.
@@ -181,18 +197,13 @@ fn refuse_without_waiting(stream: TcpStream) -> std::io::Result<()> {
     if stream.read(&mut [0; CONNECTION_BUFFER_BYTES])? == 0 {
         return Ok(());
     }
-    let body = create_refusal().to_json().to_string();
-    let headers = "content-type: application/json\r\nconnection: close\r\nretry-after: 3";
-    let response =
-        format!("HTTP/1.1 503 Service Unavailable\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    stream.write_all(response.as_bytes())
+    stream.write_all(encode_refusal().as_bytes())
 }
 
 async fn serve_connection(
     stream: TcpStream,
     router: Router,
     client_timeout: Duration,
-    keep_alive: bool,
     mut shutdown: watch::Receiver<()>,
 ) {
     // Each token is a small write, which Nagle's algorithm would delay.
@@ -213,7 +224,6 @@ async fn serve_connection(
         .max_buf_size(CONNECTION_BUFFER_BYTES)
         // `ClientStream` needs the whole write buffer in each write.
         .writev(false)
-        .keep_alive(keep_alive)
         .serve_connection(TokioIo::new(&mut stream), service);
     let result = {
         let mut connection = std::pin::pin!(connection);

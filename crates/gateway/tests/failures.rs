@@ -7,7 +7,7 @@ use std::time::Duration;
 use common::{AUTHORIZATION, ScriptedBackend, Server, read_response};
 use serde_json::json;
 use shapeshift_gateway::{GatewayConfig, GeneratedToken, Outcome, Refusal};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -164,6 +164,26 @@ async fn burst_beyond_the_refused_connections_gets_responses() {
             (response.status, response.parse_json()["error"]["code"].as_str()),
             (503, Some("service_unavailable"))
         );
+    }
+}
+
+#[tokio::test]
+async fn burst_whose_requests_follow_the_accept_gets_responses_with_little_memory() {
+    let config = GatewayConfig { max_connection_count: 64, ..Default::default() };
+    let backend = ScriptedBackend { memory_fraction: Some(1.0 / 16.0), ..Default::default() };
+    let server = Server::start_gateway(backend, config).await;
+    let mut streams = Vec::new();
+    for _ in 0..32 {
+        streams.push(server.send_raw("").await);
+    }
+    // The server accepts in order, so it has accepted the others once this connection ends.
+    let _ = server.send_raw("GET /v1/models HTTP/1.0\r\n\r\n").await.read_to_end(&mut Vec::new()).await;
+    for mut stream in streams.split_off(2) {
+        stream.write_all(b"POST /v1/completions HTTP/1.1\r\nContent-Length: 100000\r\n\r\n").await.unwrap();
+        stream.readable().await.unwrap();
+        stream.write_all(&[b' '; 100_000]).await.unwrap();
+        let response = read_response(stream).await;
+        assert!(response.status == 503 && response.headers.contains("retry-after"), "{}", response.headers);
     }
 }
 

@@ -30,6 +30,7 @@ pub struct ScriptedBackend {
     /// The delay before each `Progress` event that precedes the script.
     pub progress_delays: Vec<Duration>,
     pub progress_timeout: Option<Duration>,
+    pub memory_fraction: Option<f64>,
     /// Byte tokens by default.
     pub tokenizer: Option<Arc<Tokenizer>>,
     pub stopped_generations: watch::Sender<Vec<u64>>,
@@ -65,6 +66,10 @@ impl Backend for ScriptedBackend {
 
     fn get_progress_timeout(&self) -> Duration {
         self.progress_timeout.unwrap_or(Duration::from_secs(120))
+    }
+
+    fn get_memory_fraction(&self) -> f64 {
+        self.memory_fraction.unwrap_or(1.0)
     }
 
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {
