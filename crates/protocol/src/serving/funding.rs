@@ -1,8 +1,8 @@
 //! Keeps the reservations of a gateway's answers in step with their lengths.
 //!
-//! An answer ends for the lack of funds only once no other reservation of its account can release any. Until then it
-//! waits. So that two answers never wait for each other, each reports when it has used up its reservation
-//! (`journal/bugs/reserved-funds-truncate-answers.md`).
+//! An answer ends for the lack of funds only if an extension is refused at its last funded token, and no other
+//! reservation of its account can release any. Until then it waits. So that two answers never wait for each other, each
+//! reports when it has used up its reservation (`journal/bugs/reserved-funds-truncate-answers.md`).
 
 use std::collections::BTreeMap;
 
@@ -39,7 +39,7 @@ pub(super) fn add_resizings(
                 let Some(reservation) = find_reservation() else { continue };
                 if !task.is_extension_refused
                     || ledger.metering.can_extend_reservation(reservation)
-                    || !counts.has_other_reservation(ledger, reservation)
+                    || (task.awaits_funds() && !counts.has_other_reservation(ledger, reservation))
                 {
                     update.extensions.push((request_id, limit as u64));
                     continue;
@@ -69,8 +69,8 @@ pub(super) fn resolve_extensions(
         if let Some((request, reservation)) = requests.get_mut(request_id).zip(lease.reservations.get(request_id)) {
             let granted_limit = reservation.get_completion_limit();
             request.task.record_extension(*limit as usize, granted_limit as usize);
-            // A later command of the same entry may have freed funds.
-            if granted_limit < *limit
+            // A later command of the same entry may have freed funds, and a deposit can precede the last funded token.
+            if request.task.awaits_funds()
                 && !ledger.metering.can_extend_reservation(reservation)
                 && !counts.has_other_reservation(ledger, reservation)
             {

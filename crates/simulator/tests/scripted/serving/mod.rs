@@ -5,6 +5,7 @@ mod charges;
 mod dishonest_replicas;
 mod faulty_replicas;
 mod fixture;
+mod funding;
 mod grammars;
 mod growth;
 mod known_issues;
