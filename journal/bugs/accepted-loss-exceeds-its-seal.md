@@ -17,7 +17,8 @@ departures showed too. It now keeps the time of 0.5.0's endorsement. One of an o
 three confirmed charges from after the seal.
 
 **Cost.** A node of a release up to 0.4.0 with lost entries that was down during the recovery halts, and needs a second one. With two answers, one clock that is
-behind halts nodes needlessly.
+behind halts nodes needlessly (`known_issue_lost_members_follow_a_recovery_despite_one_slow_clock`). So do fast clocks of half of a lost quorum, as an independent tester of
+the clients found: a block's time is the upper median of its certificate's votes (`known_issue_lost_members_follow_a_recovery_despite_two_fast_clocks`).
 
 **Tests.** `rival_histories::shorter_rival_of_the_base_keeps_its_work_from_after_the_seal` and `first_voter_whose_clock_is_ahead_does_not_extend_the_accepted_loss`;
 the migration's `converted_ledger_keeps_the_time_of_its_last_endorsement`, and the ledger's `upgrade_continues_stragglers_of_earlier_releases_unless_their_contents_differ`.

@@ -15,4 +15,4 @@
 - **Tests:** `test_throttled_udp_uses_the_relay`, and those in `network/src/throttling.rs`. A real link that is full was not tried.
 - **Still open in a training run.** An independent rerun of the original case, with 25 kB/s for one volunteer, failed four times of five: 75 s later the node had no work. By reading, the rule needs 30 lost
   packets and a backlog at one peer, whereas such a node spreads little traffic over six peers and soon loses its work. Judging the loss of all direct paths together is untried.
-  There is no expected failure, because the case does not fail every time.
+  `known_issue_node_whose_loss_is_spread_over_six_peers_tries_the_relay` shows the first half of that reading on samples, not the training run.

@@ -126,20 +126,24 @@ impl ThrottlingMonitor {
             return;
         }
         self.sample_time = Some(now);
-        let samples = shared.peers.sample_relayable_paths();
+        for (peer, change) in self.update_peers(now, &shared.peers.sample_relayable_paths()) {
+            tracing::info!(peer = hex::encode(peer), ?change, "changing the path to a peer because of heavy loss");
+            let address = if let PathChange::AvoidAddress(address) = change { Some(address) } else { None };
+            shared.endpoint.path_selector.set_throttled_address(peer, address);
+            // iroh selects a path only when a connection or a path opens or closes.
+            shared.peers.reconnect_peer(shared, peer);
+        }
+    }
+
+    fn update_peers(&mut self, now: Instant, samples: &HashMap<PeerId, PathSample>) -> Vec<(PeerId, PathChange)> {
         samples.keys().for_each(|peer| _ = self.peers.entry(*peer).or_default());
+        let mut changes = Vec::new();
         self.peers.retain(|peer, state| {
-            let sample = samples.get(peer).copied();
-            if let Some(change) = state.update_state(now, sample) {
-                tracing::info!(peer = hex::encode(peer), ?change, "changing the path to a peer because of heavy loss");
-                let address = if let PathChange::AvoidAddress(address) = change { Some(address) } else { None };
-                shared.endpoint.path_selector.set_throttled_address(*peer, address);
-                // iroh selects a path only when a connection or a path opens or closes.
-                shared.peers.reconnect_peer(shared, *peer);
-            }
+            changes.extend(state.update_state(now, samples.get(peer).copied()).map(|change| (*peer, change)));
             let is_recent = state.last_sample.is_some_and(|(time, _)| now - time < LOSS_WINDOW);
             is_recent || state.hold.is_some_and(|(end_time, duration)| now < end_time + duration)
         });
+        changes
     }
 }
 
@@ -190,5 +194,27 @@ mod tests {
         for direct in [(1000, 5, true), (1000, 30, false), (4, 50, true)] {
             assert_eq!(list_changes(direct, (5000, 0, false)), [0; 0]);
         }
+    }
+
+    /// Returns whether a node tries the relay within a minute. It has a backlog, and sends 24 packets a second over the
+    /// direct paths to `peer_count` peers, of which half are lost.
+    fn tries_relay(peer_count: u8) -> bool {
+        let (creation_time, mut monitor) = (Instant::now(), ThrottlingMonitor::default());
+        (0..60).any(|second| {
+            let sent_count = second * 24 / u64::from(peer_count);
+            let totals = [sent_count, sent_count / 2, 1200 * sent_count, 600 * sent_count];
+            let samples = (0..peer_count).map(|index| {
+                let direct_address = Some(SocketAddr::from(([192, 0, 2, index], 1)));
+                ([index; 32], PathSample { creation_time, direct_address, totals, has_backlog: true })
+            });
+            !monitor.update_peers(creation_time + Duration::from_secs(second), &samples.collect()).is_empty()
+        })
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the loss of each path is judged alone")]
+    fn known_issue_node_whose_loss_is_spread_over_six_peers_tries_the_relay() {
+        assert!(tries_relay(1));
+        assert!(tries_relay(6), "known issue: the loss of each path is judged alone");
     }
 }

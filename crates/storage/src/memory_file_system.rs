@@ -66,6 +66,7 @@ struct Disk {
     /// The directory's earlier states since its last sync. A power loss may restore any of them.
     unsynced_directories: Vec<Directory>,
     capacity: Option<usize>,
+    is_copy_on_write: bool,
     unwritable_prefix: Option<&'static str>,
     remaining_operation_count: Option<u64>,
 }
@@ -139,6 +140,11 @@ impl MemoryFileSystem {
     /// Limits the total size of the files. A write beyond `capacity` is torn and fails with `ENOSPC`.
     pub fn set_capacity(&self, capacity: Option<usize>) {
         self.lock_disk().capacity = capacity;
+    }
+
+    /// With `is_copy_on_write`, an overwrite needs as much free space as an append, as on Btrfs or ZFS.
+    pub fn set_copy_on_write(&self, is_copy_on_write: bool) {
+        self.lock_disk().is_copy_on_write = is_copy_on_write;
     }
 
     /// Makes every write to a file whose name starts with `prefix` fail with `ENOSPC`.
@@ -218,6 +224,9 @@ impl FileSystem for MemoryFileSystem {
 
     fn overwrite_file(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.begin_write(name)?;
+        if disk.is_copy_on_write && disk.capacity.is_some_and(|limit| disk.get_byte_count() + bytes.len() > limit) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let (inode, offset) = (disk.get_inode(name)?, offset as usize);
         let target = inode.bytes.get_mut(offset..offset + bytes.len()).ok_or(io::ErrorKind::InvalidInput)?;
         inode.overwritten_ranges.push((offset, target.to_vec()));

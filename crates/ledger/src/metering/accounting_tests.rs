@@ -444,6 +444,69 @@ mod treasury {
         );
     }
 
+    /// Executes a deposit, replaces `replacement_count` founders, and returns the ledger with that deposit.
+    fn replace_founders_after_deposit(replacement_count: u8) -> (Ledger, Proposal) {
+        let mut ledger = create_ledger();
+        apply_update(&mut ledger, 0, &create_update("alice", Some("a"))).unwrap();
+        let proposal = create_deposit_proposal(&ledger);
+        execute_founder_action(&mut ledger, 1, proposal.terms.action.clone()).unwrap();
+        (0..replacement_count).for_each(|it| replace_founder_and_reseal(&mut ledger, 10 + 2 * it, 2 + it, 3 + it));
+        (ledger, proposal)
+    }
+
+    fn create_deposit_proposal(ledger: &Ledger) -> Proposal {
+        let name = NameSealer::new(&ledger.genesis, &create_key(0)).seal_name("alice").unwrap();
+        let update = Box::new(create_update("alice", None).replace_member(name));
+        let action = FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: false });
+        Proposal::new(&ledger.genesis, ProposalTerms { id: [1; 16], expires_at: 0, action })
+    }
+
+    /// The conditions under which `submit` reports that `proposal` was already executed.
+    fn is_recognized(ledger: &Ledger, proposal: &Proposal) -> bool {
+        assert!(ledger.has_executed_proposal(proposal) && !ledger.has_executed_other_action(proposal));
+        !ledger.has_unresolved_account(proposal)
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an account keeps only one previous name")]
+    fn known_issue_deposit_is_recognized_after_two_replacements() {
+        let [after_one, after_two] = [1, 2].map(replace_founders_after_deposit).map(|it| is_recognized(&it.0, &it.1));
+        assert!(after_one);
+        assert!(after_two, "known issue: an account keeps only one previous name");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a name with renewed keys matches no stored name")]
+    fn known_issue_deposit_is_recognized_before_the_names_are_resealed() {
+        let (mut ledger, _) = replace_founders_after_deposit(0);
+        let [old_key, new_key] = [2, 3].map(|index| create_key(index).get_public_key());
+        execute_founder_action(&mut ledger, 2, FounderAction::ReplaceFounderAndNameKeys { old_key, new_key }).unwrap();
+        let repetition = create_deposit_proposal(&ledger);
+        assert!(is_recognized(&ledger, &repetition), "known issue: a name with renewed keys matches no stored name");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an account with a history is never reclaimed")]
+    fn known_issue_spent_accounts_without_keys_leave_room_for_a_new_one() {
+        let mut ledger = create_ledger();
+        let appointment = create_appointment(&ledger, 9);
+        execute_founder_action(&mut ledger, 1, appointment).unwrap();
+        add_key(&mut ledger, "spent", "spent").unwrap();
+        execute_command(&mut ledger, TREASURER_INDEX, TreasuryCommand::RevokeKey(KeyHash::from_api_key("spent")))
+            .unwrap();
+        let accounts = &mut ledger.metering.accounts;
+        accounts.extend((1..registry::MAX_ACCOUNT_COUNT).map(|index| (index.to_string(), Account::default())));
+        accounts.values_mut().for_each(|account| (account.request_count, account.charged_amount) = (1, 5));
+        ledger.metering.close_period(1, None).unwrap();
+        let result = apply_update(&mut ledger, 0, &create_update("alice", Some("a")));
+        assert_ne!(
+            result,
+            Err(MeteringError::CapacityExceeded),
+            "known issue: an account with a history is never reclaimed"
+        );
+        result.unwrap();
+    }
+
     #[test]
     fn full_ledger_reclaims_only_a_treasurers_accounts_without_keys_and_history() {
         let mut ledger = create_ledger();

@@ -255,3 +255,31 @@ impl Metering {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::metering::AccountUpdate;
+
+    #[test]
+    #[should_panic(expected = "known issue: old closings are never pruned")]
+    fn known_issue_period_closes_after_the_row_limit() {
+        const VOLUNTEER_COUNT: usize = 4096;
+        let identities =
+            (0..VOLUNTEER_COUNT).map(|index| PublicKey(crate::identity::compute_digest("identity", &index)));
+        let identities = std::collections::BTreeSet::from_iter(identities);
+        let closings = (1..=(MAX_CLOSING_ROW_COUNT / VOLUNTEER_COUNT) as u64).map(|period| Closing {
+            period,
+            unix_time: Some(period),
+            volunteers: identities.iter().map(|identity| (*identity, [period, 0, 0, 0])).collect(),
+            ..Closing::default()
+        });
+        let closings = Segmented::from(Closings::from(Arc::new(Vec::from_iter(closings))));
+        let mut metering = Metering { closings, ..Metering::default() };
+        metering.update_account(&AccountUpdate { member: "alice".into(), deposit: 1, ..Default::default() }).unwrap();
+        let result = metering.close_period(metering.get_open_period(), None);
+        let is_full = matches!(result, Err(MeteringError::StatementCapacityExceeded { .. }));
+        assert!(!is_full, "known issue: old closings are never pruned");
+        result.unwrap();
+    }
+}

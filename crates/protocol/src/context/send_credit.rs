@@ -97,7 +97,8 @@ impl SendWindows {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::FeedMessage;
+    use crate::message::{FeedMessage, StepBody, StepMessage, StepTag, TensorKind};
+    use crate::version::Position;
 
     const PEERS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 
@@ -145,5 +146,26 @@ mod tests {
         windows.discard_waiting_messages(|message| get_index(message) == 2);
         assert_eq!(drain_outputs(&mut windows, blocked_outputs).0, [0, 1, 3]);
         assert_eq!(windows.get_backlog_bytes(&PEERS[0]), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the steps share one window")]
+    fn known_issue_fresh_activation_passes_a_full_window_of_the_next_step() {
+        let create_activation = |step, microbatch_index| {
+            let (tag, kind) = (StepTag { position: Position { step, epoch: 0 }, attempt: 0 }, TensorKind::Activation);
+            let body =
+                StepBody::Tensor { kind, microbatch_index, checksums: Default::default(), bytes: Default::default() };
+            Message::Step(StepMessage { tag, ledger_index: 0, body })
+        };
+        let (mut windows, mut outputs) = (SendWindows::default(), VecDeque::new());
+        for (step, index) in (0..8).map(|index| (2, index)).chain([(1, 0)]) {
+            windows.send_message(PEERS[0], DEFAULT_WINDOW_BYTES / 8, create_activation(step, index), &mut outputs);
+        }
+        let count_sent = |step| {
+            let is_match = |output: &&Output| matches!(output, Output::Send { message: Message::Step(message), .. } if message.tag.position.step == step);
+            outputs.iter().filter(is_match).count()
+        };
+        assert!(count_sent(2) > 0);
+        assert_eq!(count_sent(1), 1, "known issue: the steps share one window");
     }
 }

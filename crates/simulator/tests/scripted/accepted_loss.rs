@@ -142,3 +142,16 @@ fn member_that_has_missed_saves_follows_a_first_voter_whose_clock_is_behind() {
     cluster.restart_node(absent);
     cluster.wait_until(|cluster| cluster.is_serving(absent) && holds_saved_version(cluster, absent));
 }
+
+/// Generation 1 has no entry and a single holder, so no user has seen it.
+#[test]
+#[should_panic(expected = "known issue: the voter of an abandoned recovery halts the run")]
+fn known_issue_run_continues_after_the_voter_of_an_abandoned_recovery_returns() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let majority = train_after_seal(&mut cluster);
+    cluster.restart_node(RECOVERY_VOTER);
+    cluster.run_for(Duration::from_secs(20));
+    let is_stopped = majority.iter().any(|index| is_halted(&cluster, *index));
+    assert!(!is_stopped, "known issue: the voter of an abandoned recovery halts the run");
+    cluster.wait_for_steps(2);
+}

@@ -1,8 +1,12 @@
 //! Bad tensors are refused and redone elsewhere, and a node that keeps sending them is suspended.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use bytes::Bytes;
-use shapeshift_protocol::Message;
+use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::message::{StepBody, TensorKind};
+use shapeshift_protocol::{Ledger, Message, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 /// Selects the uncompressed values that a faulty node corrupts.
@@ -136,24 +140,31 @@ fn false_reports_by_a_minority_of_each_stage_evict_nobody() {
     cluster.wait_for_steps(3);
 }
 
+fn create_overlapped_config(replica_count: usize) -> RunConfig {
+    let mut config = create_config(3, replica_count);
+    (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 3);
+    config
+}
+
+/// Records a report whose attempt is aborted, and the saves of two later steps.
+fn report_in_aborted_attempt(ledger: &mut Ledger, reporter: MemberId, sender: MemberId) {
+    ledger.index += 1;
+    ledger.record_invalid_tensor(reporter, sender, ledger.index, Some(ledger.get_saved_step() + 2));
+    ledger.abort_attempt();
+    ledger.saved.as_mut().unwrap().position.step += 2;
+    ledger.set_availability(sender, ledger.admission.is_active(sender));
+}
+
 #[test]
 fn false_reports_by_one_member_do_not_prevent_an_eviction() {
     for replica_count in [3, 5] {
-        let mut config = create_config(3, replica_count);
-        (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 3);
-        let formed_ledger = TestCluster::form(config).ledger.clone();
+        let formed_ledger = TestCluster::form(create_overlapped_config(replica_count)).ledger.clone();
         let [reporters, senders, successors] =
             [0, 1, 2].map(|stage_index| Vec::from_iter(formed_ledger.replicas[stage_index].clone()));
         let (faulty, honest_senders) = (senders[0], &senders[1..]);
         for (false_reporter, has_shared_incident) in [(faulty, false), (successors[0], false), (faulty, true)] {
             let mut ledger = formed_ledger.clone();
-            let mut report_sender = |reporter, sender| {
-                ledger.index += 1;
-                ledger.record_invalid_tensor(reporter, sender, ledger.index, Some(ledger.get_saved_step() + 2));
-                ledger.abort_attempt();
-                ledger.saved.as_mut().unwrap().position.step += 2;
-                ledger.set_availability(sender, ledger.admission.is_active(sender));
-            };
+            let mut report_sender = |reporter, sender| report_in_aborted_attempt(&mut ledger, reporter, sender);
             if has_shared_incident {
                 for reporter in &reporters[..2] {
                     honest_senders.iter().for_each(|sender| report_sender(*reporter, *sender));
@@ -170,4 +181,83 @@ fn false_reports_by_one_member_do_not_prevent_an_eviction() {
             assert_eq!(evicted, [faulty], "{replica_count} replicas, {false_reporter:?}, {has_shared_incident}");
         }
     }
+}
+
+/// Each of the five replicas of stage 0 reports a faulty replica 12 times. In between, `false_reporter_count` replicas of
+/// stage 2 report two honest ones.
+fn assert_faulty_replica_is_suspended(false_reporter_count: usize) {
+    let mut ledger = TestCluster::form(create_overlapped_config(5)).ledger.clone();
+    let [reporters, senders, successors] =
+        [0, 1, 2].map(|stage_index| Vec::from_iter(ledger.replicas[stage_index].clone()));
+    for _ in 0..12 {
+        for reporter in &reporters {
+            report_in_aborted_attempt(&mut ledger, *reporter, senders[0]);
+        }
+        for (reporter, sender) in successors[..false_reporter_count].iter().cycle().zip(&senders[1..3]) {
+            report_in_aborted_attempt(&mut ledger, *reporter, *sender);
+        }
+    }
+    assert!(ledger.get_suspension_end(senders[0]).is_some(), "known issue: two false reporters reset the count");
+}
+
+#[test]
+fn one_false_reporter_does_not_keep_a_faulty_replica() {
+    assert_faulty_replica_is_suspended(1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two false reporters reset the count")]
+fn known_issue_two_false_reporters_do_not_keep_a_faulty_replica() {
+    assert_faulty_replica_is_suspended(2);
+}
+
+/// Trains until `step_count` steps are saved or the run pauses. Returns the largest root mean square of an activation.
+fn measure_activations(config: RunConfig, step_count: u64) -> (TestCluster, f64) {
+    let mut cluster = TestCluster::form(config);
+    let max_rms = Rc::new(Cell::new(0.0));
+    let recorded_rms = max_rms.clone();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Step(message) = message
+            && let Some(bytes) = SELECTORS[0](&mut message.body)
+        {
+            let squares = bytes.as_chunks().0.iter().map(|value| f64::from(f32::from_le_bytes(*value)).powi(2));
+            recorded_rms.set((squares.sum::<f64>() / (bytes.len() / 4) as f64).sqrt().max(recorded_rms.get()));
+        }
+        true
+    });
+    cluster.wait_until(|cluster| cluster.ledger.is_paused || cluster.ledger.get_saved_step() >= step_count);
+    (cluster, max_rms.get())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the limits of containment are absolute")]
+fn known_issue_healthy_run_outgrows_the_containment_limit_without_a_pause() {
+    const STEP_COUNT: u64 = 200;
+    let mut config = create_config(2, 3);
+    config.training.steps = 2 * STEP_COUNT;
+    let (_, initial_rms) = measure_activations(config.clone(), 10);
+    let (unlimited, final_rms) = measure_activations(config.clone(), STEP_COUNT);
+    assert!(
+        !unlimited.ledger.is_paused && final_rms > 2.0 * initial_rms,
+        "initial_rms={initial_rms}, final_rms={final_rms}"
+    );
+
+    config.containment.max_activation_rms = 1.5 * initial_rms;
+    let (limited, _) = measure_activations(config, STEP_COUNT);
+    assert!(limited.ledger.get_saved_step() >= 10);
+    assert!(!limited.ledger.is_paused, "known issue: the limits of containment are absolute");
+}
+
+/// No substitute has repeated the refused work, and the sender's tensors of the 90 steps between two refusals were valid.
+#[test]
+#[should_panic(expected = "known issue: the twelfth unconfirmed refusal suspends")]
+fn known_issue_sole_sender_of_rare_outsized_tensors_is_not_suspended() {
+    let mut ledger = TestCluster::form(create_overlapped_config(5)).ledger.clone();
+    let (reporters, sender) = (Vec::from_iter(ledger.replicas[2].clone()), *ledger.replicas[1].first().unwrap());
+    for (index, reporter) in reporters.into_iter().cycle().take(12).enumerate() {
+        assert_eq!(ledger.get_suspension_end(sender), None, "index={index}");
+        report_in_aborted_attempt(&mut ledger, reporter, sender);
+        ledger.saved.as_mut().unwrap().position.step += 90;
+    }
+    assert_eq!(ledger.get_suspension_end(sender), None, "known issue: the twelfth unconfirmed refusal suspends");
 }

@@ -6,6 +6,7 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_simulator::scripted::TestCluster;
 
 use super::departure_rule::{assert_admission, form_cluster};
+use super::large_ledgers::add_departed_members;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 const HUNG_DURATION: Duration = Duration::from_secs(1_000_000);
@@ -107,6 +108,41 @@ fn ledger_commits_while_half_of_the_validators_have_full_disks() {
 
     (0..6).for_each(|index| cluster.get_file_system(index).set_capacity(None));
     cluster.wait_for_steps(2);
+}
+
+/// Fills the disks of half of the validators, lets `departed_count` members enlarge the ledger, and returns whether it
+/// commits more entries than a vote log can hold beyond the durable ledger.
+fn commits_on_full_disks(is_copy_on_write: bool, departed_count: u32) -> bool {
+    let mut cluster = form_cluster(&[3, 3], DEFAULT_TIMEOUT);
+    cluster.reserve_log_space();
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(3));
+    for index in cluster.list_replicas(1) {
+        let file_system = cluster.get_file_system(index);
+        file_system.set_copy_on_write(is_copy_on_write);
+        file_system.set_capacity(Some(file_system.get_byte_count()));
+    }
+    if departed_count > 0 {
+        cluster.forge_ledger(|ledger| add_departed_members(ledger, departed_count));
+    }
+    (0..300).all(|_| cluster.pass_read_barrier(0))
+}
+
+#[test]
+fn ledger_that_grows_within_its_reserve_commits_on_full_disks() {
+    assert!(commits_on_full_disks(false, 100));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the reserve of a log cannot grow on a full disk")]
+fn known_issue_ledger_that_outgrows_its_reserve_commits_on_full_disks() {
+    assert!(commits_on_full_disks(false, 2000), "known issue: the reserve of a log cannot grow on a full disk");
+}
+
+#[test]
+#[should_panic(expected = "known issue: overwriting a reserve needs free space")]
+fn known_issue_ledger_commits_on_full_copy_on_write_disks() {
+    assert!(commits_on_full_disks(true, 0), "known issue: overwriting a reserve needs free space");
 }
 
 /// Each outage is tolerable alone, and lasts long enough for early evictions.

@@ -20,7 +20,7 @@ use crate::ledger_driver::LedgerDriver;
 const MAX_PEER_COUNT: usize = 16_384;
 
 /// Adds inactive members with credit. They alternate between the stages.
-fn add_departed_members(ledger: &mut Ledger, departed_count: u32) {
+pub(super) fn add_departed_members(ledger: &mut Ledger, departed_count: u32) {
     let mut record = ledger.admission.records.values().last().unwrap().clone();
     record.status = AdmissionStatus::Inactive;
     for index in 0..departed_count {
@@ -228,4 +228,30 @@ fn member_copies_a_large_ledger_from_a_contact_that_its_own_does_not_name() {
     let expected_index = cluster.ledger.index;
     assert!(get_index(&cluster) < expected_index);
     cluster.wait_until(|cluster| get_index(cluster) >= expected_index);
+}
+
+/// Returns the bytes of the ledger that a newcomer downloads.
+fn count_join_bytes(departed_count: u32) -> usize {
+    let mut cluster = form_aged_cluster(departed_count);
+    cluster.wait_for_steps(10);
+    let byte_count = Rc::new(Cell::new(0));
+    let counter = byte_count.clone();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        counter.set(counter.get() + get_chunk_bytes(message).map_or(0, |bytes| bytes.len()));
+        true
+    });
+    let joiner = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    byte_count.get()
+}
+
+/// The rules need only a departed member's identity, stage, invitation key and credit.
+#[test]
+#[should_panic(expected = "known issue: the ledger keeps the whole record of a departed member")]
+fn known_issue_departed_member_adds_at_most_128_bytes_to_a_join() {
+    let byte_count = count_join_bytes(5000) / 5000;
+    assert!(
+        byte_count <= 128,
+        "known issue: the ledger keeps the whole record of a departed member: {byte_count} bytes"
+    );
 }

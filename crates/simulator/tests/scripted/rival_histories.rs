@@ -21,7 +21,7 @@ use shapeshift_simulator::scripted::create_config;
 use super::forks::admit_newcomers;
 use super::recovery::carries_ledger;
 
-const NO_EVICTION: Duration = Duration::from_secs(3600);
+pub(super) const NO_EVICTION: Duration = Duration::from_secs(3600);
 pub(super) const FAST_EVICTION: Duration = Duration::from_secs(4);
 pub(super) const TIMEOUT: Duration = Duration::from_secs(40);
 

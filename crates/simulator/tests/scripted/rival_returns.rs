@@ -7,7 +7,7 @@ use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_simulator::rival_histories::{HistoryRun, ProposalId, list_reported_losses};
 
-use super::rival_histories::{FAST_EVICTION, TIMEOUT, assert_halt, form_run};
+use super::rival_histories::{FAST_EVICTION, NO_EVICTION, TIMEOUT, assert_halt, form_run};
 
 /// Returns a run whose minority has begun generation 1, and whose majority can evict and then remove it.
 fn recover_evictable_minority() -> (HistoryRun, Vec<usize>, Vec<usize>) {
@@ -153,4 +153,54 @@ fn removed_node_lists_its_lost_proposals_at_its_exit() {
     run.cluster.restart_node(majority[0]);
     assert!(run.run_until(TIMEOUT, |run| is_removed(run, majority[0])));
     assert_eq!(list_reported_losses(&run.cluster, majority[0]), ids);
+}
+
+/// The minority's history has no save and no proposal of its own.
+#[test]
+#[should_panic(expected = "known issue: one node of a rival recovery halts the run")]
+fn known_issue_run_continues_after_a_node_of_a_rival_recovery_returns() {
+    let (mut run, minority, majority) = recover_evictable_minority();
+    run.run_only(&majority);
+    run.recover_run(&majority, (1, None), true).unwrap();
+    run.train_steps(majority[0], 2).unwrap();
+    run.cluster.restart_node(minority[0]);
+    run.run_for(Duration::from_secs(20));
+    let is_stopped = majority.iter().any(|index| run.is_halted(*index));
+    assert!(!is_stopped, "known issue: one node of a rival recovery halts the run");
+    run.train_steps(majority[0], 2).unwrap();
+}
+
+/// Two survivors sign away a proposal from before their recovery. The clock of one of them is `clock_lag` behind, and those
+/// of two of the four lost validators are `clock_lead` ahead.
+fn assert_lost_members_follow(clock_lag: Duration, clock_lead: Duration) {
+    let (mut run, minority, majority) = form_run(3, NO_EVICTION);
+    run.run_for(Duration::from_secs(20));
+    run.run_only(&majority);
+    majority[2..].iter().for_each(|index| run.cluster.set_unix_time(*index, run.cluster.elapsed + clock_lead));
+    run.commit_proposal(majority[0]).unwrap();
+    run.run_for(Duration::from_secs(2));
+    run.run_only(&minority);
+    run.cluster.set_unix_time(minority[1], run.cluster.elapsed - clock_lag);
+    run.recover_run(&minority, (1, None), true).unwrap();
+    run.check_meeting();
+    let is_stopped = run.list_nodes().into_iter().any(|index| run.is_halted(index));
+    assert!(!is_stopped, "known issue: a wrong clock dates lost entries after the seal");
+    run.train_steps(minority[0], 2).unwrap();
+}
+
+#[test]
+fn lost_members_follow_a_recovery_of_two_survivors() {
+    assert_lost_members_follow(Duration::ZERO, Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wrong clock dates lost entries after the seal")]
+fn known_issue_lost_members_follow_a_recovery_despite_one_slow_clock() {
+    assert_lost_members_follow(Duration::from_secs(20), Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wrong clock dates lost entries after the seal")]
+fn known_issue_lost_members_follow_a_recovery_despite_two_fast_clocks() {
+    assert_lost_members_follow(Duration::ZERO, Duration::from_secs(7200));
 }

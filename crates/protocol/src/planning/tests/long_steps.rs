@@ -94,24 +94,40 @@ fn ignore_a_brief_or_slightly_high_estimate_of_an_uplink() {
     }
 }
 
+/// Returns the microbatch counts of a stage of 20 replicas, and the indices of those without work and without a shard. The
+/// first `slow_count` need `slow_seconds` for an update, and the others 2 s.
+fn plan_with_slow_updates(slow_count: usize, slow_seconds: u32, stale_fraction: f64) -> (Vec<usize>, Vec<usize>) {
+    let mut model =
+        CostModel { lags: vec![1; 3], stale_fractions: vec![stale_fraction; 3], ..create_long_model(|_| 1.0) };
+    let reports = Vec::from_iter((0..20).map(|index| Performance {
+        update_milliseconds: Some(1000 * if index < slow_count { slow_seconds } else { 2 }),
+        ..Default::default()
+    }));
+    model.stages.iter_mut().step_by(2).flatten().for_each(|replica| replica.member_id = MemberId(20));
+    slow_updates::exclude_slow_replicas(&mut model, &(0..).map(MemberId).zip(&reports).collect());
+    let candidate = choose_routes(&model, Routing::Measured);
+    let counts = count_microbatches(20, &candidate.assignment[1]);
+    let idle_indices =
+        Vec::from_iter((0..20).filter(|index| counts[*index] == 0 && candidate.shard_weights[1][*index] == 0));
+    (counts, idle_indices)
+}
+
 #[test]
 fn give_neither_work_nor_shards_to_the_few_replicas_with_much_slower_updates() {
     // Each case has the slow replicas' count and update, the stale fraction, and the expected count of idle replicas.
     for (slow_count, slow_seconds, stale_fraction, expected_count) in
         [(1, 21, 0.75, 1), (2, 12, 0.75, 2), (1, 4, 0.75, 0), (8, 21, 0.75, 0), (1, 21, 1.0, 0)]
     {
-        let mut model =
-            CostModel { lags: vec![1; 3], stale_fractions: vec![stale_fraction; 3], ..create_long_model(|_| 1.0) };
-        let reports = Vec::from_iter((0..20).map(|index| Performance {
-            update_milliseconds: Some(1000 * if index < slow_count { slow_seconds } else { 2 }),
-            ..Default::default()
-        }));
-        model.stages.iter_mut().step_by(2).flatten().for_each(|replica| replica.member_id = MemberId(20));
-        slow_updates::exclude_slow_replicas(&mut model, &(0..).map(MemberId).zip(&reports).collect());
-        let candidate = choose_routes(&model, Routing::Measured);
-        let counts = count_microbatches(20, &candidate.assignment[1]);
-        let idle_indices = (0..20).filter(|index| counts[*index] == 0 && candidate.shard_weights[1][*index] == 0);
-        assert_eq!(Vec::from_iter(idle_indices), Vec::from_iter(0..expected_count), "{counts:?}");
+        let (counts, idle_indices) = plan_with_slow_updates(slow_count, slow_seconds, stale_fraction);
+        assert_eq!(idle_indices, Vec::from_iter(0..expected_count), "{counts:?}");
         assert!(counts[expected_count..].iter().all(|count| count.abs_diff(counts[19]) <= 2), "{counts:?}");
     }
+}
+
+/// The other 12 replicas are a majority, so a save needs no slow one.
+#[test]
+#[should_panic(expected = "known issue: at most a third of a stage can be idle")]
+fn known_issue_slow_updates_of_8_of_20_replicas_do_not_set_the_pace() {
+    let (_, idle_indices) = plan_with_slow_updates(8, 21, 0.75);
+    assert_eq!(idle_indices, Vec::from_iter(0..8), "known issue: at most a third of a stage can be idle");
 }

@@ -91,23 +91,69 @@ fn few_concurrent_requests_with_many_choices_are_never_refused() {
     }
 }
 
-#[test]
-fn interrupted_answers_continue_beside_those_that_fill_the_window() {
+fn count_responses(cluster: &Cluster, request_ids: &[u64]) -> Vec<usize> {
+    Vec::from_iter(request_ids.iter().map(|id| cluster.responses[id].len()))
+}
+
+/// Starts 400 answers to `prompt` on fast links, which then become slow. Returns their IDs.
+fn start_answers_before_a_slowdown(prompt: Vec<u32>) -> (Cluster, Vec<u64>) {
     let mut cluster = create_cluster_with_slow_links();
     // More answers start on fast links than the window later carries.
     let slow_uplink = cluster.uplink_bytes_per_second.take();
-    let request = GenerationRequest { max_draft_tokens: Some(0), ..create_paid_choice("alice", 200, None) };
+    let request = GenerationRequest { prompt, max_draft_tokens: Some(0), ..create_paid_choice("alice", 200, None) };
     let request_ids =
         Vec::from_iter((0..400).map(|_| cluster.submit_request(0, ServingRequest::Generate(request.clone()))));
-    let count_responses = |cluster: &Cluster| Vec::from_iter(request_ids.iter().map(|id| cluster.responses[id].len()));
-    cluster.run_until(|cluster| count_responses(cluster).iter().all(|count| *count > 0));
+    cluster.run_until(|cluster| count_responses(cluster, &request_ids).iter().all(|count| *count > 0));
     cluster.uplink_bytes_per_second = slow_uplink;
+    (cluster, request_ids)
+}
+
+/// The slow links can carry a token of each answer every 5 s.
+#[test]
+#[should_panic(expected = "known issue: answers time out after their links have slowed down")]
+fn known_issue_answers_continue_after_an_abrupt_slowdown_of_the_links() {
+    let (mut cluster, request_ids) = start_answers_before_a_slowdown(vec![1; 12]);
+    cluster.run_for(Duration::from_secs(60));
+    let has_timed_out = |request_id: &&u64| {
+        matches!(
+            cluster.responses[request_id].last(),
+            Some(ServingResponse::Failed(ServingError::ProgressTimeout { .. }))
+        )
+    };
+    let timeout_count = request_ids.iter().filter(has_timed_out).count();
+    assert_eq!(timeout_count, 0, "known issue: answers time out after their links have slowed down");
+}
+
+#[test]
+#[should_panic(expected = "known issue: answers wait silently to rebuild their caches")]
+fn known_issue_interrupted_answers_continue_within_the_progress_timeout() {
+    let (mut cluster, request_ids) = start_answers_before_a_slowdown(PROMPT.to_vec());
+    // Longer answers have more to rebuild.
+    cluster.run_for(Duration::from_secs(40));
+    cluster.restart_node(cluster.find_busy_nodes(1)[0]);
+    let timeout = cluster.ledger.get_config().serving.progress_timeout;
+    // One result may have been on its way.
+    cluster.run_for(Duration::from_secs(3));
+    let earlier_counts = count_responses(&cluster, &request_ids);
+    cluster.run_for(timeout);
+    let is_silent = |(request_id, earlier_count): &(&u64, usize)| {
+        let responses = &cluster.responses[request_id];
+        responses.len() == *earlier_count
+            && matches!(responses.last(), Some(ServingResponse::Tokens { is_final: false, .. }))
+    };
+    let silent_count = request_ids.iter().zip(earlier_counts).filter(is_silent).count();
+    assert_eq!(silent_count, 0, "known issue: answers wait silently to rebuild their caches");
+}
+
+#[test]
+fn interrupted_answers_continue_beside_those_that_fill_the_window() {
+    let (mut cluster, request_ids) = start_answers_before_a_slowdown(PROMPT.to_vec());
     cluster.run_for(Duration::from_secs(3));
     cluster.restart_node(cluster.find_busy_nodes(1)[0]);
     cluster.run_for(Duration::from_secs(3));
-    let earlier_counts = count_responses(&cluster);
+    let earlier_counts = count_responses(&cluster, &request_ids);
     cluster.run_for(Duration::from_secs(60));
-    let counts = Vec::from_iter(earlier_counts.into_iter().zip(count_responses(&cluster)));
+    let counts = Vec::from_iter(earlier_counts.into_iter().zip(count_responses(&cluster, &request_ids)));
     // One result may have been on its way.
     assert!(counts.iter().all(|(earlier, later)| *later > earlier + 1), "{counts:?}");
 }
