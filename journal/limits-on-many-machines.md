@@ -127,3 +127,8 @@ One run of c927baa4, on a fourth set of 160 machines, with two steps in flight, 
 
 Of 12,597 requests, three got a 503. 11,614 answers shared their prompt, step and epoch with another, and none differed. The second surge was worse than before, with an interval of 27 s against 19 s, but
 the machines differ. `check-history` was not run. The later fixes of evictions, memory and serving were not in this build.
+
+## The release candidate of 0.6.0
+
+Many fixes of consensus, evictions and serving followed these runs, and none of them has run on 640 nodes. One machine cannot show their cost, because its cores bind there.
+The question: does synchronous `dorado` still train at its rate under a light paid load, to a valid loss, with a clean history and right answers?
