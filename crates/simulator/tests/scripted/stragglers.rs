@@ -8,6 +8,8 @@ use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
+use super::reachability::cut_links;
+
 const STAGE_COUNT: usize = 3;
 const DELAY: Duration = Duration::from_secs(5);
 
@@ -204,4 +206,48 @@ fn move_the_coordinator_from_a_weak_uplink_to_the_best() {
         cluster.run_for(Duration::from_secs(20));
         assert_eq!(cluster.leader, Some(expected_leader), "uplinks of {megabits:?} Mbit/s");
     }
+}
+
+/// Cuts the links between a follower and the other stages for the first `outage_milliseconds` of every 4 s. After 20 s, the
+/// run must save at least a fifth of its earlier steps.
+fn assert_pace_despite_outages(outage_milliseconds: u64) {
+    let mut config = create_config(STAGE_COUNT, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    let first_step = cluster.ledger.get_saved_step();
+    cluster.run_for(Duration::from_secs(20));
+    let healthy_count = cluster.ledger.get_saved_step() - first_step;
+    let stage = cluster.list_replicas(1);
+    let target = *stage.iter().find(|index| !cluster.get_status(**index).is_lead).unwrap();
+    let links = Vec::from_iter((0..cluster.nodes.len()).filter(|it| !stage.contains(it)).map(|peer| (target, peer)));
+    let mut count_steps_in_20_seconds = || {
+        let first_step = cluster.ledger.get_saved_step();
+        for _ in 0..5 {
+            cut_links(&mut cluster, &links);
+            cluster.run_for(Duration::from_millis(outage_milliseconds));
+            if outage_milliseconds < 4000 {
+                cut_links(&mut cluster, &[]);
+                cluster.run_for(Duration::from_millis(4000 - outage_milliseconds));
+            }
+        }
+        cluster.ledger.get_saved_step() - first_step
+    };
+    count_steps_in_20_seconds();
+    let step_count = count_steps_in_20_seconds() + count_steps_in_20_seconds();
+    assert!(
+        5 * step_count >= 2 * healthy_count,
+        "known issue: only an uninterrupted outage counts as a broken link: step_count={step_count} in 40 s, \
+         healthy_count={healthy_count} in 20 s"
+    );
+}
+
+#[test]
+fn replica_that_is_cut_off_from_the_other_stages_does_not_set_the_pace() {
+    assert_pace_despite_outages(4000);
+}
+
+#[test]
+#[should_panic(expected = "known issue: only an uninterrupted outage counts as a broken link")]
+fn known_issue_replica_with_flapping_links_does_not_set_the_pace() {
+    assert_pace_despite_outages(3500);
 }
