@@ -175,6 +175,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Checking the promises from outside](promise-check.md)
 - [Statements that contradicted each other or followed a failure](statements.md)
 - [Review of the tests that changed after 0.3.0](changed-tests.md)
+- [Leads that nobody has followed](open-leads.md)
 
 ## Code and tools
 

@@ -319,7 +319,8 @@ The second reader also found these adapted reproductions weaker than their origi
 | The slow divergence | It repeats up to six times, until it agrees with the ledger on the last healthy checkpoint |
 | A revoked key on a superseded side | One run is vacuous, and with `--accept-loss` the key still works |
 | Two published checkpoints of one step | It tells them apart only by `checkpoint_epoch` |
-| One of the clients' record | It waits 90 s for the first probe, after an unexplained failure |
+| Reused positions | Its present copy pauses the run before the cut, and kills the majority. The pause was added after a recovery had committed [without a holder of the saved step](open-leads.md) |
+| Skipped steps that overflow | It no longer reaches the overflow, because `propose configure` refuses its settings for memory |
 
 `rollback_that_is_repeated_during_its_recovery_applies_once` required an empty directory of pending proposals after killing a command. Beside a busy disk, 14 of 36 runs failed, each
 for the temporary file of a record that the kill had interrupted. The test now requires that no record remains. An independent reader found that as strict.

@@ -32,7 +32,7 @@ code or the named test was read, and nothing new was run.
 | Restoring a lost stage stopped at admission | No. It needs a recovery if the stage was a third of the validators. A smaller threshold would let both sides of a partition admit one identity to different stages, which breaks P3 |
 | Requests got a 503 while a name moved | [Yes](bugs/moved-name-refuses-waiting-requests.md), unless the template's text or the context differs |
 | Several gateways exhausted the caches | Yes (`oldest_answers_of_several_gateways_finish_although_they_outgrow_the_memory`) |
-| Throttled UDP, and the wrong bottleneck | Yes: [the first](bugs/throttled-udp.md), and [the second](bugs/overstated-uplink-hides-bottleneck.md) |
+| Throttled UDP, and the wrong bottleneck | [The first](bugs/throttled-udp.md) only partly, and [the second](bugs/overstated-uplink-hides-bottleneck.md) |
 | A restarted holder of a partial dataset could not leave, and verified stores were downloaded again | [Yes](bugs/partial-copy-delays-a-leaver.md) |
 
 All rows but the first, and that of throttled UDP and the bottleneck, are by reading.
