@@ -14,7 +14,7 @@ use self::checkpoints::{
     describe_rollback_wait, describe_served_step, describe_unchecked_publications, list_checkpoints,
     list_published_models,
 };
-pub use self::recovery::{HistoryStatus, LedgerQueryResult, REPLAY_WAIT_REASON, UPGRADE_WAIT_REASON};
+pub use self::recovery::{HALTED_ACTIVITY, HistoryStatus, LedgerQueryResult, REPLAY_WAIT_REASON, UPGRADE_WAIT_REASON};
 pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::{QuarantineCause, omit_zero_loss};
 use crate::identity::PublicKey;

@@ -10,6 +10,7 @@ use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, FounderAction, Proposal};
 use shapeshift_protocol::message::RecoveryRefusal;
+use shapeshift_protocol::status::HALTED_ACTIVITY;
 
 use super::key_changes::write_founder_changes;
 use super::ledger::fetch_synchronized_ledger;
@@ -304,6 +305,14 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
     let mut submission_time: Option<Instant> = None;
     let mut poll_node = async |node_directory: &Path| {
         let ledger = ControlClient::get_ledger(node_directory).await?;
+        if submission_time.is_none() && ledger.has_executed_proposal(proposal) {
+            ensure!(
+                ControlClient::get_status(node_directory).await?.status.activity != HALTED_ACTIVITY,
+                "the node in {} has stopped because of a fork. Its history has executed the proposal, but the one that \
+                 continues may lack it; repeat the command with the same --id through a node of that history",
+                node_directory.display()
+            );
+        }
         if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
             let reasons = ControlClient::get_status(node_directory).await?.status.wait_reasons;
             let mut cause = "some stage has not prepared the checkpoint";

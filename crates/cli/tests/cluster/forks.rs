@@ -104,9 +104,13 @@ fn restarted_nodes_of_a_fork_follow_the_recovery_of_the_other_side() {
     nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
 }
 
-fn propose_action(workspace: &Workspace, node: &NodeEntry, action: &str) -> String {
+fn format_proposal_command(node: &NodeEntry, action: &str) -> String {
     let keys = "--key cluster/founders/founder-0.key --key cluster/founders/founder-1.key";
-    workspace.run_successfully(&format!("propose {action} --data-dir {} {keys}", node.data_dir))
+    format!("propose {action} --data-dir {} {keys}", node.data_dir)
+}
+
+fn propose_action(workspace: &Workspace, node: &NodeEntry, action: &str) -> String {
+    workspace.run_successfully(&format_proposal_command(node, action))
 }
 
 /// A paused run with one replica of each stage behind a partition. Both sides begin with their voters.
@@ -147,7 +151,7 @@ impl PartitionedRun {
     /// Returns the confirmed step.
     fn train_majority(&self) -> u64 {
         let voter = &self.majority[0];
-        for action in ["rotation-interval 500ms", "resume"] {
+        for action in ["rotation-interval 500ms --id interval", "resume"] {
             propose_action(&self.workspace, voter, action);
         }
         (0..2).for_each(|_| self.workspace.wait_for_progress(&voter.data_dir));
@@ -199,6 +203,9 @@ fn founders_choose_the_history_that_has_continued_after_a_recovery() {
         assert!(status["ledger_index"].as_u64() < Some(1 << 40), "{status}");
     }
     workspace.wait_for_status(&recovered_voter.data_dir, |it| it["warnings"].to_string().contains("another history"));
+    // Only the stopped history has executed this ID.
+    let repetition = format_proposal_command(&run.majority[0], "rotation-interval 500ms --id interval");
+    workspace.assert_failure(&repetition, "has stopped because of a fork");
     // The histories are listed by descending index.
     let report = propose_action(workspace, recovered_voter, "recover --dry-run");
     let ledgers = Vec::from_iter(report.lines().filter(|line| line.contains("--ledger")));

@@ -16,7 +16,7 @@ use super::{Ancestry, RestartRecord, extract_generation_number};
 use crate::Ledger;
 use crate::admission::{FounderAction, Proposal};
 use crate::identity::{PublicKey, Signature, Signer, compute_digest};
-use crate::metering::{KeyHash, MeteringCommand, SealedName, TreasuryCommand};
+use crate::metering::{AccountUpdate, KeyHash, MeteringCommand, SealedName, TreasuryCommand};
 use crate::version::Digest;
 
 const CLAIM_DOMAIN: &str = "shapeshift lost revocation v1";
@@ -61,14 +61,14 @@ impl LostRevocation {
 }
 
 enum Revocation<'a> {
-    Account(&'a SealedName),
+    Account(&'a AccountUpdate<SealedName>),
     Key(KeyHash),
 }
 
 fn parse_revocation(proposal: &Proposal) -> Option<Revocation<'_>> {
     match &proposal.terms.action {
         FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, .. }) if update.revoke_keys => {
-            Some(Revocation::Account(&update.member))
+            Some(Revocation::Account(update))
         }
         FounderAction::Treasury { command, .. } if let TreasuryCommand::RevokeKey(key_hash) = **command => {
             Some(Revocation::Key(key_hash))
@@ -128,7 +128,7 @@ impl Ledger {
     fn lacks_revocation(&self, proposal: &Proposal) -> bool {
         let is_applicable = match parse_revocation(proposal) {
             Some(Revocation::Key(key_hash)) => self.metering.get_member(&key_hash).is_ok(),
-            Some(Revocation::Account(name)) => self.metering.find_account_id(name).is_some(),
+            Some(Revocation::Account(update)) => self.metering.find_account_id(&update.member).is_some(),
             None => false,
         };
         is_applicable
@@ -191,14 +191,18 @@ impl Ledger {
 
     fn repeat_revocation(&mut self, &ExecutedRevocation { ref proposal, generation_number }: &ExecutedRevocation) {
         match parse_revocation(proposal) {
-            Some(Revocation::Account(name)) => {
+            Some(Revocation::Account(update)) => {
                 let losses = self.admission.list_recoveries().filter(|restart| restart.accepts_loss());
                 let loss_number =
                     losses.filter_map(Proposal::get_recovery_generation).find(|it| *it > generation_number);
                 let earlier_keys =
                     self.history.keys_before_loss.iter().filter(|it| it.1 <= loss_number.unwrap_or(u64::MAX));
-                let account_id = self.metering.find_account_id(name);
-                let is_revoked = |key_hash: &KeyHash| self.metering.get_member(key_hash).ok() == account_id.as_deref();
+                let account_id = self.metering.find_account_id(&update.member);
+                // The founders may have added the proposal's own key in this history too.
+                let is_revoked = |key_hash: &KeyHash| {
+                    Some(*key_hash) != update.new_key
+                        && self.metering.get_member(key_hash).ok() == account_id.as_deref()
+                };
                 let key_hashes = Vec::from_iter(earlier_keys.map(|it| KeyHash(*it.0)).filter(is_revoked));
                 key_hashes.into_iter().for_each(|key_hash| self.revoke_lost_key(key_hash));
                 self.record_revocation(proposal, generation_number);

@@ -206,8 +206,12 @@ fn unconfirmed_proposals_include_every_lost_one_for_random_trees_of_histories() 
 
 /// Adds `new_key` to the account `name`, or with `None` revokes its keys.
 fn update_account(ledger: &mut Ledger, id: u128, name: &str, new_key: Option<&str>) {
+    change_keys(ledger, id, name, new_key, new_key.is_none());
+}
+
+fn change_keys(ledger: &mut Ledger, id: u128, name: &str, new_key: Option<&str>, revoke_keys: bool) {
     let member = NameSealer::new(&ledger.genesis, &create_key(FOUNDER)).seal_name(name).unwrap();
-    let (new_key, revoke_keys) = (new_key.map(KeyHash::from_api_key), new_key.is_none());
+    let new_key = new_key.map(KeyHash::from_api_key);
     let update = AccountUpdate::<()> { new_key, revoke_keys, deposit: 1, ..Default::default() };
     let update = Box::new(update.replace_member(member));
     let action = FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: true });
@@ -253,6 +257,20 @@ fn repeated_revocation_takes_only_the_accounts_earlier_keys_and_applies_once() {
             ledger = restart_ledger(&ledger, restart_id, true);
         }
     }
+}
+
+#[test]
+fn repeated_revocation_keeps_the_key_that_its_proposal_has_added() {
+    let mut chosen = create_ledger();
+    update_account(&mut chosen, 1, "alice", Some("leaked"));
+    let mut lost = restart_ledger(&chosen, 2, true);
+    change_keys(&mut lost, 3, "alice", Some("new"), true);
+    update_account(&mut chosen, 4, "alice", Some("new"));
+    let mut ledger = restart_ledger(&restart_ledger(&chosen, 5, false), 6, true);
+    let revocation = lost.list_lost_proposals(&ledger).remove(0).3.unwrap();
+    claim_revocation(&mut ledger, &revocation, 0);
+    let is_valid = |key| ledger.metering.find_account(&KeyHash::from_api_key(key)).is_some();
+    assert_eq!(["leaked", "new"].map(is_valid), [false, true]);
 }
 
 #[test]

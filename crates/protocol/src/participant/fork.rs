@@ -21,7 +21,7 @@ use crate::io::StoredContents;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Endorsement, FeedMessage, Message, Snapshot, SnapshotKind};
 use crate::recovery::exceeds_fault_tolerance;
-use crate::status::Status;
+use crate::status::{HALTED_ACTIVITY, Status};
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const FORK_LOG_NAME: &str = "halt.log";
@@ -76,7 +76,7 @@ impl Fork {
     }
 
     pub fn describe_activity(&self, status: &mut Status) {
-        "stopped: the ledger has forked".clone_into(&mut status.activity);
+        HALTED_ACTIVITY.clone_into(&mut status.activity);
         status.coordinator = None;
         status.wait_reasons = vec![format!(
             "the ledger has forked: this node's history, with saved step {}, conflicts with another, which has step {}; \

@@ -44,7 +44,7 @@ use crate::ledger::Ledger;
 use crate::ledger::admission::Proposal;
 use crate::ledger::recovery::{LedgerId, LedgerSummary, RestartDocument, RestartWitness};
 use crate::message::{LedgerReport, RecoveryMessage, RecoveryRefusal, RestartDraft};
-use crate::status::{LedgerQueryResult, Status};
+use crate::status::{HALTED_ACTIVITY, LedgerQueryResult, Status};
 use crate::stored_records::RecordError;
 use crate::version::Version;
 
@@ -416,7 +416,7 @@ impl RecoveryRole {
         let reasons = admission_loss.filter(|_| !self.exceeds_accepted_loss).into_iter().chain(wait_reason);
         status.wait_reasons.splice(..0, reasons);
         if self.is_halted(ledger) {
-            "stopped: the ledger has forked".clone_into(&mut status.activity);
+            HALTED_ACTIVITY.clone_into(&mut status.activity);
         }
         if let Some((peer, HaltedPeer { has_refused, .. })) = self.halted_peers.iter().next() {
             let cause =

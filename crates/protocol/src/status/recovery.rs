@@ -56,3 +56,6 @@ pub const UPGRADE_WAIT_REASON: &str = "this run was stopped under an earlier rel
 /// The wait reason of the node through which a recovery was submitted. That recovery has no timeout meanwhile.
 pub const REPLAY_WAIT_REASON: &str =
     "the recovery waits for a replica that is still replaying the saved step from its disk";
+
+/// The activity of a node that waits for the founders to choose a history.
+pub const HALTED_ACTIVITY: &str = "stopped: the ledger has forked";

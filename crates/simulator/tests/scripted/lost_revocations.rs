@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use shapeshift_protocol::Input;
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::{AccountUpdate, KeyHash};
 
 use crate::known_issues::{create_account_action, create_revocation, has_valid_key, seal_update};
 use crate::recovery::{create_paused_cluster, get_generation_number};
-use crate::signed_restarts::{RECOVERY_VOTER, create_restart, isolate_minority};
+use crate::signed_restarts::{RECOVERY_VOTER, create_restart, is_halted, isolate_minority};
 
 /// A minority recovers with `--accept-loss`, and the majority then returns. With `is_lost`, only the majority had the
 /// revocation.
@@ -46,4 +48,28 @@ fn accepted_loss_keeps_a_revocation_that_the_survivors_have() {
 #[test]
 fn lost_revocation_takes_effect_once_a_node_that_has_it_returns() {
     assert_key_stays_revoked(true);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a halted member repeats no lost revocation")]
+fn known_issue_halted_member_repeats_its_lost_revocation() {
+    let mut cluster = create_paused_cluster(2, 3);
+    cluster.execute_action(0, create_account_action(&cluster.run, "alice", 100));
+    let replica = isolate_minority(&mut cluster);
+    cluster.execute_action(0, create_revocation(&cluster.run, "alice"));
+    let action = create_restart(&cluster, (1, &[RECOVERY_VOTER]), None, true);
+    let restart = cluster.run.create_proposal(action, 2);
+    cluster.handle_input(RECOVERY_VOTER, Input::SubmitProposal(Box::new(restart)));
+    cluster.wait_until(|cluster| get_generation_number(cluster, replica) == 1);
+    // The accepted loss does not cover a proposal after the seal.
+    cluster.run_for(Duration::from_secs(2));
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
+    cluster.run_for(Duration::from_secs(2));
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| is_halted(cluster, 0));
+    cluster.is_generation_pinned = false;
+    cluster.wait_until(|cluster| cluster.is_serving(RECOVERY_VOTER));
+    cluster.run_for(Duration::from_secs(20));
+    assert!(cluster.pass_read_barrier(RECOVERY_VOTER) && cluster.ledger.get_generation_number() == 1);
+    assert!(!has_valid_key(&cluster.ledger, "alice"), "known issue: a halted member repeats no lost revocation");
 }
