@@ -159,7 +159,7 @@ their originals, and are withdrawn. An independent reader found some of the pres
 | A recovery from minorities | The recovery is refused | It accepts only the refusal that names `--accept-loss`, and all voters must keep the deposit. Fails on 0.4.0 |
 | A revoked key on a superseded side | The same | That refusal must leave the revocation unreported. In a second run with seven replicas of stage 1, the recovery must commit, and the cut-off side, which still has two replicas of each stage, must not answer. Both fail on 0.4.0 |
 | Second machines in a recovery | The same | It signs `--accept-loss`, and also requires that they keep the saved step |
-| Reused positions | The same | It signs `--accept-loss` after pausing the majority, which would otherwise halt. Both histories must have probes of five common steps |
+| Reused positions | The same | It signs `--accept-loss` after killing the majority, which would otherwise halt. Both histories must have probes of five common steps |
 | A false fork after a recovery | The same, and the script read Raft's log to see whether it had hit the race | It signs `--accept-loss`. Each of the 40 starts with an empty disk is followed by a restart and a check of all nodes |
 | Answers after an eviction | Five of ten validators are no quorum | After the same kills, the run must answer, or else stop, name the recovery and answer after it. That fails on 0.4.0. If the same five die in two waves, it must answer without the founders |
 | A forgotten previous replica set | Three of ten validators neither evict nor commit | The same faults must lose no reported deposit. In a second run the committee shrinks to a bare quorum, whose deposit must survive a start of the other six with one old disk |
@@ -171,7 +171,7 @@ their originals, and are withdrawn. An independent reader found some of the pres
 | A slow divergence | In 2 of 11 runs, the script's [reference of a healthy loss](checked-versions.md) selected another checkpoint than the ledger's | Every run must keep the ledger's choices, and recommend a loss within 1.25 times the healthy one. Runs repeat until both references agree, and the original condition then decides. 8 of 8 pass, and 3 of 3 fail on 0.4.0 |
 
 The bugs of the rows that do not name 0.4.0 were in 0.3.0, on which the copies were not run. The copy for reused positions once got no probe on one side of the
-recovery, under heavy load and for an unknown reason. It has since allowed 90 s for the first probe after the partition, which took at most 3.3 s in 16 runs.
+recovery, under heavy load, probably because that had committed [without a holder of the saved step](open-leads.md). It allows 25 s for the first probe.
 
 These scripts are unchanged:
 
@@ -343,3 +343,10 @@ repairs of late tensors collapse the run. So no test shows any more that real st
 The cluster tests ran 32 at a time, which saturates 32 cores. With other load beside them, four of 294 failed in one run: two commands got no reply in 10 s, the
 software GPU did not finish in 240 s, and repeated uploads exceeded `estimate` by 57%. At most one test for two cores now runs at once. No test's limit or
 workload has changed, but the suite exposes the product to less accidental overload.
+
+## The reading before release 0.6.0
+
+An independent reader compared every test that changed for the release. Only that of the link-bound run is weaker. The reproductions were adapted again, because
+the earlier copies were not kept. 11 of the 18 are as strict as their originals, and four of those were seen to fail on a faulty release. The other seven are among
+the weaker ones above. Three copies are new and as strict: a plain recovery beside a known fork, a departure from a recovered forming run, and a script that guessed an
+epoch's number.
