@@ -49,7 +49,11 @@ impl RecoveryOptions {
             }
             let result = query_ledgers(directory)?;
             eprint!("{}", describe_ledgers(&result));
-            if let Some((action, _)) = find_restart_by_id(&result.latest_restart, id, has_same_options) {
+            // An earlier attempt may have committed during the query, after the members' reports.
+            let repeated = find_pending_restart(directory, id, has_same_options)?;
+            if let Some((action, _)) =
+                repeated.or_else(|| find_restart_by_id(&result.latest_restart, id, has_same_options))
+            {
                 return Ok(action);
             }
             generation.get_or_insert(result.next_generation);

@@ -273,7 +273,8 @@ impl RecoveryRole {
             && self.restart.as_ref().is_none_or(|restart| restart.is_replaceable_by(&proposal))
         {
             let archived = self.superseded.get_archived_ledger().map(|archived| &archived.ledger);
-            self.restart = Restart::start(context, proposal, archived).or(self.restart.take());
+            let promised = self.suspension.get_promised_restart();
+            self.restart = Restart::start(context, proposal, archived, promised).or(self.restart.take());
         }
         if self
             .restart

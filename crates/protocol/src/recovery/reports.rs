@@ -89,6 +89,10 @@ impl LedgerReports {
         times.get(times.len().checked_sub(1)? / 2).copied()
     }
 
+    pub fn has_restart(&self, digest: &Digest) -> bool {
+        self.restarts.contains_key(digest)
+    }
+
     /// Returns the restarts other than the one with `own_digest`.
     fn list_other_restarts(&self, own_digest: Option<Digest>) -> impl Iterator<Item = &Proposal> {
         self.restarts.iter().filter(move |(digest, _)| Some(**digest) != own_digest).map(|(_, proposal)| proposal)

@@ -62,6 +62,10 @@ pub(super) struct Restart {
     document: RestartDocument,
     /// See [`Proposal::compute_restart_digest`].
     digest: Digest,
+    /// This node had promised the restart before this attempt, so its disk is as new as an earlier attempt.
+    has_earlier_promise: bool,
+    /// Only other members know of an earlier attempt, so this node may have sealed it and lost that ledger.
+    has_lost_attempt: bool,
     terms: RestartTerms,
     start_time: Instant,
     next_request_time: Instant,
@@ -73,8 +77,14 @@ pub(super) struct Restart {
 }
 
 impl Restart {
-    /// Returns `None` unless `proposal` is an authentic restart that this node has to carry out.
-    pub fn start(context: &Context, proposal: Proposal, archived: Option<&Ledger>) -> Option<Self> {
+    /// Returns `None` unless `proposal` is an authentic restart that this node has to carry out. `promised` is the
+    /// last restart that this node has promised.
+    pub fn start(
+        context: &Context,
+        proposal: Proposal,
+        archived: Option<&Ledger>,
+        promised: Option<&Proposal>,
+    ) -> Option<Self> {
         let (ledger, now) = (context.ledger, context.now);
         let terms = proposal.terms.action.get_restart_terms()?;
         let document = RestartDocument::from_proposal(ledger, proposal);
@@ -87,6 +97,8 @@ impl Restart {
         let (start_time, next_request_time, next_fetch_time) = (now, now, now);
         Some(Self {
             digest: document.proposal.compute_restart_digest(),
+            has_earlier_promise: promised.is_some_and(|promised| promised.has_same_restart(&document.proposal)),
+            has_lost_attempt: false,
             document,
             terms,
             start_time,
@@ -118,6 +130,14 @@ impl Restart {
     pub fn insert_report(&mut self, context: &Context, peer: PublicKey, report: LedgerReport) {
         let base = self.base.get_ledger().filter(|base| base.find_member_id(&peer).is_some());
         self.reports.insert_report(base.unwrap_or(context.ledger), context.now, peer, report);
+        // The first round has a quorum, which shares a correct member with the one that has promised a sealed attempt.
+        self.has_lost_attempt |=
+            self.promise_round.is_none() && !self.has_earlier_promise && self.reports.has_restart(&self.digest);
+    }
+
+    /// Returns the digest of this restart, if no earlier attempt of it can have begun the generation.
+    fn get_unsealed_digest(&self) -> Option<Digest> {
+        (!self.has_lost_attempt).then_some(self.digest)
     }
 
     pub fn add_countersignature(&mut self, context: &Context, peer: PublicKey, signature: Signature) {
@@ -281,8 +301,8 @@ impl Restart {
     /// Returns the base once the restart may continue from it.
     fn check_conditions(&self, now: Instant) -> Result<&Ledger, Obstacle> {
         let check_wait = |reason: Option<String>| reason.map_or(Ok(()), |reason| Err(Obstacle::Wait(reason)));
-        let (elapsed, own_digest) = (now - self.start_time, Some(self.digest));
-        let used_generation = self.reports.find_used_generation(own_digest);
+        let (elapsed, own_digest) = (now - self.start_time, self.get_unsealed_digest());
+        let used_generation = self.reports.find_used_generation(Some(self.digest));
         if used_generation >= self.terms.generation {
             return Err(Obstacle::Refusal(format!(
                 "another recovery has used generation {used_generation}; sign this one with --generation {}",
@@ -354,7 +374,7 @@ impl Restart {
                 && !self.has_answered(peer)
                 && self.reports.get_report(peer).is_some_and(|it| self.base.find_missing_ledger(it).is_none())
         };
-        let own_digest = Some(self.digest);
+        let own_digest = self.get_unsealed_digest();
         let remaining_loss =
             self.reports.describe_possible_loss(base, own_digest, |it| self.has_answered(it) || is_writing(it));
         let peers = Vec::from_iter(self.reports.list_reports().map(|(peer, _)| peer).filter(|peer| is_writing(peer)));

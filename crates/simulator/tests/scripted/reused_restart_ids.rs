@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::ledger::admission::{Proposal, ProposalTerms};
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal, ProposalTerms};
 use shapeshift_protocol::message::RecoveryMessage;
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster};
@@ -112,4 +112,45 @@ fn refusal_does_not_answer_another_restart_with_its_id() {
     assert!(wait_for_refusal(&mut cluster, 0).contains("it skips generation 1"));
     submit_restart(&mut cluster, PROPOSAL_ID, (1, &[0, 1, 2]), false);
     assert_eq!(wait_for_outcome(&mut cluster, 0, 1), None);
+}
+
+/// Generation 1 commits with two nodes, which stop. The first voter then repeats the restart with a backup, which precedes its
+/// promise unless `has_promise`. Panics with `failure_message` if that begins generation 1 again.
+fn repeat_restart_with_backup(has_promise: bool, failure_message: &str) {
+    let mut cluster = create_paused_cluster(2, 3);
+    let replicas = cluster.list_replicas(1);
+    cluster.partition = replicas[1..].iter().copied().collect();
+    cluster.interceptor = Box::new(|_, recipient, message| {
+        ![1, 2].contains(&recipient) || matches!(message, Message::Recovery(RecoveryMessage::Prepare { .. }))
+    });
+    submit_restart(&mut cluster, PROPOSAL_ID, (1, &[0]), false);
+    cluster.wait_until(|cluster| cluster.read_disk(0).logs.contains_key("promise.log") == has_promise);
+    let old_disk = cluster.read_disk(0);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
+    let terms = cluster.ledger.admission.find_last_recovery().unwrap().terms.clone();
+    [0, replicas[0]].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.edit_disk(0, |disk| *disk = old_disk);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.partition.clear();
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.restart_node(0);
+    // A refused attempt must not make the next one pass.
+    for expires_at in [DEFAULT_EXPIRY, DEFAULT_EXPIRY + 1] {
+        cluster.run_for(Duration::from_secs(5));
+        submit_terms(&mut cluster, 0, ProposalTerms { expires_at, ..terms.clone() });
+        let reason = wait_for_outcome(&mut cluster, 0, 1).expect(failure_message);
+        assert!(reason.contains("generation 1 may have continued"), "{reason}");
+    }
+}
+
+#[test]
+fn restart_that_a_restored_first_voter_repeats_gives_up_no_committed_entry() {
+    repeat_restart_with_backup(false, "the restart has forked the run");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a backup from between the promise and the seal seals again")]
+fn known_issue_first_voter_with_a_backup_from_its_recovery_seals_once() {
+    repeat_restart_with_backup(true, "known issue: a backup from between the promise and the seal seals again");
 }
