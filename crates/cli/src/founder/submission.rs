@@ -305,7 +305,11 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
     let mut submission_time: Option<Instant> = None;
     let mut poll_node = async |node_directory: &Path| {
         let ledger = ControlClient::get_ledger(node_directory).await?;
-        if submission_time.is_none() && ledger.has_executed_proposal(proposal) {
+        // A restart is not repeated in another history, and its record must not block the recovery that ends the fork.
+        if submission_time.is_none()
+            && ledger.has_executed_proposal(proposal)
+            && proposal.get_recovery_voters().is_none()
+        {
             ensure!(
                 ControlClient::get_status(node_directory).await?.status.activity != HALTED_ACTIVITY,
                 "the node in {} has stopped because of a fork. Its history has executed the proposal, but the one that \
