@@ -26,9 +26,9 @@ Three sets of machines were rented, and **they differed more than the builds.** 
 
 ## Where the time goes
 
-Synchronous `dorado` on set C, with a30c0dad: one run of 100 steps. `check-history` passed.
+Synchronous `dorado` on set C, with a30c0dad: one run of 100 steps. `check-history` passed. [The release candidate of 0.6.0](#the-release-candidate-of-060) has the present figures.
 
-| Figure | Now | [0.5.0](time-profile-640-nodes.md), on other machines | Required |
+| Figure | a30c0dad | [0.5.0](time-profile-640-nodes.md), on other machines | Required |
 | --- | --- | --- | --- |
 | Mean step; saved tokens/s | **3.74 s; 35,089** | 3.85 s; 34,028 | 3.1 s: **missed** |
 | Against the limit of 62 hops of 40 ms | 1.51 times | 1.55 times | |
@@ -130,5 +130,38 @@ the machines differ. `check-history` was not run. The later fixes of evictions, 
 
 ## The release candidate of 0.6.0
 
-Many fixes of consensus, evictions and serving followed these runs, and none of them has run on 640 nodes. One machine cannot show their cost, because its cores bind there.
+Many fixes of consensus, evictions and serving followed these runs, and none of them had run on 640 nodes. One machine cannot show their cost, because its cores bind there.
 The question: does synchronous `dorado` still train at its rate under a light paid load, to a valid loss, with a clean history and right answers?
+
+**It does.** One run of 801b08cf followed [the method](#method), on a fifth set of 160 machines with four nodes each. Thirty clients of one account asked three gateways for four tokens, with pauses of about a second.
+The run of a30c0dad was on machines that lost about twice as much CPU time, so **the difference is no evidence of a gain.**
+
+| Figure | 801b08cf | a30c0dad, on set C |
+| --- | --- | --- |
+| Mean step; saved tokens/s | **3.62 s; 36,204.** The required 3.1 s is still **missed** | 3.74 s; 35,089 |
+| Against the limit of 62 hops of 40 ms | 1.46 times | 1.51 times |
+| Median and longest save interval | 3.52 s; 5.3 s | |
+| Validation loss; `reference` of the same build and seed | 1.06375; 1.06378 | 1.0604; 1.0651 |
+| Forward passes done: 50%, 90% and all nodes, in s from the step's start | 0.87, 1.44, 1.75 | 1.00, 1.62, 2.00 |
+| Backward passes done | 2.37, 2.99, 3.42 | 2.56, 3.23, 3.68 |
+| Reduction done | 2.72, 3.38, 3.58 | 3.00, 3.66, 3.88 |
+| Save known | 4.42, 4.45, 4.52 | 4.34, 4.38, 4.48 |
+| Backward passes within one stage, after its first replica | 0.15, 0.33, 0.41. The required 0.3 s is still **missed** | 0.31, 0.58, 0.67 |
+| The median node beyond stage 3: computing; network threads; uplink busy | 2.5%; 3.6%; 5.2% | 2.3%; 3.5%; 4.3% |
+| A machine's disk busy, median | 1.7% | 1.1% |
+| CPU time that the hypervisor took: median; at 90% of the machines; most | 3.8%; 14%; 37% | 7%; 25% to 31%; 51% |
+| The coordinator's control traffic | 3.3 Mbit/s | 2.8 Mbit/s |
+| Changes of the coordinator | 0 | |
+
+Phases are medians over the steps, and shares are of the whole time. The shares leave about 89% for waiting. A machine's mean delay correlates with its stolen share by 0.82, so the last ones were again on slow machines.
+In 25 of the 100 steps, stage 0's last replica was on the machine of the coordinator, which was also a gateway. Its network and protocol threads took 32% of a core.
+
+- **Loss.** The two losses agree so closely by chance: the earlier runs ended 0.4% below and 0.1% above their reference. Why `reference` moved from 1.0651 was not traced.
+- **History.** `check-history` passed on all 652 histories, with 100 saved steps, 13 rotations, 83 state transfers and no rejected message. The holders confirm all 3,648 saved stage versions.
+  Churn killed 12 nodes, and the logs show the eviction of exactly those. None was in stage 0.
+- **Answers.** Of 2,891 answers, 2,392 shared their prompt, step and epoch with another, and none differed in a token or a log-probability. They were compared with each other, not with a model outside the run.
+  The ledger counted 2,891 requests, and its revenue equalled their cost exactly.
+- **Latency.** The clients started while the stages still formed, and got 118 responses with 503 in the first 5 s. No later request failed. From the first saved step on, an answer took 2.6 s at the median,
+  5.8 s at the 99th percentile and at most 7.8 s. The 30 requests that began just before the initial weights were saved took 8 to 10 s.
+
+The run had no fault but churn. Surges, mass failures, recoveries and two steps in flight were not repeated on this build.
