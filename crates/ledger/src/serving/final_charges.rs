@@ -67,6 +67,15 @@ impl Lease {
         }
     }
 
+    /// Drops the released reservation of a request that the present process reserves again. Its charge would otherwise
+    /// settle both.
+    pub(super) fn remove_replaced_reservation(&mut self, request_id: u64) {
+        let processes = self.older_processes.iter_mut().chain(&mut self.replaced_process);
+        for process in processes.filter(|process| process.incarnation == self.incarnation) {
+            process.reservations.remove(&request_id);
+        }
+    }
+
     fn list_processes(&self) -> impl Iterator<Item = &ReplacedProcess> {
         self.older_processes.iter().chain(&self.replaced_process)
     }

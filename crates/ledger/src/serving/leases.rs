@@ -384,6 +384,9 @@ impl ServingLedger {
             {
                 continue;
             }
+            if !run.awaits_upgrade {
+                lease.remove_replaced_reservation(*request_id);
+            }
             if let Some(reservation) = reserve_cached_version(run, metering, lease, request) {
                 lease.reservations.insert(*request_id, reservation);
             } else if (run.saved.is_none() || *has_version)

@@ -1,6 +1,7 @@
-//! Charges that arrive after the receipt of their retry has been evicted.
+//! Charges that arrive after the eviction of their gateway, or of their retry's receipt.
 
 use super::*;
+use crate::admission::AdmissionStatus;
 use crate::metering::{AccountUpdate, Idempotency, KeyHash, LaterChoice, ReservationRequest, TokenCounts};
 use crate::serving::{FinalCharges, Settlement};
 
@@ -66,9 +67,7 @@ impl TestRun {
     }
 }
 
-/// Returns the tokens that an attempt with `completion_tokens` pays after its retry has paid for 20. `states` are those
-/// of its lease before and after that retry.
-fn compute_late_charge(request: &ReservationRequest, states: [LeaseState; 2], completion_tokens: u64) -> u64 {
+fn create_funded_run(request: &ReservationRequest) -> TestRun {
     let mut run = TestRun::new(3);
     let account = AccountUpdate {
         member: "alice".into(),
@@ -77,6 +76,13 @@ fn compute_late_charge(request: &ReservationRequest, states: [LeaseState; 2], co
         ..Default::default()
     };
     run.ledger.metering.update_account(&account).unwrap();
+    run
+}
+
+/// Returns the tokens that an attempt with `completion_tokens` pays after its retry has paid for 20. `states` are those
+/// of its lease before and after that retry.
+fn compute_late_charge(request: &ReservationRequest, states: [LeaseState; 2], completion_tokens: u64) -> u64 {
+    let mut run = create_funded_run(request);
     let update = LeaseUpdate { reservations: vec![(0, request.clone())], ..LeaseUpdate::default() };
     run.update_lease(LATE_GATEWAY, update.clone());
     run.set_lease_state(states[0]);
@@ -102,5 +108,31 @@ fn late_charge_deducts_a_retry_whose_receipt_is_evicted() {
             let charged_tokens = compute_late_charge(&request, states, completion_tokens);
             assert_eq!(charged_tokens, expected_tokens, "states={states:?} later_choice={later_choice:?}");
         }
+    }
+}
+
+#[test]
+fn request_that_is_reserved_again_after_an_eviction_is_charged_once() {
+    let request = ReservationRequest { idempotency: None, ..create_request(0) };
+    let update = LeaseUpdate { reservations: vec![(0, request.clone())], ..LeaseUpdate::default() };
+    let set_status =
+        |run: &mut TestRun, status| run.ledger.admission.records.get_mut(&LATE_GATEWAY).unwrap().status = status;
+    for settles_by_update in [true, false] {
+        let mut run = create_funded_run(&request);
+        run.update_lease(LATE_GATEWAY, update.clone());
+        set_status(&mut run, AdmissionStatus::Inactive);
+        run.set_lease_state(LeaseState::Expired);
+        assert!(run.ledger.serving.leases[&LATE_GATEWAY].has_replaced_reservation(0, 0));
+        set_status(&mut run, AdmissionStatus::Active);
+        run.update_lease(LATE_GATEWAY, update.clone());
+
+        if settles_by_update {
+            let settlements = create_settlements(20);
+            run.update_lease(LATE_GATEWAY, LeaseUpdate { settlements, ..LeaseUpdate::default() });
+        }
+        // A peer proposes its copy of the charge.
+        let charges = FinalCharges::new(&run.ledger, LATE_GATEWAY, 0, create_settlements(20), &create_key(0));
+        run.apply_command(Command::SettleFinalCharges(charges)).unwrap();
+        assert_eq!(run.count_charged_tokens(), 30, "settles_by_update={settles_by_update}");
     }
 }
