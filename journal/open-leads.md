@@ -27,6 +27,7 @@ Independent testers of release 0.6.0 left these without a reproduction of their 
 - `resume` during a deferred pause restarts a node that the run needs.
 - A store's record of its verification omits the S3 endpoint, so a changed `s3.toml` stays verified.
 - Tokens beyond a stop string count as unpaid work, which may give a 429 to a customer who never cancels.
+- Evaluating rotated stages of a very wide model in one process may [deadlock](bugs/cuda-test-deadlocks.md).
 - A restarted gateway may leave its old streams in the replicas' caches for 90 s.
 
 ## Tests

@@ -22,12 +22,15 @@ fn compile_every_kernel_for_cuda() {
         Ok(())
     }));
     let mut context = Context::open(&adapter).unwrap();
+    // As in `Session::open`. In a pool with more threads, the task that holds the context could start one that waits for it.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let mut results = Vec::new();
     for example in &list_examples(&context) {
         results.extend(
             [ElementType::Bf16, ElementType::F32].map(|operand_type| check_passes(&context, example, operand_type)),
         );
-        results.extend([check_exact_update(&mut context, example), check_exact_inference(&context, example)]);
+        results.push(pool.install(|| check_exact_update(&mut context, example)));
+        results.push(check_exact_inference(&context, example));
     }
     for result in results {
         let error = result.unwrap_err();
