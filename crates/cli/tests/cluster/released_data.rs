@@ -187,6 +187,21 @@ fn cluster_of_version_38_with_a_skip_boundary_opens_whole() {
 }
 
 #[test]
+fn finished_cluster_of_version_39_opens_whole() {
+    open_fixture("v39/finished", "extend --steps 40");
+}
+
+#[test]
+fn crashed_cluster_of_version_39_opens_whole() {
+    open_fixture("v39/crashed", "resume");
+}
+
+#[test]
+fn cluster_of_version_39_with_a_skip_boundary_opens_whole() {
+    open_fixture("v39/narrow", "extend --steps 40");
+}
+
+#[test]
 fn plain_nodes_of_a_crashed_cluster_continue_after_the_founders_have_signed_the_upgrade() {
     let (_lock, workspace) = extract_fixture("v37/crashed");
     let saved_step = workspace.read_json("expected/status.json")["saved_step"].as_u64().unwrap();
