@@ -13,6 +13,7 @@ Independent testers of release 0.6.0 left these without a reproduction of their 
 - `propose upgrade` through a wiped node says that the run needs no upgrade. It works through another node.
 - After an upgrade, `invite --genesis --generation 1` succeeds, but the join refuses its token. The generation needs its suffix.
 - With a hung object store and a peer that held the data, the two readers of the store were quarantined. A leaving holder still exited with 1 after the repair.
+- If both sides of a fork add a key and only the lost side revokes it, the revocation can be listed without being repeated.
 - Two lossy replicas of four cut the rate to a sixth, and paid load on links of 2 Mbit/s slows training more than its share.
 
 ## Only read
@@ -28,6 +29,7 @@ Independent testers of release 0.6.0 left these without a reproduction of their 
 - A store's record of its verification omits the S3 endpoint, so a changed `s3.toml` stays verified.
 - Tokens beyond a stop string count as unpaid work, which may give a 429 to a customer who never cancels.
 - Evaluating rotated stages of a very wide model in one process may [deadlock](bugs/cuda-test-deadlocks.md).
+- A halted node whose status shows a departure or another wait may still report a lost proposal as executed.
 - A restarted gateway may leave its old streams in the replicas' caches for 90 s.
 
 ## Tests

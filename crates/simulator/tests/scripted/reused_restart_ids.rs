@@ -154,3 +154,25 @@ fn restart_that_a_restored_first_voter_repeats_gives_up_no_committed_entry() {
 fn known_issue_first_voter_with_a_backup_from_its_recovery_seals_once() {
     repeat_restart_with_backup(true, "known issue: a backup from between the promise and the seal seals again");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the intact first voter counts as restored")]
+fn known_issue_first_voter_that_crashes_before_its_promise_repeats_the_restart() {
+    let mut cluster = create_paused_cluster(2, 3);
+    cluster.stop_node(cluster.list_replicas(1)[0]);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.set_write_duration(0, Duration::from_secs(10));
+    let action = create_restart(&mut cluster, (1, &[0, 1]), None, false);
+    let terms = ProposalTerms { id: PROPOSAL_ID, expires_at: DEFAULT_EXPIRY, action };
+    submit_terms(&mut cluster, 0, terms.clone());
+    cluster.wait_until(|cluster| cluster.read_disk(1).logs.contains_key("promise.log"));
+    cluster.restart_node(0);
+    cluster.set_write_duration(0, Duration::ZERO);
+    cluster.run_for(Duration::from_secs(5));
+
+    submit_terms(&mut cluster, 0, terms);
+    let reason = wait_for_outcome(&mut cluster, 0, 1);
+    let is_distrusted = reason.as_ref().is_some_and(|reason| reason.contains("generation 1 may have continued"));
+    assert!(!is_distrusted, "known issue: the intact first voter counts as restored");
+    assert_eq!(reason, None);
+}
