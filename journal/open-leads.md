@@ -14,6 +14,8 @@ Independent testers of release 0.6.0 left these without a reproduction of their 
 - After an upgrade, `invite --genesis --generation 1` succeeds, but the join refuses its token. The generation needs its suffix.
 - With a hung object store and a peer that held the data, the two readers of the store were quarantined. A leaving holder still exited with 1 after the repair.
 - If both sides of a fork add a key and only the lost side revokes it, the revocation can be listed without being repeated.
+- With full caches and a replica that restarts every 8 s, about one answer in nine timed out in mid-stream, at a `progress_timeout` of 10 s.
+- The 503 for too many connections has no CORS header.
 - Two lossy replicas of four cut the rate to a sixth, and paid load on links of 2 Mbit/s slows training more than its share.
 
 ## Only read

@@ -845,3 +845,43 @@ refusal, and here its attempts end in timeouts. It was [fixed later](bugs/lost-p
 - A 503 counts as a violation only if the request began over 12 s after the last fault, and most of the time was closer to one.
 - There was no `--accept-loss`, fork, divergence, power loss, full or corrupt disk, dishonest member, imported model, key shift, GPU or
   second machine. Secrecy was not examined.
+
+## Release 0.6.0
+
+A model that wrote none of the product ran three loads of 12 minutes at once on 93ebd5b0, which has the release's product code. It checked the clients' record
+with separate code, which caught 39 of 39 planted errors. Its first version caught 38, because an accepted loss turned off the check of moved names.
+
+| | Count |
+| --- | --- |
+| Requests; complete responses; answers recomputed in f64 | 22,576; 13,916; 3,600 |
+| Power losses, 8 of them just after a rollback or a recovery | 27 |
+| Kills, crash loops, broken routes and orderly stops | 17 |
+| Full disks | 13 |
+| Partitions, pauses and outages of minorities | 13 |
+| Wrong clocks | 10 |
+| Evictions of a gateway | 8 |
+| Old, wiped or corrupt disks | 7 |
+| Data outages, bursts of connections, replaced founders, and one each of a join, a removal, a clone, a changed setting and a divergence | 11 |
+| Faults with recoveries; committed recoveries with and without `--accept-loss` | 13; 8 and 8 |
+| Faults with rollbacks; committed rollbacks | 9; 13 |
+
+The run recovered from all 128 faults. The record had no wrong answer, overcharge, lost deposit or lost step. Its four flags were
+[a probe of the served version](bugs/probe-precedes-saved-step.md). On the build before, the same check had found [a double charge](bugs/evicted-gateway-charges-twice.md).
+A directed test then found [free choices](bugs/evicted-gateway-delivers-free-choices.md).
+
+### What that check omits
+
+- Gradients, secrecy, dishonest members, forks, upgrades, imports, object stores, GPUs, relays, torn writes and a second machine.
+- The known issues of wrong clocks during an accepted loss, and of retries after 16,384 keys.
+- It allows any 503 within 12 s of a fault, which is most of the time.
+- 1,302 complete answers were allowed to be free, after kills, power losses or accepted losses. That slack could hide an overcharge of the same account.
+
+### The reproductions of earlier bugs
+
+214 of 218 scripts passed on the same build, 18 of them as [adapted copies](changed-tests.md#the-reading-before-release-060). Each ran once.
+
+| Script | Why it failed |
+| --- | --- |
+| Throttled UDP; one epoch's bases for newcomers | Known issues |
+| A long context that froze the served version | The last version was checked after 13 to 14 s in four further runs, and after 36 to 39 s in four. The script allows 40. The delay is untraced, and the gateway can refuse requests meanwhile |
+| A slow divergence | Its [reference of a healthy loss](checked-versions.md) can select another checkpoint than the ledger's. It failed in 1 of 4 further runs, and in 2 of 4 on an earlier build |
