@@ -166,8 +166,13 @@ fn known_issue_first_voter_that_crashes_before_its_promise_repeats_the_restart()
     let terms = ProposalTerms { id: PROPOSAL_ID, expires_at: DEFAULT_EXPIRY, action };
     submit_terms(&mut cluster, 0, terms.clone());
     cluster.wait_until(|cluster| cluster.read_disk(1).logs.contains_key("promise.log"));
-    cluster.restart_node(0);
+    // A stop would complete the queued writes, which a crash loses.
+    let disk = cluster.read_disk(0);
+    assert!(!disk.logs.contains_key("promise.log"));
+    cluster.stop_node(0);
+    cluster.edit_disk(0, |contents| *contents = disk);
     cluster.set_write_duration(0, Duration::ZERO);
+    cluster.restart_node(0);
     cluster.run_for(Duration::from_secs(5));
 
     submit_terms(&mut cluster, 0, terms);
