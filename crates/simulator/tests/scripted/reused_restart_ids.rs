@@ -162,7 +162,7 @@ fn known_issue_first_voter_that_crashes_before_its_promise_repeats_the_restart()
     cluster.stop_node(cluster.list_replicas(1)[0]);
     cluster.run_for(Duration::from_secs(1));
     cluster.set_write_duration(0, Duration::from_secs(10));
-    let action = create_restart(&mut cluster, (1, &[0, 1]), None, false);
+    let action = create_restart(&cluster, (1, &[0, 1]), None, false);
     let terms = ProposalTerms { id: PROPOSAL_ID, expires_at: DEFAULT_EXPIRY, action };
     submit_terms(&mut cluster, 0, terms.clone());
     cluster.wait_until(|cluster| cluster.read_disk(1).logs.contains_key("promise.log"));
