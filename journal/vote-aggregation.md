@@ -94,7 +94,7 @@ A synchronous step waits for its save, and a rotation for another. So the 0.3 s 
 points. The proposer sends some 25 KB of evidence to 79 validators, which should take 0.16 s at 100 Mbit/s, and the votes take two
 round trips. The validators' CPU time is about 5% of the total.
 
-The 77 s for the first seeds did not recur on this machine. 2 x 80 was not run again. The goals of 1.6 times a330217 and of 28 MB
+The 77 s for the first seeds did not recur on this machine. With release 0.6.0, 2 x 80 saved its first step after 14 s on 32 busy cores, and none in 130 s on four of them (one run each). The goals of 1.6 times a330217 and of 28 MB
 remain [missed](cpu-cost.md#amx), and nothing here addresses them.
 
 ## Remaining work

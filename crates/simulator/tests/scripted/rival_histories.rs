@@ -58,6 +58,13 @@ fn seeds_with_rival_histories_lose_nothing_without_a_signature() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a node halts without a conflict")]
+fn known_issue_node_of_seed_4003533_halts_only_for_a_conflict() {
+    let (_, failed_seeds) = simulate_rival_histories(4_003_533..4_003_534);
+    assert!(failed_seeds.is_empty(), "known issue: a node halts without a conflict");
+}
+
+#[test]
 fn directory_of_an_abandoned_recovery_replaces_no_later_work() {
     let (mut run, ..) = form_run(3, NO_EVICTION);
     let (nodes, restored) = (run.list_nodes(), [0, 1, 2, 3, 4]);
